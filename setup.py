@@ -1,0 +1,15 @@
+"""Builds each `_name.c` in the package as an extension module."""
+
+from pathlib import Path
+
+from setuptools import Extension, setup
+
+# Results must have the same bits wherever they are summed, so no fused multiply-add.
+FLAGS = ["-O3", "-ffp-contract=off"]
+
+setup(
+    ext_modules=[
+        Extension(".".join(path.with_suffix("").parts[1:]), [str(path)], extra_compile_args=FLAGS)
+        for path in sorted(Path("src").rglob("_*.c"))
+    ]
+)

@@ -1,0 +1,1 @@
+"""Gridlink: gridded fields between separately running parallel simulations."""

@@ -1,0 +1,1 @@
+"""The server on each machine: it holds pieces, replicates them and serves reads."""

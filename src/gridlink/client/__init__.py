@@ -1,0 +1,1 @@
+"""The rank library: what runs inside a model's process."""

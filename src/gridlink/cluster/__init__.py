@@ -1,0 +1,1 @@
+"""Membership, placement and the metadata store."""

@@ -1,0 +1,26 @@
+"""The small compare-and-swap interface behind which the coordinator's keys live."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+
+class StoreUnavailable(Exception):
+    """The store gave no answer in time. A swap that raises this may or may not have happened."""
+
+
+class Store(Protocol):
+    """Linearizable and durable. Calls block for a bounded time, and may come from several threads."""
+
+    def get(self, key: str) -> bytes | None: ...
+
+    def read_all(self) -> dict[str, bytes]:
+        """Every key, at one moment."""
+
+    def swap(self, guard: str, expected: bytes | None, writes: Mapping[str, bytes]) -> bool:
+        """Write all of `writes` as one, if the key `guard` holds `expected` (None: is unset)."""
+
+    def close(self) -> None: ...
+
+
+MAX_WRITES = 100
+"""The most keys in one swap: etcd refuses more than 128 operations by default."""

@@ -1,0 +1,84 @@
+"""An input joined to the output that feeds it, and the arithmetic of their times."""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from gridlink.config.spec import ComponentSpec, InputSpec, OutputSpec
+
+
+class Coupling(Struct, frozen=True):
+    """In the methods, `t` is the consumer's time of a read and `s` the producer's time of a put."""
+
+    consumer: str
+    name: str
+    input: InputSpec
+    output: OutputSpec
+    checkpoint_every: int = 0
+    """The consumer's."""
+
+    @property
+    def key(self) -> str:
+        return f"{self.consumer}.{self.name}"
+
+    @property
+    def producer(self) -> str:
+        return self.input.producer
+
+    @property
+    def reduced(self) -> bool:
+        return self.input.reduce != "instant"
+
+    @property
+    def span(self) -> int:
+        """The time from a window's first put to its last."""
+        return self.input.every - self.output.every if self.reduced else 0
+
+    @property
+    def first(self) -> int:
+        """The time of the first read that exists."""
+        return self.first_from(0)
+
+    def first_from(self, s: int) -> int:
+        """The first read whose window begins at `s` or later."""
+        return self.round_up(s + self.span + self.input.lag)
+
+    def round_up(self, t: int) -> int:
+        return t + -t % self.input.every
+
+    def exists(self, t: int) -> bool:
+        return t % self.input.every == 0 and t >= self.input.lag + self.span
+
+    def window(self, t: int) -> tuple[int, int]:
+        """The first and last producer time in the read at `t`."""
+        last = t - self.input.lag
+        return last - self.span, last
+
+    def read_of(self, s: int) -> int | None:
+        """The read that holds the put at `s`, if any does."""
+        t = self.round_up(s + self.input.lag)
+        return t if 0 <= t - self.input.lag - self.span <= s else None
+
+    def held_from(self, unread: int) -> int:
+        """The first put that must wait for a consumer rank whose next read is `unread`."""
+        return unread + self.input.max_behind * self.input.every - self.input.lag
+
+    def overdue_from(self, checkpoint: int) -> int:
+        """The first put that must wait for the consumer's checkpoint after `checkpoint`."""
+        return checkpoint + 3 * self.checkpoint_every + self.output.every
+
+
+def couplings(components: Mapping[str, ComponentSpec]) -> dict[str, Coupling]:
+    """Every input of these components, by its key."""
+    found = (
+        Coupling(
+            consumer,
+            name,
+            spec,
+            components[spec.producer].outputs[spec.output],
+            component.checkpoint_every,
+        )
+        for consumer, component in components.items()
+        for name, spec in component.inputs.items()
+    )
+    return {coupling.key: coupling for coupling in found}

@@ -1,0 +1,92 @@
+"""A run as every process sees it: checked, with all defaults filled in and durations in seconds."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+Reduction = Literal["instant", "mean", "sum", "min", "max"]
+Method = Literal["conservative", "conservative2", "bilinear", "nearest"]
+
+MAIN_GRID = ""
+"""The name of the grid of an input or output that names none."""
+
+
+class FieldSpec(Struct, frozen=True, kw_only=True):
+    units: str = ""
+    dtype: Literal["float64", "float32"] = "float64"
+    levels: int = 0
+    """With levels, the field is shaped (levels, *cells.shape); with 0, like the cells."""
+    standard_name: str = ""
+    long_name: str = ""
+
+
+class OutputSpec(Struct, frozen=True, kw_only=True):
+    every: int
+    fields: dict[str, FieldSpec]
+    grid: str = MAIN_GRID
+
+
+class ReadField(Struct, frozen=True, kw_only=True):
+    """One field of an input."""
+
+    source: str
+    """The field's name in the producer's output."""
+    method: Method = "conservative"
+    weight_by: str = ""
+    """A fraction field of the same output, such as ice cover, that weights this one."""
+
+
+class InputSpec(Struct, frozen=True, kw_only=True):
+    producer: str
+    output: str
+    fields: dict[str, ReadField]
+    """By the consumer's name for each."""
+    every: int
+    lag: int = 0
+    reduce: Reduction = "instant"
+    normalize: Literal["covered", "cell"] = "covered"
+    max_behind: int = 4
+    grid: str = MAIN_GRID
+    weights: str = ""
+    """The absolute path of a map file that replaces the computed weights."""
+    fill: Literal["none", "nearest"] = "none"
+    """What a target cell that no source covers gets."""
+    strays: Literal["drop", "nearest"] = "drop"
+    """What becomes of the flux of source area that no unmasked target covers."""
+    areas: Literal["geometry", "model"] = "geometry"
+    vectors: tuple[tuple[str, str], ...] = ()
+    """Pairs of the consumer's field names that are the two components of one vector."""
+    budget: bool = False
+    initial: str = ""
+    """The absolute path of a file that answers reads before the first window."""
+    delivery: Literal["auto", "direct", "bundled"] = "auto"
+
+
+class GridSource(Struct, frozen=True, kw_only=True):
+    """A grid that the run file names: the arguments of `Grid.from_file`."""
+
+    file: str
+    options: dict[str, str | int | float | bool | list[int]] = {}
+
+
+class ComponentSpec(Struct, frozen=True, kw_only=True):
+    ranks: int
+    command: str = ""
+    checkpoint_every: int = 0
+    """0 if the component takes no checkpoints."""
+    replay: Literal["exact", "keep-first"] = "exact"
+    grids: dict[str, GridSource] = {}
+    outputs: dict[str, OutputSpec] = {}
+    inputs: dict[str, InputSpec] = {}
+
+
+class RunSpec(Struct, frozen=True, kw_only=True):
+    components: dict[str, ComponentSpec]
+    name: str = "run"
+    start: str = ""
+    """The date of model time 0 as `YYYY-MM-DD hh:mm:ss`, or empty."""
+    calendar: str = "standard"
+    lost: float = 60.0
+    stalled: float = 900.0
+    memory: int = 2 << 30
+    durability: Literal["auto", "memory", "disk"] = "auto"

@@ -1,0 +1,1 @@
+"""Geometry, and the grid file readers."""

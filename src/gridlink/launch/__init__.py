@@ -1,0 +1,1 @@
+"""Starting and supervising brokers and components."""

@@ -1,0 +1,1 @@
+"""The schedule, from weights and decompositions."""

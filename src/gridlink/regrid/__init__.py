@@ -1,0 +1,1 @@
+"""Weights, and the kernels that apply them."""

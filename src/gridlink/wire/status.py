@@ -1,0 +1,97 @@
+"""What the coordinator tells about a run. `gridlink status --json` prints a `Status`."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+RankState = Literal["absent", "running", "waiting", "closed", "lost"]
+CauseKind = Literal["deadlock", "lost", "absent", "closed", "behind", "computing", "brokers"]
+
+
+class Timing(Struct):
+    """Seconds of wall time in a rank's present life, from its first put or get."""
+
+    computing: float = 0.0
+    waiting: float = 0.0
+    """In a get for data, or in a put for a consumer."""
+    inside: float = 0.0
+    """In Gridlink otherwise: saving, packing, regridding."""
+    model_seconds: int = 0
+    """The model time that it covered meanwhile."""
+
+
+class BrokerStatus(Struct, kw_only=True):
+    name: str
+    pid: int
+    data_dir: str
+    state: Literal["up", "draining", "down"]
+    host: str = ""
+    machine: str = ""
+    address: str = ""
+    coordinator: bool = False
+    memory_bytes: int = 0
+    disk_bytes: int = 0
+    disk_error: str = ""
+
+
+class RankStatus(Struct, kw_only=True):
+    component: str
+    rank: int
+    state: RankState = "absent"
+    holders: list[str] = []
+    """The brokers that have all its data now, its own machine's first."""
+    host: str = ""
+    pid: int = 0
+    life: int = 0
+    outputs: dict[str, int] = {}
+    """The time of each output's first unsaved put."""
+    inputs: dict[str, int] = {}
+    """The time of each input's first unread read."""
+    call: str = ""
+    """The call that it waits in, such as `get("sea", t=3600)`."""
+    timing: Timing | None = None
+
+
+class InputStatus(Struct, kw_only=True):
+    consumer: str
+    input: str
+    producer: str
+    output: str
+    behind: int
+    """Saved reads that the consumer's slowest rank has not made."""
+    max_behind: int
+
+
+class ComponentStatus(Struct, kw_only=True):
+    name: str
+    ranks: int
+    joined: int
+    time: int | None
+    """The model time of its slowest rank's last put or get."""
+    restart_time: int = 0
+    detached: bool = False
+    guest: bool = False
+
+
+class Cause(Struct, kw_only=True):
+    """The end of one or more chains of waits."""
+
+    kind: CauseKind
+    component: str
+    rank: int
+    time: int
+    text: str
+    """One sentence for people, naming who waits and for whom."""
+    waiters: dict[str, int] = {}
+    """How many ranks of each component it holds up."""
+
+
+class Status(Struct, kw_only=True):
+    run: str
+    generation: int = 0
+    causes: list[Cause] = []
+    """The gravest first."""
+    components: list[ComponentStatus] = []
+    inputs: list[InputStatus] = []
+    brokers: list[BrokerStatus] = []
+    ranks: list[RankStatus] = []
