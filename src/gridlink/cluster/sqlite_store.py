@@ -1,0 +1,89 @@
+"""The store of a run whose brokers share one host.
+
+SQLite's write lock has no lease: a broker frozen in mid-transaction would keep the others from
+ever replacing it. So a broker holds no lock. Its transactions run in a small clerk process, in a
+session of its own, which a signal to the broker or to its process group does not reach.
+"""
+
+import marshal
+import os
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Mapping
+from typing import Any, cast
+
+from gridlink.cluster import sqlite_clerk
+from gridlink.cluster.store import StoreUnavailable
+
+TIMEOUT = 10.0
+"""Seconds for one call: long enough for a sync on a disk that is busy with a checkpoint."""
+
+
+class _Clerk:
+    def __init__(self, path: str) -> None:
+        self._socket, theirs = socket.socketpair()
+        with theirs:
+            self._process = subprocess.Popen(
+                [sys.executable, "-I", "-S", sqlite_clerk.__file__, path],
+                stdin=theirs.fileno(),
+                stdout=theirs.fileno(),
+                start_new_session=True,
+            )
+        self._socket.settimeout(TIMEOUT)
+        self._replies = self._socket.makefile("rb")
+
+    def ask(self, request: Any) -> Any:
+        self._socket.sendall(marshal.dumps(request))
+        return marshal.load(self._replies)
+
+    def dismiss(self) -> None:
+        self._replies.close()
+        self._socket.close()
+        self._process.kill()
+        self._process.wait()
+
+
+class SqliteStore:
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self._path = os.path.abspath(path)
+        self._turn = threading.Lock()
+        self._clerk: _Clerk | None = None
+        self._closed = False
+
+    def get(self, key: str) -> bytes | None:
+        return cast(bytes | None, self._call("get", key))
+
+    def read_all(self) -> dict[str, bytes]:
+        return cast(dict[str, bytes], self._call("read_all"))
+
+    def swap(self, guard: str, expected: bytes | None, writes: Mapping[str, bytes]) -> bool:
+        return bool(self._call("swap", guard, expected, dict(writes)))
+
+    def close(self) -> None:
+        with self._turn:
+            self._closed = True
+            self._dismiss()
+
+    def _call(self, name: str, *arguments: object) -> object:
+        if not self._turn.acquire(timeout=TIMEOUT):
+            raise StoreUnavailable(f"{self._path}: earlier calls have not returned")
+        try:
+            if self._closed:
+                raise StoreUnavailable(f"{self._path}: the store is closed")
+            self._clerk = self._clerk or _Clerk(self._path)
+            error, result = self._clerk.ask((name, arguments))
+        except (OSError, EOFError) as failure:
+            self._dismiss()
+            raise StoreUnavailable(f"{self._path}: {failure}") from failure
+        finally:
+            self._turn.release()
+        if error:
+            raise StoreUnavailable(f"{self._path}: {error}")
+        return result
+
+    def _dismiss(self) -> None:
+        if self._clerk:
+            self._clerk.dismiss()
+            self._clerk = None
