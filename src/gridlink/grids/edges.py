@@ -1,0 +1,118 @@
+"""The edges of a rectilinear grid: checking them, and measuring what lies between them."""
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Floats, Ints
+
+ROUND_OFF = 1e-10
+"""Edges closer than this, in degrees, are one edge. It is 0.01 mm on the Earth."""
+
+SINGLE_PRECISION = 1e-4
+"""How far, in degrees, a coordinate that was once a 32-bit number may be from its true value."""
+
+
+def numbers(values: ArrayLike, name: str) -> Floats:
+    """A float64 copy, with NaN for masked entries."""
+    try:
+        if hasattr(values, "filled"):
+            values = np.ma.filled(np.ma.asarray(values, np.float64), np.nan)
+        return np.array(values, np.float64, order="C")
+    except (TypeError, ValueError) as error:
+        raise ConfigError(f"{name} must be an array of numbers: {error}") from None
+
+
+def checked_longitudes(values: ArrayLike) -> Floats:
+    """Edges that run one way. A jump such as 359, 0, 1 is taken as crossing the meridian."""
+    edges = _vector(values, "lon_edges")
+    if not _is_monotonic(edges):
+        edges = edges - 360 * np.cumsum(np.round(np.diff(edges, prepend=edges[0]) / 360))
+    _require_monotonic(edges, "lon_edges")
+    if np.abs(np.diff(edges)).max() > 360 + SINGLE_PRECISION or np.ptp(edges) > 1080:
+        raise ConfigError(
+            f"lon_edges run from {edges[0]:g} to {edges[-1]:g}, which is too far round the "
+            "sphere. They must be in degrees."
+        )
+    return edges
+
+
+def checked_latitudes(values: ArrayLike) -> Floats:
+    edges = _vector(values, "lat_edges")
+    if np.abs(edges).max() > 90 + SINGLE_PRECISION:
+        raise ConfigError(
+            f"lat_edges run from {edges[0]:g} to {edges[-1]:g}, past a pole. Give longitudes "
+            "first, and end polar cells at the pole: np.clip(lat_edges, -90, 90)."
+        )
+    edges = np.clip(edges, -90, 90)
+    _require_monotonic(edges, "lat_edges")
+    return edges
+
+
+def _vector(values: ArrayLike, name: str) -> Floats:
+    edges = numbers(values, name)
+    if edges.ndim != 1 or len(edges) < 2:
+        raise ConfigError(
+            f"{name} has shape {edges.shape}, but must be one row of at least two edges. "
+            "For a grid that is not rectilinear, use Grid.polygons."
+        )
+    if not np.isfinite(edges).all():
+        place = int(np.argmin(np.isfinite(edges)))
+        raise ConfigError(f"{name}[{place}] is {edges[place]}, but every edge must be finite.")
+    return edges
+
+
+def _steps(edges: Floats) -> Floats:
+    steps = np.diff(edges)
+    return steps if steps[0] > 0 else -steps
+
+
+def _is_monotonic(edges: Floats) -> bool:
+    return bool(_steps(edges).min() > 4 * ROUND_OFF)
+
+
+def _require_monotonic(edges: Floats, name: str) -> None:
+    if not _is_monotonic(edges):
+        place = int(np.argmax(_steps(edges) <= 4 * ROUND_OFF))
+        raise ConfigError(
+            f"{name} must rise or fall throughout, but [{place}] is {edges[place]:g} and "
+            f"[{place + 1}] is {edges[place + 1]:g}."
+        )
+
+
+def intervals(edges: Floats) -> tuple[Floats, Floats]:
+    """The lower and upper end of each row or column, whichever way the edges run."""
+    return np.minimum(edges[:-1], edges[1:]), np.maximum(edges[:-1], edges[1:])
+
+
+def middles(edges: Floats) -> Floats:
+    return (edges[:-1] + edges[1:]) / 2
+
+
+def band(south: Floats, north: Floats) -> Floats:
+    """sin(north) - sin(south), to full precision even in thin bands and at the poles."""
+    from_pole = np.minimum((90 - south) + (90 - north), (90 + south) + (90 + north)) / 2
+    return 2 * np.sin(np.radians(from_pole)) * np.sin(np.radians(north - south) / 2)
+
+
+def areas(lon: Floats, lat: Floats, row: Ints, column: Ints) -> Floats:
+    return band(*intervals(lat))[row] * np.radians(np.abs(np.diff(lon)))[column]
+
+
+def twins(lon: Floats) -> Ints:
+    """For each column, the earlier one that it repeats after a full turn, or -1."""
+    along = np.abs(lon - lon[0])
+    low, high = along[:-1], along[1:]
+    tolerance = np.minimum(SINGLE_PRECISION, (high - low) / 100)
+    earlier = np.minimum(np.searchsorted(low, low - 360 - tolerance), len(low) - 1)
+    apart = np.maximum(np.abs(low[earlier] + 360 - low), np.abs(high[earlier] + 360 - high))
+    return np.where(apart <= tolerance, earlier, -1)
+
+
+def source_columns(lon: Floats) -> tuple[Floats, Floats]:
+    """The columns' intervals, less any part beyond a full turn that is not a whole repeat."""
+    low, high = intervals(lon)
+    reach = np.where(twins(lon) < 0, 360.0, np.inf)
+    return np.clip(low, lon[0] - reach, lon[0] + reach), np.clip(
+        high, lon[0] - reach, lon[0] + reach
+    )

@@ -1,0 +1,320 @@
+"""A model's grid. Every rank holds one, so nothing of the grid's size is made until asked for."""
+
+import math
+import os
+from functools import cached_property
+from typing import Any, cast
+
+import numpy as np
+import xxhash
+from numpy.typing import ArrayLike, NDArray
+
+from gridlink.errors import ConfigError
+from gridlink.grids import edges, polygons
+from gridlink.grids.arrays import Bools, Floats, Ints, locate
+from gridlink.grids.cells import Cells
+from gridlink.grids.edges import numbers
+from gridlink.grids.index import LazyIndex
+
+_SMALL = 1 << 18
+"""Up to this many cells, `index` is an ordinary array."""
+
+
+class Grid:
+    """Cells on the sphere. Make one with `rectilinear`, `polygons` or `from_file`."""
+
+    def __init__(
+        self,
+        shape: tuple[int, ...],
+        lon: Floats,
+        lat: Floats,
+        *,
+        mask: Bools | None,
+        centres: tuple[Floats, Floats] | None,
+        model_area: Floats | None,
+        angle: Floats | None,
+        held: Ints | None = None,
+    ) -> None:
+        self.shape = shape
+        self.size = math.prod(shape)
+        self.lon = lon
+        """In degrees: the edges if the grid is rectilinear, or else (cells, corners)."""
+        self.lat = lat
+        self.held = held
+        """If this rank gave only its own cells: their global indices, ascending."""
+        self._mask_bits = None if mask is None or mask.all() else np.packbits(mask)
+        self._centres = centres
+        self._model_area = model_area
+        self._angle = angle
+
+    @classmethod
+    def rectilinear(
+        cls,
+        lon_edges: ArrayLike,
+        lat_edges: ArrayLike,
+        mask: ArrayLike | None = None,
+        *,
+        centres: tuple[ArrayLike, ArrayLike] | None = None,
+        model_area: ArrayLike | None = None,
+        angle: ArrayLike | None = None,
+    ) -> "Grid":
+        """Cells between meridians and circles of latitude, shaped (rows, columns).
+
+        `mask` is true where a cell exists. `centres` are the columns' longitudes and the rows'
+        latitudes. `model_area` is the model's own area of each cell, in steradians. `angle` is the
+        direction of a vector's first component, anticlockwise from east. Angles are in degrees.
+        """
+        lon, lat = edges.checked_longitudes(lon_edges), edges.checked_latitudes(lat_edges)
+        shape = (len(lat) - 1, len(lon) - 1)
+        exists = _mask(mask, shape)
+        lines = None
+        if centres is not None:
+            lines = (
+                _centre_line(centres[0], lon, "longitudes"),
+                _centre_line(centres[1], lat, "latitudes"),
+            )
+        return cls(
+            shape,
+            lon,
+            lat,
+            mask=exists,
+            centres=lines,
+            model_area=_model_area(model_area, shape, exists),
+            angle=None if angle is None else _per_cell(angle, "angle", shape, exists),
+        )
+
+    @classmethod
+    def polygons(
+        cls,
+        lon_corners: ArrayLike,
+        lat_corners: ArrayLike,
+        mask: ArrayLike | None = None,
+        *,
+        centres: tuple[ArrayLike, ArrayLike] | None = None,
+        model_area: ArrayLike | None = None,
+        angle: ArrayLike | None = None,
+        cells: ArrayLike | None = None,
+        shape: int | tuple[int, ...] | None = None,
+    ) -> "Grid":
+        """Cells with great-circle edges, from corners shaped (*shape, corners), in degrees.
+
+        Corners may run either way round. A cell with fewer repeats its last, or ends in NaN or
+        masked entries. A rank that knows only its own cells gives their global indices as `cells`,
+        and the whole grid's `shape`. The other arguments are as in `rectilinear`, for each cell.
+        """
+        lon, lat = numbers(lon_corners, "lon_corners"), numbers(lat_corners, "lat_corners")
+        if lon.shape != lat.shape or lon.ndim < 2 or lon.shape[-1] < 3:
+            raise ConfigError(
+                f"lon_corners has shape {lon.shape} and lat_corners {lat.shape}. Both must be "
+                "(cells, corners) or (rows, columns, corners), with at least 3 corners."
+            )
+        given = lon.shape[:-1]
+        whole, held, order = _holding(given, cells, shape)
+        exists = _mask(mask, given)
+
+        def arranged(values: ArrayLike, name: str) -> Floats:
+            return _per_cell(values, name, given, exists)[order]
+
+        own_area = _model_area(model_area, given, exists)
+        grid = cls(
+            whole,
+            *polygons.padded(*(c.reshape(-1, c.shape[-1])[order] for c in (lon, lat))),
+            mask=None if exists is None else exists[order],
+            centres=None
+            if centres is None
+            else (arranged(centres[0], "centres[0]"), arranged(centres[1], "centres[1]")),
+            model_area=None if own_area is None else own_area[order],
+            angle=None if angle is None else arranged(angle, "angle"),
+            held=held,
+        )
+        known = grid.cells()
+        polygons.check(known.lon, known.lat, known.mask, known.index, whole)
+        return grid
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str], **options: Any) -> "Grid":
+        """The grid in a CF, SCRIP, UGRID, ESMF mesh, MPAS, FMS or OASIS file."""
+        from gridlink.grids.files import read_grid
+
+        return read_grid(path, **options)
+
+    @property
+    def is_rectilinear(self) -> bool:
+        return self.lon.ndim == 1
+
+    @property
+    def index(self) -> Ints:
+        """Each cell's global index, shaped like the grid."""
+        index = LazyIndex(self.shape)
+        return np.asarray(index) if self.size <= _SMALL else cast(Ints, index)
+
+    @cached_property
+    def mask(self) -> Bools:
+        """True where a cell exists, shaped like the grid. Cells that are not held are false."""
+        if self._mask_bits is None:
+            if self.held is None:
+                return np.broadcast_to(np.True_, self.shape)
+            return self._on_grid(np.ones(len(self.held), bool))
+        count = self.size if self.held is None else len(self.held)
+        return self._on_grid(np.unpackbits(self._mask_bits, count=count).view(bool))
+
+    @cached_property
+    def area(self) -> Floats:
+        """In steradians, shaped like the grid. Cells that are not held have 0."""
+        if self.is_rectilinear:
+            return self._on_grid(
+                edges.areas(self.lon, self.lat, *np.indices(self.shape, sparse=True))
+            )
+        return self._on_grid(self.cells().area())
+
+    @cached_property
+    def digest(self) -> str:
+        """A hash of the content. Where ranks give only their own cells, it is of the shape alone."""
+        extras = (*(self._centres or (None, None)), self._model_area, self._angle)
+        given = [extra is not None for extra in extras]
+        hasher = xxhash.xxh3_128(repr((self.shape, self.is_rectilinear, given)).encode())
+        if self.held is None:
+            for array in (self.lon, self.lat, self._mask_bits, *extras):
+                hasher.update(b"" if array is None else array.data)
+        return hasher.hexdigest()
+
+    def cells(self, index: ArrayLike | None = None) -> Cells:
+        """The cells with these global indices, sorted and each once. By default, all."""
+        if index is None:
+            chosen = np.arange(self.size) if self.held is None else self.held
+            place: Ints | slice = slice(None)
+            exists = (
+                self.mask.ravel() if self.held is None else self._exists(np.arange(len(chosen)))
+            )
+        else:
+            chosen = _ascending(_indices(index, self.size))
+            place = self._places(chosen)
+            exists = self._exists(place)
+        geometry = slice(None) if self.is_rectilinear else place
+        return Cells(
+            shape=self.shape,
+            index=chosen,
+            mask=exists,
+            lon=self.lon[geometry],
+            lat=self.lat[geometry],
+            lon_centres=None if self._centres is None else self._centres[0][geometry],
+            lat_centres=None if self._centres is None else self._centres[1][geometry],
+            model_area=None if self._model_area is None else self._model_area[place],
+            angle=None if self._angle is None else self._angle[place],
+        )
+
+    def __repr__(self) -> str:
+        return f"<Grid: {'rectilinear' if self.is_rectilinear else 'polygons'}, shape {self.shape}>"
+
+    def _places(self, index: Ints) -> Ints:
+        if self.held is None:
+            return index
+        place, found = locate(self.held, index)
+        if not found.all():
+            raise ConfigError(
+                f"cell {index[~found][0]} is not among the cells given to Grid.polygons. "
+                "Give the corners of every cell that this rank joins with, halo included."
+            )
+        return place
+
+    def _exists(self, place: Ints) -> Bools:
+        if self._mask_bits is None:
+            return np.ones(len(place), bool)
+        return (self._mask_bits[place >> 3] >> (7 - (place & 7)) & 1).astype(bool)
+
+    def _on_grid(self, values: NDArray[Any]) -> NDArray[Any]:
+        if self.held is not None:
+            values, own = np.zeros(self.size, values.dtype), values
+            values[self.held] = own
+        values.flags.writeable = False
+        return values.reshape(self.shape)
+
+
+def _flat(values: NDArray[Any], name: str, shape: tuple[int, ...]) -> NDArray[Any]:
+    if values.shape not in (shape, (math.prod(shape),)):
+        hint = " Transpose it." if values.shape == shape[::-1] else ""
+        raise ConfigError(f"{name} has shape {values.shape}, but the cells have {shape}.{hint}")
+    return values.reshape(-1)
+
+
+def _mask(mask: ArrayLike | None, shape: tuple[int, ...]) -> Bools | None:
+    if mask is None:
+        return None
+    values = _flat(np.asarray(mask.filled(0) if hasattr(mask, "filled") else mask), "mask", shape)
+    if values.dtype.kind not in "biuf" or (values.dtype.kind == "f" and np.isnan(values).any()):
+        raise ConfigError("mask must be booleans, true where a cell exists, with no NaN or text.")
+    return values.astype(bool, copy=False)
+
+
+def _per_cell(values: ArrayLike, name: str, shape: tuple[int, ...], mask: Bools | None) -> Floats:
+    flat = _flat(numbers(values, name), name, shape)
+    if mask is not None:
+        flat[~mask & ~np.isfinite(flat)] = 0
+    if not np.isfinite(flat).all():
+        place = int(np.argmin(np.isfinite(flat)))
+        raise ConfigError(f"{name} is {flat[place]} at unmasked cell {place}. It must be finite.")
+    return flat
+
+
+def _model_area(
+    area: ArrayLike | None, shape: tuple[int, ...], mask: Bools | None
+) -> Floats | None:
+    if area is None:
+        return None
+    flat = _per_cell(area, "model_area", shape, mask)
+    wrong = ((flat <= 0) | (flat > 4.1 * np.pi)) & (True if mask is None else mask)
+    if wrong.any():
+        raise ConfigError(
+            f"model_area is {flat[wrong][0]:g} at unmasked cell {np.argmax(wrong)}. It must be "
+            "positive and in steradians: divide square metres by the model's radius squared."
+        )
+    return flat
+
+
+def _centre_line(values: ArrayLike, between: Floats, name: str) -> Floats:
+    low, high = edges.intervals(between)
+    line = _per_cell(values, f"the centres' {name}", low.shape, None)
+    if name == "longitudes":
+        line -= 360 * np.round((line - edges.middles(between)) / 360)
+    outside = (line < low - edges.SINGLE_PRECISION) | (line > high + edges.SINGLE_PRECISION)
+    if outside.any():
+        at = int(np.argmax(outside))
+        raise ConfigError(
+            f"the centres' {name} must lie between the edges, but [{at}] is {line[at]:g}, "
+            f"outside {low[at]:g} to {high[at]:g}."
+        )
+    return np.clip(line, low, high)
+
+
+def _indices(cells: ArrayLike, size: int) -> Ints:
+    index = np.asarray(cells).ravel()
+    if index.size and index.dtype.kind not in "iu":
+        raise ConfigError(f"cells must be integer global indices, not {index.dtype}.")
+    if index.size and not 0 <= index.min() <= index.max() < size:
+        wrong = index[(index < 0) | (index >= size)][0]
+        raise ConfigError(f"cells include {wrong}, but this grid's run from 0 to {size - 1}.")
+    return index.astype(np.int64)
+
+
+def _ascending(index: Ints) -> Ints:
+    index = np.sort(index)
+    return index[np.diff(index, prepend=-1) > 0]
+
+
+def _holding(
+    given: tuple[int, ...], cells: ArrayLike | None, shape: int | tuple[int, ...] | None
+) -> tuple[tuple[int, ...], Ints | None, Ints | slice]:
+    """The whole grid's shape, the cells that are held, and the order that sorts the given ones."""
+    whole = given if shape is None else tuple(int(length) for length in np.atleast_1d(shape))
+    if cells is None:
+        if math.prod(whole) != math.prod(given) or not math.prod(given):
+            raise ConfigError(
+                f"there are corners for {math.prod(given)} cells of a grid of shape {whole}. "
+                "A rank that gives only its own cells names them with cells= and shape=."
+            )
+        return whole, None, slice(None)
+    if shape is None:
+        raise ConfigError("cells= needs shape=, the shape or size of the whole grid.")
+    index = _indices(_flat(np.asarray(cells), "cells", given), math.prod(whole))
+    held, first = np.unique(index, return_index=True)
+    return whole, held, first

@@ -1,0 +1,79 @@
+"""Weights between two rectilinear grids: a weight along longitude times one along latitude."""
+
+import numpy as np
+
+from gridlink.grids import edges
+from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
+from gridlink.grids.cells import Cells
+from gridlink.regrid.rows import Rows, collect
+
+
+def conservative(source: Cells, target: Cells) -> Rows:
+    return product(along_latitude(source, target), along_longitude(source, target), source, target)
+
+
+def along_latitude(source: Cells, target: Cells) -> Rows:
+    south, north = edges.intervals(target.lat)
+    row, other, low, high = overlaps(*edges.intervals(source.lat), south, north)
+    return collect(len(south), row, other, edges.band(low, high) / edges.band(south, north)[row])
+
+
+def along_longitude(source: Cells, target: Cells) -> Rows:
+    west, east = edges.intervals(target.lon)
+    column, other, low, high = overlaps_round(source.lon, target.lon)
+    return collect(len(west), column, other, (high - low) / (east - west)[column])
+
+
+def overlaps_round(source: Floats, target: Floats) -> tuple[Ints, Ints, Floats, Floats]:
+    """As `overlaps`, for longitude edges: the source's are tried at every turn that may fit."""
+    low, high = edges.source_columns(source)
+    turns = range(
+        int((target.min() - high.max()) // 360), int((target.max() - low.min()) // 360) + 1
+    )
+    found = [overlaps(low + 360 * n, high + 360 * n, *edges.intervals(target)) for n in turns]
+    column, other, begin, end = map(np.concatenate, zip(*found, strict=True))
+    return column, other, begin, end
+
+
+def overlaps(
+    low: Floats, high: Floats, target_low: Floats, target_high: Floats
+) -> tuple[Ints, Ints, Floats, Floats]:
+    """Each overlap's target interval, source interval, beginning and end.
+
+    A source edge within round-off of a target edge is moved onto it, so that no sliver appears and
+    none is lost: equal intervals overlap exactly.
+    """
+    order = np.flatnonzero(high - low > edges.ROUND_OFF)
+    order = order[np.argsort(low[order])]
+    first = np.searchsorted(
+        np.maximum.accumulate(high[order]), target_low + edges.ROUND_OFF, "right"
+    )
+    last = np.searchsorted(low[order], target_high - edges.ROUND_OFF)
+    target, step = spread(np.maximum(last - first, 0))
+    source = order[first[target] + step]
+    begin, end = target_low[target], target_high[target]
+    begin = np.where(low[source] > begin + edges.ROUND_OFF, low[source], begin)
+    end = np.where(high[source] < end - edges.ROUND_OFF, high[source], end)
+    real = end > begin
+    return target[real], source[real], begin[real], end[real]
+
+
+def product(rows: Rows, columns: Rows, source: Cells, target: Cells) -> Rows:
+    """The weights of `target`'s cells from those of its rows and columns, for `source`'s cells."""
+    cell, down, across, index = pairs(rows, columns, source, target)
+    starts = starts_of(np.bincount(cell, minlength=len(target)))
+    return Rows(starts, index, rows.weights[down] * columns.weights[across])
+
+
+def pairs(rows: Rows, columns: Rows, source: Cells, target: Cells) -> tuple[Ints, Ints, Ints, Ints]:
+    """For each weight: its target's place, its entries in `rows` and `columns`, and its source."""
+    row, column = target.rows_and_columns()
+    cell, step = spread(np.diff(rows.starts)[row])
+    down = rows.starts[row[cell]] + step
+    strip, step = spread(np.diff(columns.starts)[column[cell]])
+    across = columns.starts[column[cell]][strip] + step
+    index = (rows.sources[down] * source.shape[1])[strip] + columns.sources[across]
+    if len(source) < source.shape[0] * source.shape[1]:
+        present = locate(source.index, index)[1]
+        strip, across, index = strip[present], across[present], index[present]
+    return cell[strip], down[strip], across, index
