@@ -1,0 +1,16 @@
+from typing import Annotated
+
+import typer
+
+from gridlink.cli.options import Folder
+
+
+def command(
+    component: Annotated[str, typer.Argument(help="The consumer.")], folder: Folder
+) -> None:
+    """End a consumer's subscriptions, so that it no longer holds up its producers."""
+    from gridlink.client import control
+    from gridlink.wire.folder import RunFolder
+
+    control.detach(RunFolder(folder), component)
+    typer.echo(f"Detached {component}.")

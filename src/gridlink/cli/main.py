@@ -1,0 +1,65 @@
+"""The `gridlink` command. Each subcommand is the function `command` of the module of its name."""
+
+import logging
+import os
+import sys
+from importlib import import_module
+from importlib.util import find_spec
+from typing import Annotated
+
+import typer
+
+from gridlink.errors import GridlinkError
+
+COMMANDS = {
+    "Run": ("demo", "check", "run", "up", "down", "broker"),
+    "Watch and steer": ("status", "report", "metrics", "plan", "detach", "drain"),
+    "Components": ("archive", "view", "record", "replay", "stand-in"),
+    "Prepare": ("weights", "config"),
+}
+
+
+def _show_version(asked: bool) -> None:
+    if asked:
+        from importlib.metadata import version
+
+        typer.echo(f"gridlink {version('gridlink')}")
+        raise typer.Exit
+
+
+def _gridlink(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_show_version, help="Print the version.")
+    ] = False,
+) -> None:
+    """Trade gridded fields between separately running parallel simulations."""
+
+
+def build(wanted: str = "") -> typer.Typer:
+    """The application: with the `wanted` command alone if there is one, so that it starts fast."""
+    app = typer.Typer(
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        context_settings={"help_option_names": ["-h", "--help"]},
+    )
+    app.callback()(_gridlink)
+    panels = {name: panel for panel, names in COMMANDS.items() for name in names}
+    for name in [wanted] if wanted in panels else panels:
+        module = f"gridlink.cli.{name.replace('-', '_')}"
+        if find_spec(module):
+            app.command(name, rich_help_panel=panels[name])(import_module(module).command)
+    return app
+
+
+def main() -> None:
+    # Otherwise importing numpy starts a spinning thread for each core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", os.environ.get("OMP_NUM_THREADS", "1"))
+    logging.basicConfig(format="gridlink: %(message)s")
+    logging.getLogger("gridlink.launch").setLevel(logging.INFO)
+    try:
+        build(*sys.argv[1:2])(prog_name="gridlink")
+    except GridlinkError as error:
+        sys.exit(f"{type(error).__name__}: {error}")
+    except OSError as error:
+        sys.exit(f"gridlink: {error}")

@@ -1,0 +1,19 @@
+"""Arguments that several commands share."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+RunFile = Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run file.")]
+Folder = Annotated[Path, typer.Option("--dir", envvar="GRIDLINK_RUN", help="The run's folder.")]
+BrokerCount = Annotated[
+    int | None,
+    typer.Option(
+        min=2, max=2000, help="Brokers on this machine.", show_default="3, or as many as before"
+    ),
+]
+SimulateMachines = Annotated[
+    bool,
+    typer.Option("--simulate-machines", help="Treat each broker as a machine of its own."),
+]

@@ -1,0 +1,22 @@
+import typer
+
+from gridlink.cli.options import BrokerCount, Folder, RunFile, SimulateMachines
+
+
+def command(
+    run_file: RunFile,
+    folder: Folder,
+    brokers: BrokerCount = None,
+    simulate_machines: SimulateMachines = False,
+) -> None:
+    """Start a run's brokers in the background, or those that are missing, and resume its data."""
+    import shlex
+
+    from gridlink.config.runfile import load
+    from gridlink.launch.local import up
+    from gridlink.wire.folder import RunFolder
+
+    run, place = load(run_file), RunFolder(folder)
+    up(run, place, brokers, simulate_machines)
+    typer.echo(f"{len(place.manifest().local)} brokers serve {run.name}. For the models:")
+    typer.echo(f"export GRIDLINK_RUN={shlex.quote(str(place.path))}")

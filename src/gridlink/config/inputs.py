@@ -1,0 +1,149 @@
+"""Reads one input of the run file, and checks it against the output that feeds it."""
+
+from collections.abc import Mapping
+from typing import get_args
+
+from gridlink.config.document import Table, as_name, suggestion
+from gridlink.config.quantities import model_duration, shown
+from gridlink.config.spec import (
+    MAIN_GRID,
+    ComponentSpec,
+    InputSpec,
+    Method,
+    OutputSpec,
+    ReadField,
+    Reduction,
+)
+from gridlink.config.units import same_units
+
+MAX_FIELDS = 1024
+MAX_BEHIND = 1_000_000
+
+
+def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSpec:
+    table.allow(
+        *("from", "fields", "every", "lag", "reduce", "method", "normalize", "max_behind", "grid"),
+        *("weights", "fill", "strays", "areas", "vectors", "budget", "initial", "delivery"),
+    )
+    producer, output_name = _source(table, components)
+    output = components[producer].outputs[output_name]
+    fields = _fields(table, output)
+    return InputSpec(
+        producer=producer,
+        output=output_name,
+        fields=fields,
+        every=_multiple(table, "every", output, least=output.every),
+        lag=_multiple(table, "lag", output, least=0),
+        reduce=table.choice("reduce", get_args(Reduction), "instant"),
+        normalize=table.choice("normalize", ("covered", "cell"), "covered"),
+        max_behind=table.number("max_behind", 4, 1, MAX_BEHIND),
+        grid=table.read("grid", as_name, MAIN_GRID),
+        weights=table.file("weights"),
+        fill=table.choice("fill", ("none", "nearest"), "none"),
+        strays=table.choice("strays", ("drop", "nearest"), "drop"),
+        areas=table.choice("areas", ("geometry", "model"), "geometry"),
+        vectors=_vectors(table, fields, output),
+        budget=table.flag("budget"),
+        initial=table.file("initial"),
+        delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
+    )
+
+
+def _source(table: Table, components: Mapping[str, ComponentSpec]) -> tuple[str, str]:
+    table.require("from", '"COMPONENT.OUTPUT"')
+    source = table.text("from")
+    outputs = [f"{name}.{output}" for name, spec in components.items() for output in spec.outputs]
+    if source not in outputs:
+        table.fail("from", f"there is no output {shown(source)}. {suggestion(source, outputs)}")
+    producer, output = source.split(".")
+    return producer, output
+
+
+def _multiple(table: Table, key: str, output: OutputSpec, least: int) -> int:
+    seconds = table.read(key, model_duration, least)
+    if seconds % output.every or seconds < least:
+        below = seconds - seconds % output.every
+        near = " or ".join(f"{s} s" for s in (below, below + output.every) if s >= least)
+        table.fail(
+            key,
+            f"{seconds} s is not a {'positive ' if seconds < least else ''}multiple of "
+            f"{output.every} s, the period of {table.text('from')}. Use {near}.",
+        )
+    return seconds
+
+
+def _fields(table: Table, output: OutputSpec) -> dict[str, ReadField]:
+    method = table.choice("method", get_args(Method), "conservative")
+    if "fields" not in table:
+        return {name: ReadField(source=name, method=method) for name in output.fields}
+    fields = {
+        name: _field(name, field, table.text("from"), output, method)
+        for name, field in table.named("fields", MAX_FIELDS, shorthand="from")
+    }
+    if not fields:
+        table.fail("fields", "names no field. Leave it out to read them all.")
+    return fields
+
+
+def _field(name: str, table: Table, origin: str, output: OutputSpec, method: Method) -> ReadField:
+    def known(key: str, default: str) -> str:
+        field = table.text(key, default)
+        if field not in output.fields:
+            table.fail(
+                key if key in table else "",
+                f"{origin} has no field {shown(field)}. {suggestion(field, output.fields)}",
+            )
+        return field
+
+    table.allow("from", "method", "units", "weight_by")
+    source = known("from", name)
+    wanted, given = table.text("units"), output.fields[source].units
+    if wanted and not given:
+        table.fail(
+            "units", f'{origin} gives no units for "{source}" to check these against. Add them.'
+        )
+    if wanted and not same_units(wanted, given):
+        table.fail(
+            "units",
+            f'{origin} puts "{source}" in {shown(given)}, not {shown(wanted)}. '
+            "Gridlink does not convert units: convert in one of the models.",
+        )
+    weight_by = known("weight_by", "") if "weight_by" in table else ""
+    if weight_by == source:
+        table.fail("weight_by", "a field cannot be weighted by itself.")
+    if weight_by and output.fields[weight_by].levels not in (0, output.fields[source].levels):
+        table.fail("weight_by", f'"{weight_by}" must have no levels, or as many as "{source}".')
+    method = table.choice("method", get_args(Method), method)
+    return ReadField(source=source, method=method, weight_by=weight_by)
+
+
+def _vectors(
+    table: Table, fields: Mapping[str, ReadField], output: OutputSpec
+) -> tuple[tuple[str, str], ...]:
+    pairs: list[tuple[str, str]] = []
+    match table.values.get("vectors", []):
+        case [str(), str()] as pair:
+            given = [pair]
+        case [*given]:
+            pass
+        case other:
+            given = [other]
+    for pair in given:
+        if not isinstance(pair, list | tuple) or [type(name) for name in pair] != [str, str]:
+            table.fail("vectors", 'must list pairs of fields, as in [["u", "v"]].')
+        for name in pair:
+            if name not in fields:
+                table.fail("vectors", f"no field {shown(name)} is read. {suggestion(name, fields)}")
+            if pair[0] == pair[1] or any(name in earlier for earlier in pairs):
+                table.fail("vectors", f'"{name}" is listed twice.')
+        x, y = fields[pair[0]], fields[pair[1]]
+        x_put, y_put = output.fields[x.source], output.fields[y.source]
+        alike = (x.method, x.weight_by, x_put.levels) == (y.method, y.weight_by, y_put.levels)
+        if not alike or not same_units(x_put.units, y_put.units):
+            table.fail(
+                "vectors",
+                f'"{pair[0]}" and "{pair[1]}" must have the same units, levels, method and '
+                "weight_by to be one vector.",
+            )
+        pairs.append((pair[0], pair[1]))
+    return tuple(pairs)

@@ -1,0 +1,125 @@
+"""Durations, sizes and dates as people write them. Each parser raises ValueError with a remedy."""
+
+import datetime
+import re
+from fractions import Fraction
+
+LONGEST = 1 << 48
+"""Seconds, about nine million years. Sums of a few durations then fit 64 bits."""
+
+_SECONDS = {
+    spelling: seconds
+    for spellings, seconds in [
+        ("ms", Fraction(1, 1000)),
+        ("s sec secs second seconds", Fraction(1)),
+        ("min mins minute minutes", Fraction(60)),
+        ("h hr hrs hour hours", Fraction(3600)),
+        ("d day days", Fraction(86400)),
+        ("w week weeks", Fraction(7 * 86400)),
+    ]
+    for spelling in spellings.split()
+}
+_NUMBER = r"\d{1,20}(?:\.\d{1,9})?"
+_TERM = rf"({_NUMBER})\s*([a-z]+)\s*"
+_ISO = (
+    rf"p(?:({_NUMBER})w)?(?:({_NUMBER})d)?(?:t(?:({_NUMBER})h)?(?:({_NUMBER})m)?(?:({_NUMBER})s)?)?"
+)
+_HOW = 'Give seconds, or text such as "30min", "1h", "1d" or "PT30M".'
+
+CALENDARS = (
+    *("standard", "gregorian", "proleptic_gregorian", "julian"),
+    *("noleap", "365_day", "all_leap", "366_day", "360_day"),
+)
+
+
+def model_duration(value: object) -> int:
+    seconds = _seconds(value)
+    if seconds.denominator != 1:
+        raise ValueError(f"{shown(value)} is not a whole number of seconds, as model time must be.")
+    return int(seconds)
+
+
+def wall_duration(value: object) -> float:
+    return float(_seconds(value))
+
+
+def _seconds(value: object) -> Fraction:
+    if isinstance(value, datetime.timedelta):
+        value = value.total_seconds()
+    if isinstance(value, str):
+        value = _read_duration(value)
+    if isinstance(value, bool) or not isinstance(value, int | float | Fraction):
+        raise ValueError(f"{shown(value)} is not a duration. {_HOW}")
+    if not 0 <= value <= LONGEST:
+        raise ValueError(f"a duration must be between 0 and {LONGEST} seconds.")
+    return Fraction(value)
+
+
+def _read_duration(original: str) -> Fraction:
+    text = original.strip().lower()
+    if re.fullmatch(_NUMBER, text):
+        return Fraction(text)
+    if (iso := re.fullmatch(_ISO, text)) and iso.lastindex:
+        parts = zip(iso.groups(), ("w", "d", "h", "min", "s"), strict=True)
+        terms = [(number, unit) for number, unit in parts if number]
+    else:
+        terms = re.findall(_TERM, text) if re.fullmatch(f"(?:{_TERM})+", text) else []
+    if terms and all(unit in _SECONDS for _, unit in terms):
+        return sum((Fraction(number) * _SECONDS[unit] for number, unit in terms), Fraction())
+    if any(unit == "m" for _, unit in terms):
+        raise ValueError(f'in {shown(original)}, "m" may be minutes or months. Write "min".')
+    if re.fullmatch(r"p\d+[ym].*|\d+\s*(mo|y)[a-z]*", text):
+        raise ValueError(f"{shown(original)} has no fixed length. Give it in days.")
+    if text.startswith("-"):
+        raise ValueError(f"{shown(original)} is negative, and a duration cannot be.")
+    raise ValueError(f"{shown(original)} is not a duration. {_HOW}")
+
+
+def duration_text(seconds: int) -> str:
+    """The shortest exact spelling with one unit."""
+    for unit in ("d", "h", "min"):
+        if seconds and seconds % _SECONDS[unit] == 0:
+            return f"{seconds // _SECONDS[unit]}{unit}"
+    return f"{seconds}s"
+
+
+def size(value: object) -> int:
+    """Bytes. `GB` is decimal; `GiB` and, as in Slurm, a bare `G` are binary."""
+    match = re.fullmatch(rf"({_NUMBER})\s*(?:([kmgt])(ib?|b)?|b)?", str(value).strip().lower())
+    if not match:
+        raise ValueError(f'{shown(value)} is not a size. Give bytes, or text such as "2GiB".')
+    number, prefix, suffix = match.groups()
+    power = "kmgt".index(prefix) + 1 if prefix else 0
+    count = int(Fraction(number) * (1000 if suffix == "b" else 1024) ** power)
+    if not 0 < count < 1 << 60:
+        raise ValueError(f"{shown(value)} must be at least one byte, and under an exbibyte.")
+    return count
+
+
+def date(value: object, calendar: str) -> str:
+    """A date that exists in the calendar, as `YYYY-MM-DD hh:mm:ss`."""
+    import cftime
+
+    match = re.fullmatch(
+        r"(\d{1,6})-(\d\d?)-(\d\d?)"
+        r"(?:[ T](\d\d?):(\d\d)(?::(\d\d)(?:\.0+)?)?)? ?(?:Z|UTC|\+00:?00)?",
+        str(value).strip(),
+    )
+    if not match:
+        raise ValueError(
+            f'{shown(value)} is not a date in the form "2030-01-31" or "2030-01-31 06:00:00" (UTC).'
+        )
+    year, month, day, hour, minute, second = (int(part or 0) for part in match.groups())
+    try:
+        cftime.datetime(year, month, day, hour, minute, second, calendar=calendar)
+    except ValueError:
+        raise ValueError(f"{shown(value)} does not exist in the {calendar} calendar.") from None
+    return f"{year:04}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}"
+
+
+def shown(value: object) -> str:
+    """A value for a message: short, on one line, and quoted if it is text."""
+    text = str(value).lower() if isinstance(value, bool) else str(value)
+    text = "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text[:81])
+    text = text if len(text) <= 80 else text[:77] + "..."
+    return f'"{text}"' if isinstance(value, str) else text

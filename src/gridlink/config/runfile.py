@@ -1,0 +1,190 @@
+"""Reads a run file into a checked `RunSpec`."""
+
+import os
+import re
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from msgspec import ValidationError, convert
+from msgspec.structs import replace
+
+from gridlink.config import quantities
+from gridlink.config.cycles import find_cycle
+from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text, suggestion
+from gridlink.config.inputs import MAX_FIELDS, read_input
+from gridlink.config.quantities import model_duration, shown, wall_duration
+from gridlink.config.spec import (
+    MAIN_GRID,
+    ComponentSpec,
+    FieldSpec,
+    GridSource,
+    OutputSpec,
+    RunSpec,
+)
+from gridlink.errors import ConfigError
+
+MAX_COMPONENTS = 256
+MAX_PER_COMPONENT = 128
+"""Of outputs, of inputs and of grids."""
+MAX_RANKS = 1_000_000
+MAX_LEVELS = 10_000
+
+
+def load(path: str | os.PathLike[str]) -> RunSpec:
+    try:
+        with open(path, encoding="utf-8-sig") as file:
+            text = file.read(MAX_BYTES + 1)
+    except OSError as error:
+        raise ConfigError(f"Cannot read the run file {path}: {error.strerror}.") from None
+    except UnicodeDecodeError as error:
+        raise ConfigError(f"{path} is not UTF-8 text ({error}). Save it as UTF-8.") from None
+    return parse(text, path)
+
+
+def parse(text: str, origin: str | os.PathLike[str] = "run.toml") -> RunSpec:
+    """`origin` is the file's path: errors name it, and relative paths begin in its folder."""
+    root = Document(str(origin), Path(origin).absolute().parent, text).root()
+    root.allow("run", "timeouts", "storage", "components")
+    run, timeouts, storage = root.table("run"), root.table("timeouts"), root.table("storage")
+    run.allow("name", "start", "calendar")
+    timeouts.allow("lost", "stalled")
+    storage.allow("memory", "durability")
+    default = RunSpec(components={})
+    calendar = run.choice("calendar", quantities.CALENDARS, default.calendar)
+    return RunSpec(
+        name=run.read("name", _run_name, default.name),
+        start=run.read("start", lambda value: quantities.date(value, calendar), default.start),
+        calendar=calendar,
+        lost=timeouts.read("lost", _timeout, default.lost),
+        stalled=timeouts.read("stalled", _timeout, default.stalled),
+        memory=storage.read("memory", quantities.size, default.memory),
+        durability=storage.choice("durability", ("auto", "memory", "disk"), default.durability),
+        components=_components(root),
+    )
+
+
+def guest(
+    run: RunSpec, name: str, ranks: int, inputs: Mapping[str, Mapping[str, Any]]
+) -> ComponentSpec:
+    """A consumer that is not in the run file. Its inputs have the run file's keys."""
+    values = {"name": name, "ranks": ranks, "inputs": inputs}
+    table = Table(Document(f"attach({shown(name)})", Path.cwd()), (), values)
+    if table.read("name", as_name, "") in run.components:
+        table.fail("name", "the run file has a component of this name. Join it, or pick another.")
+    spec = _with_inputs(ComponentSpec(ranks=_ranks(table)), table, run.components)
+    if not spec.inputs:
+        table.fail("inputs", 'give at least one, as in {"sea": {"from": "ocean.surface"}}.')
+    return spec
+
+
+def _components(root: Table) -> dict[str, ComponentSpec]:
+    tables = dict(root.named("components", MAX_COMPONENTS))
+    if not tables:
+        root.fail("", "the run has no components. Add a table such as [components.ocean].")
+    producers = {name: _without_inputs(table) for name, table in tables.items()}
+    components = {name: _with_inputs(producers[name], tables[name], producers) for name in tables}
+    if cycle := find_cycle(components):
+        coupling, message = cycle
+        tables[coupling.consumer].table("inputs").table(coupling.name).fail("lag", message)
+    return components
+
+
+def _without_inputs(table: Table) -> ComponentSpec:
+    table.allow(
+        "ranks", "command", "checkpoint_every", "replay", "grid", "grids", "outputs", "inputs"
+    )
+    grids = {name: _grid(grid) for name, grid in table.named("grids", MAX_PER_COMPONENT, "file")}
+    if "grid" in table:
+        grids[MAIN_GRID] = _grid(table.table("grid", "file"))
+    return ComponentSpec(
+        ranks=_ranks(table),
+        command=table.text("command"),
+        checkpoint_every=table.read("checkpoint_every", _period, 0),
+        replay=table.choice("replay", ("exact", "keep-first"), "exact"),
+        grids=grids,
+        outputs={name: _output(t) for name, t in table.named("outputs", MAX_PER_COMPONENT)},
+    )
+
+
+def _with_inputs(
+    spec: ComponentSpec, table: Table, producers: Mapping[str, ComponentSpec]
+) -> ComponentSpec:
+    inputs = {}
+    for name, entry in table.named("inputs", MAX_PER_COMPONENT, shorthand="from"):
+        if name in spec.outputs:
+            entry.fail("", "an output of this component has the same name. Rename one of them.")
+        inputs[name] = read_input(entry, producers)
+    used = {entry.grid for entry in inputs.values()} | {o.grid for o in spec.outputs.values()}
+    for name in spec.grids:
+        if name != MAIN_GRID and name not in used:
+            hint = suggestion(name, sorted(used - {*spec.grids, MAIN_GRID}))
+            table.table("grids").fail(
+                name,
+                f'no input or output has grid = "{name}". '
+                + (hint if hint.endswith("?") else "Add that to one, or remove this grid."),
+            )
+    return replace(spec, inputs=inputs)
+
+
+def _ranks(table: Table) -> int:
+    table.require("ranks", "4")
+    return table.number("ranks", 1, 1, MAX_RANKS)
+
+
+def _grid(table: Table) -> GridSource:
+    """Any key but `file` is an option of `Grid.from_file`, which checks it."""
+    table.require("file", '"grid.nc"')
+    options = {key: value for key, value in table.values.items() if key != "file"}
+    for key in options:
+        if key.endswith("_file"):
+            options[key] = table.file(key)
+    try:
+        return convert({"file": table.file("file"), "options": options}, GridSource)
+    except ValidationError:
+        table.fail("", "a grid's options are text, numbers, true, false or lists of whole numbers.")
+
+
+def _output(table: Table) -> OutputSpec:
+    table.allow("every", "fields", "grid")
+    table.require("every", '"30min"')
+    fields = {name: _field(field) for name, field in table.named("fields", MAX_FIELDS, "units")}
+    if not fields:
+        table.fail("", 'has no fields. Add them, as in fields.sst = { units = "K" }.')
+    return OutputSpec(
+        every=table.read("every", _period, 0),
+        fields=fields,
+        grid=table.read("grid", as_name, MAIN_GRID),
+    )
+
+
+def _field(table: Table) -> FieldSpec:
+    table.allow("units", "dtype", "levels", "standard_name", "long_name")
+    return FieldSpec(
+        units=table.text("units"),
+        dtype=table.choice("dtype", ("float64", "float32"), "float64"),
+        levels=table.number("levels", 0, 0, MAX_LEVELS),
+        standard_name=table.text("standard_name"),
+        long_name=table.text("long_name"),
+    )
+
+
+def _run_name(value: object) -> str:
+    name = as_text(value)
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", name):
+        raise ValueError(
+            f'{shown(name)} cannot name a run. Use 1 to 64 ASCII letters, digits, "_", "-" and ".".'
+        )
+    return name
+
+
+def _period(value: object) -> int:
+    if seconds := model_duration(value):
+        return seconds
+    raise ValueError("must be at least one second.")
+
+
+def _timeout(value: object) -> float:
+    if seconds := wall_duration(value):
+        return seconds
+    raise ValueError("must be longer than zero.")

@@ -1,0 +1,187 @@
+"""Starts and stops a run's brokers on this machine."""
+
+import logging
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Collection
+from contextlib import suppress
+
+import psutil
+
+from gridlink.client import control
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError, GridlinkError, Timeout
+from gridlink.launch import claims
+from gridlink.launch.logs import tail
+from gridlink.launch.resume import refuse_memory_only, resumed
+from gridlink.wire.folder import Manifest, RunFolder, write_whole
+
+log = logging.getLogger(__name__)
+
+START_TIMEOUT = 120.0
+"""Beyond `timeouts.lost`, which a cold start may spend waiting for a holder."""
+STOP_TIMEOUT = 60.0
+
+
+def up(
+    run: RunSpec, folder: RunFolder, brokers: int | None = None, simulate_machines: bool = False
+) -> None:
+    """Start the brokers that are missing, and return when all serve.
+
+    `brokers` is 3 by default, or as many as the folder had.
+    """
+    with claims.turn(folder) as turn:
+        manifest = local_manifest(run, folder, brokers, simulate_machines)
+        folder.create(manifest)
+        folder.stopped_file.unlink(missing_ok=True)
+        running = claims.running(folder)
+        missing = [name for name in manifest.local if name not in running]
+
+        def check() -> None:
+            for name in missing:
+                if claims.holder(folder, name) is None:
+                    path = folder.log_file(name)
+                    raise GridlinkError(f"Broker {name} did not start. From {path}:\n{tail(path)}")
+
+        try:
+            _fork(folder, missing, turn)
+            await_brokers(folder, manifest.local, START_TIMEOUT + run.lost, check)
+        except BaseException:
+            if not running:
+                _end(claims.processes(folder).values())
+            raise
+
+
+def revive(folder: RunFolder) -> None:
+    """Start the brokers that crashed, unless the run was stopped. Does not wait for them."""
+    with claims.turn(folder) as turn:
+        if not folder.stopped_file.exists():
+            _fork(folder, [b for b in folder.manifest().local if claims.crashed(folder, b)], turn)
+
+
+def down(folder: RunFolder) -> None:
+    """Have the brokers write what they hold to disk, and leave none of them running here."""
+    manifest = folder.manifest()
+    with claims.turn(folder):
+        processes = claims.processes(folder)
+        _signal(processes.values(), signal.SIGCONT)
+        may_lead = manifest.seeds or set(manifest.local[:3]) & set(processes)
+        if may_lead and (processes or not folder.stopped_file.exists()):
+            try:
+                control.stop(folder, timeout=STOP_TIMEOUT)
+            except GridlinkError as error:
+                log.warning("%s Stopping this machine's brokers one by one.", error)
+        write_whole(folder.stopped_file, b"")
+        _end(processes.values())
+
+
+def local_manifest(
+    run: RunSpec, folder: RunFolder, brokers: int | None, simulate_machines: bool
+) -> Manifest:
+    before = folder.manifest() if folder.manifest_file.exists() else None
+    if before and before.seeds and (claims.running(folder) or not folder.store_file.exists()):
+        raise ConfigError(
+            f"{folder.path} belongs to a run on several machines. Start its brokers as before."
+        )
+    had = len(before.local or folder.cards()) if before else 0
+    count = brokers or had or 3
+    if count < 2:
+        raise ConfigError("A run needs at least two brokers, for two copies of each piece.")
+    if count < had:
+        raise ConfigError(
+            f"{folder.path} holds the data of {had} brokers, so it cannot resume with {count}. "
+            "Leave out --brokers."
+        )
+    if before and simulate_machines and not before.simulated and claims.running(folder):
+        raise ConfigError("Stop the run with `gridlink down` before adding --simulate-machines.")
+    simulated = simulate_machines or bool(before and before.simulated)
+    if not simulated:
+        refuse_memory_only(run)
+    names = [f"b{index}" for index in range(count)]
+    return Manifest(run=resumed(run, folder), local=names, simulated=simulated)
+
+
+def await_brokers(
+    folder: RunFolder, names: Collection[str], timeout: float, check: Callable[[], None]
+) -> None:
+    """Wait until the coordinator has the present life of each. `check` raises to give up."""
+    deadline = time.monotonic() + timeout
+    waiting = list(names)
+    while True:
+        check()
+        with suppress(Timeout):
+            serving = {
+                b.name: b.pid for b in control.status(folder, 1).brokers if b.state != "down"
+            }
+            waiting = [name for name in names if not _serves(folder, name, serving.get(name))]
+        if not waiting:
+            return
+        if time.monotonic() > deadline:
+            raise Timeout(
+                f"Not serving after {timeout:.0f} s: {', '.join(waiting[:10])}. "
+                f"See {folder.log_file(waiting[0])}."
+            )
+        time.sleep(0.05)
+
+
+def _serves(folder: RunFolder, name: str, reported_pid: int | None) -> bool:
+    return reported_pid is not None and claims.holder(folder, name) in (reported_pid, 0)
+
+
+def _fork(folder: RunFolder, names: list[str], turn: int) -> None:
+    """The nursery shares our turn, so that nobody looks for its brokers before they exist."""
+    if not names:
+        return
+    nursery = subprocess.run(
+        [sys.executable, "-P", "-m", "gridlink.launch.nursery", folder.path, str(turn)],
+        input=" ".join(names),
+        text=True,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        env=os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
+        pass_fds=[turn],
+        start_new_session=True,
+        check=False,
+    )
+    if nursery.returncode:
+        raise GridlinkError(f"Cannot start the brokers:\n{nursery.stdout}")
+
+
+def _end(brokers: Collection[psutil.Process]) -> None:
+    family = list(brokers)
+    if family:
+        parents = {broker.pid for broker in brokers}
+        family += [p for p in psutil.process_iter(["ppid"]) if p.info["ppid"] in parents]
+    _signal(brokers, signal.SIGTERM)
+    for broker in _outliving(brokers, STOP_TIMEOUT):
+        log.warning("Killing process %d, which did not stop in %.0f s.", broker.pid, STOP_TIMEOUT)
+    _signal(family, signal.SIGKILL)
+    if stuck := _outliving(family, STOP_TIMEOUT):
+        raise GridlinkError(f"Process {stuck[0].pid} survives SIGKILL. Is its disk hanging?")
+    psutil.wait_procs(family, timeout=2)  # for init to collect them, which not every init does
+
+
+def _signal(processes: Collection[psutil.Process], number: int) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def _outliving(processes: Collection[psutil.Process], timeout: float) -> list[psutil.Process]:
+    deadline = time.monotonic() + timeout
+    while (alive := list(filter(is_alive, processes))) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return alive
+
+
+def is_alive(process: psutil.Process) -> bool:
+    """A main thread is a zombie while the other threads, and so the files and locks, remain."""
+    try:
+        return process.is_running() and (
+            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+        )
+    except psutil.NoSuchProcess:
+        return False

@@ -1,0 +1,28 @@
+"""The log files of brokers and ranks."""
+
+import logging
+import os
+from pathlib import Path
+
+
+def log_as_broker() -> None:
+    """Send this process's log to its standard error, with times."""
+    logging.basicConfig(
+        level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s", force=True
+    )
+
+
+def open_log(path: Path) -> int:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+
+def tail(path: Path, start: int = 0, lines: int = 25) -> str:
+    """The last lines written after the offset `start`, indented."""
+    try:
+        with open(path, "rb") as file:
+            file.seek(max(start, file.seek(0, os.SEEK_END) - 16384))
+            text = file.read().decode(errors="replace")
+    except FileNotFoundError:
+        return ""
+    return "\n".join(f"    {line}" for line in text.rstrip().splitlines()[-lines:])

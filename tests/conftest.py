@@ -1,0 +1,36 @@
+import os
+from contextlib import ExitStack
+
+import pytest
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+pytest.register_assert_rewrite("tests.harness")
+
+
+@pytest.fixture(autouse=True)
+def _outside_any_run(monkeypatch):
+    """Tests behave the same inside a batch job or a shell that has joined a run."""
+    for name in list(os.environ):
+        if name.startswith("SLURM_") or name in (
+            "GRIDLINK_RUN",
+            "GRIDLINK_RANK",
+            "GRIDLINK_BROKER",
+        ):
+            monkeypatch.delenv(name)
+
+
+@pytest.fixture
+def start_run(tmp_path):
+    """`start_run(text, brokers=3, simulate_machines=True, up=True)` gives a `harness.Run`."""
+    from tests.harness import Run
+
+    runs = []
+    with ExitStack() as cleanup:
+
+        def start(text, *, up=True, **options):
+            run = Run(tmp_path / f"run{len(runs)}", text, **options)
+            runs.append(run)
+            cleanup.callback(run.close)
+            return run.up() if up else run
+
+        yield start

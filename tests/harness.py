@@ -1,0 +1,253 @@
+"""A real run for tests: brokers and ranks as processes, faults by pid, and nothing left behind.
+
+    def test_a_read_returns_the_put(start_run):
+        run = start_run(RUN_FILE_TEXT, brokers=3)
+
+        def ocean(rank):
+            with gridlink.join("ocean", grid=GRID) as link:
+                link.put("surface", 0, {"sst": sst})
+
+        ranks = run.spawn_all("ocean", ocean)
+        with run.join("atmosphere", grid=GRID) as link:
+            frame = link.get("sea", 0)
+        results(ranks)
+
+Rank functions travel by cloudpickle to a fresh interpreter, so closures work, and what they return
+or raise comes back.
+"""
+
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import time
+import traceback
+from contextlib import suppress
+from pathlib import Path
+
+import cloudpickle
+import psutil
+
+import gridlink
+from gridlink.config.runfile import load
+from gridlink.wire.folder import RunFolder
+
+PATIENCE = 120
+"""Seconds before a wait is called a hang. It is no speed limit."""
+
+REPOSITORY = Path(__file__).parents[1]
+
+
+def wait_until(condition, timeout=PATIENCE):
+    """The first true value of `condition()`."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"still false after {timeout} s"
+        time.sleep(0.05)
+    return value
+
+
+def results(ranks, timeout=PATIENCE):
+    return [rank.result(timeout) for rank in ranks]
+
+
+def gridlink_command(*arguments):
+    return [sys.executable, "-m", "gridlink", *map(str, arguments)]
+
+
+def cli(*arguments, **options):
+    """Run the `gridlink` command to its end."""
+    return subprocess.run(
+        gridlink_command(*arguments), capture_output=True, text=True, timeout=PATIENCE, **options
+    )
+
+
+class Process:
+    """A rank or other program, in a process group of its own, with its output in a file."""
+
+    def __init__(self, command, stem, env, cwd):
+        self.log_file = stem.with_suffix(".log")
+        self.outcome_file = stem.with_suffix(".outcome")
+        with open(self.log_file, "wb") as log:
+            self.popen = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=env,
+                cwd=cwd,
+                start_new_session=True,
+            )
+        self.pid = self.popen.pid
+
+    @property
+    def output(self):
+        return self.log_file.read_text(errors="replace")
+
+    @property
+    def alive(self):
+        return self.popen.poll() is None
+
+    def wait(self, timeout=PATIENCE):
+        """Its exit status."""
+        return self.popen.wait(timeout)
+
+    def result(self, timeout=PATIENCE):
+        """What a function returned, or a program's output. Raises what the function raised."""
+        status = self.wait(timeout)
+        if not self.outcome_file.exists():
+            assert status == 0, f"exit status {status}:\n{self.output}"
+            return self.output
+        value, error = pickle.loads(self.outcome_file.read_bytes())
+        if error:
+            error.add_note(self.output)
+            raise error
+        return value
+
+    def signal(self, number):
+        if self.alive:
+            with suppress(ProcessLookupError):
+                os.killpg(self.pid, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        self.wait()
+
+    def pause(self):
+        self.signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.signal(signal.SIGCONT)
+
+
+class Run:
+    """A run file and a run folder under `path`. Nothing runs before `up`."""
+
+    def __init__(self, path, text, brokers=3, simulate_machines=True):
+        self.path = Path(path)
+        self.path.mkdir(parents=True, exist_ok=True)
+        self.file = self.path / "run.toml"
+        self.file.write_text(text)
+        self.spec = load(self.file)
+        self.dir = self.path / "run"
+        self.folder = RunFolder(self.dir)
+        self.brokers = brokers
+        self.simulate_machines = simulate_machines
+        self.processes = []
+
+    def up(self):
+        """Also restarts dead brokers, and resumes after `down`."""
+        from gridlink.launch.local import up
+
+        up(self.spec, self.folder, self.brokers, self.simulate_machines)
+        return self
+
+    def down(self):
+        from gridlink.launch.local import down
+
+        down(self.folder)
+
+    def status(self):
+        from gridlink.client.control import status
+
+        return status(self.folder, timeout=PATIENCE)
+
+    def holders(self, component, rank=0):
+        """The names of the rank's two holders, once it has two."""
+
+        def both():
+            ranks = (r for r in self.status().ranks if (r.component, r.rank) == (component, rank))
+            return next((r.holders for r in ranks if len(r.holders) == 2), None)
+
+        return wait_until(both)
+
+    def join(self, component, rank=0, **options):
+        """A link in the test's own process."""
+        return gridlink.join(component, rank=rank, run=self.dir, **options)
+
+    def start(self, command, rank=None, broker=None, env=None):
+        """Any program, with the run, and the rank and broker if given, in its environment."""
+        given = {"GRIDLINK_RUN": self.dir, "GRIDLINK_RANK": rank, "GRIDLINK_BROKER": broker}
+        env = {
+            **os.environ,
+            "OMP_NUM_THREADS": "1",
+            "PYTHONUNBUFFERED": "1",
+            "PYTHONPATH": str(REPOSITORY),
+            **{key: str(value) for key, value in given.items() if value is not None},
+            **(env or {}),
+        }
+        self.processes.append(Process(command, self._next_stem(), env, self.path))
+        return self.processes[-1]
+
+    def script(self, text, *arguments, **options):
+        """Python source as a process."""
+        return self.start([sys.executable, "-c", text, *map(str, arguments)], **options)
+
+    def spawn(self, function, *arguments, **options):
+        """`function(*arguments)` as a process. The options are those of `start`."""
+        if module := sys.modules.get(function.__module__):
+            cloudpickle.register_pickle_by_value(module)
+        call = self._next_stem().with_suffix(".call")
+        call.write_bytes(cloudpickle.dumps((function, arguments)))
+        return self.start([sys.executable, "-m", "tests.harness", call], **options)
+
+    def spawn_all(self, component, function, *arguments):
+        """`function(rank, *arguments)` for each of the component's ranks."""
+        ranks = range(self.spec.components[component].ranks)
+        return [self.spawn(function, rank, *arguments, rank=rank) for rank in ranks]
+
+    def broker_processes(self):
+        from gridlink.launch.claims import processes
+
+        return processes(self.folder)
+
+    def kill_broker(self, *names):
+        from gridlink.launch.local import is_alive
+
+        victims = list(map(self.broker_processes().__getitem__, names))
+        for victim in victims:
+            with suppress(psutil.NoSuchProcess):
+                victim.kill()
+        wait_until(lambda: not any(map(is_alive, victims)))
+
+    def pause_broker(self, name):
+        self.broker_processes()[name].suspend()
+
+    def resume_broker(self, name):
+        self.broker_processes()[name].resume()
+
+    def close(self):
+        """Kill everything, and print the logs, which pytest shows if the test failed."""
+        for process in self.processes:
+            if process.alive:
+                with suppress(psutil.NoSuchProcess):
+                    descendants = psutil.Process(process.pid).children(recursive=True)
+                    process.kill()
+                    for descendant in descendants:
+                        with suppress(psutil.NoSuchProcess):
+                            descendant.kill()
+        while names := list(self.broker_processes()):
+            with suppress(KeyError):
+                self.kill_broker(*names)
+        for log in sorted([*self.path.glob("*.log"), *self.dir.glob("logs/*.log")]):
+            if text := log.read_text(errors="replace"):
+                print(f"--- {log}\n{text[-4000:]}")
+
+    def _next_stem(self):
+        return self.path / f"process-{len(self.processes)}"
+
+
+def _call(path):
+    function, arguments = pickle.loads(path.read_bytes())
+    try:
+        outcome = function(*arguments), None
+    except Exception as error:
+        traceback.print_exc()
+        outcome = None, error
+    path.with_suffix(".outcome").write_bytes(cloudpickle.dumps(outcome))
+    sys.exit(1 if outcome[1] else 0)
+
+
+if __name__ == "__main__":
+    _call(Path(sys.argv[1]))
