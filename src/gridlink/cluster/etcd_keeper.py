@@ -1,0 +1,195 @@
+"""The process that looks after one seed's etcd member, for one life of that member.
+
+It is apart from the broker so that the broker's load never delays etcd's heartbeats. It reports to
+the broker on standard output, and ends when etcd does; the broker then starts another.
+"""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import signal
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from gridlink.cluster.etcd_credentials import seed_login
+from gridlink.cluster.etcd_gateway import Gateway, Json, first_value
+from gridlink.cluster.etcd_process import EtcdProcess, die_with, peer_url
+from gridlink.cluster.etcd_relay import Address, Relay
+from gridlink.cluster.etcd_roll import SEEDS, Answer, Mark, Move, decide, explain, partners
+from gridlink.cluster.store import StoreUnavailable
+from gridlink.errors import ConfigError
+
+HISTORY_KEY = b"history"
+POLL = 0.1
+MARK_EVERY = 1.0
+LEFT_OUT_LIMIT = 20.0
+"""Seconds that a member may fail to serve while the others do, before it is replaced."""
+
+
+class Orders(Struct, kw_only=True):
+    program: str
+    folder: str
+    seeds: list[str]
+    relays: list[Address]
+    index: int
+    listen: str
+    broker_pid: int
+
+    def urls(self) -> list[str]:
+        return [f"https://{f'[{h}]' if ':' in h else h}:{port}" for h, port in self.relays]
+
+
+class Report(Struct):
+    text: str
+    serious: bool = False
+    established: bool = False
+    """Two seeds' disks are marked, so that no new cluster can form over what is written now."""
+
+
+class Keeper:
+    def __init__(self, orders: Orders) -> None:
+        self._orders = orders
+        login = seed_login(Path(orders.folder))
+        self._etcd = EtcdProcess(orders.program, Path(orders.folder), orders.index)
+        self._relay = Relay(orders.relays, orders.index, login, self._etcd.answer)
+        urls = orders.urls()
+        self._own = Gateway([urls.pop(orders.index)], login)
+        self._others = Gateway(urls, login)
+        self._established = False
+
+    def run(self) -> None:
+        self._relay.start(self._orders.listen)
+        try:
+            self._start()
+            self._watch()
+        finally:
+            self._etcd.stop()
+
+    def _start(self) -> None:
+        first_partner = None
+        while True:
+            me, others = self._etcd.answer(), self._call_roll()
+            if sum(other.running for other in others) == SEEDS - 1:
+                with contextlib.suppress(StoreUnavailable):
+                    return self._rejoin(me)
+            now = time.monotonic()
+            if partners(me, others):
+                first_partner = first_partner or now
+            move = decide(me, others, now - (first_partner or now))
+            if move is not Move.WAIT:
+                self._tell("resuming from disk" if me.has_log else "forming a new cluster")
+                return self._etcd.start(range(SEEDS), joining=move is Move.RESUME)
+            reason = explain(me, others, self._orders.seeds)
+            self._tell(reason, serious=reason.startswith("cannot"))
+            time.sleep(POLL)
+
+    def _rejoin(self, me: Answer) -> None:
+        """Come back as a new member: nothing tells a good disk from one that forgot its votes."""
+        quorum = _read_mark(self._others)
+        if old := self._find_self():
+            self._others.call("cluster/member/remove", {"ID": old["ID"]})
+        # Only now is the disk of no more use to the others.
+        if me.mark and me.mark.history != quorum.history:
+            aside = self._etcd.set_aside()
+            self._tell(f"the other seeds never shared this disk's state; kept {aside}", True)
+        self._etcd.erase()
+        learner = {"peerURLs": [peer_url(self._orders.index)], "isLearner": True}
+        self._others.call("cluster/member/add", learner)
+        self._etcd.mark(Mark(quorum.history, 0))
+        self._etcd.start(range(SEEDS), joining=True)
+        self._tell("rejoining as a learner")
+
+    def _watch(self) -> None:
+        left_out_since = None
+        while not (obituary := self._etcd.obituary()):
+            if self._serves():
+                left_out_since = None
+                if not self._established:
+                    self._call_roll()
+                self._tell("serving" if self._established else "forming a new cluster")
+                time.sleep(MARK_EVERY if self._established else POLL)
+                continue
+            try:
+                _read_mark(self._others)
+            except StoreUnavailable:
+                left_out_since = None
+                self._tell("no quorum: two of the three seeds must run and reach each other")
+                continue
+            left_out_since = left_out_since or time.monotonic()
+            if time.monotonic() - left_out_since > LEFT_OUT_LIMIT:
+                return self._tell("the others serve without this member; replacing it", True)
+            # etcd refuses this until the learner has caught up.
+            with contextlib.suppress(StoreUnavailable):
+                if (member := self._find_self()) and member.get("isLearner"):
+                    self._others.call("cluster/member/promote", {"ID": member["ID"]}, 0.5)
+        self._tell(obituary, serious=True)
+
+    def _serves(self) -> bool:
+        """Whether this member votes in a quorum. If so, mark its disk with how far it has come."""
+        try:
+            mark = _read_mark(self._own, 0.5)
+        except StoreUnavailable:
+            return False
+        if mark != self._etcd.answer().mark:
+            self._etcd.mark(mark)
+        return True
+
+    def _find_self(self) -> Json | None:
+        members: list[Json] = self._others.call("cluster/member/list", {})["members"]
+        url = peer_url(self._orders.index)
+        return next((member for member in members if url in member["peerURLs"]), None)
+
+    def _call_roll(self) -> list[Answer]:
+        others = self._relay.call_roll()
+        if not self._established and sum(bool(s.mark) for s in (self._etcd.answer(), *others)) > 1:
+            self._established = True
+        return others
+
+    def _tell(self, text: str, serious: bool = False) -> None:
+        tell(Report(text, serious, self._established))
+
+
+def _read_mark(gateway: Gateway, timeout: float = 1.0) -> Mark:
+    """A linearizable read, so it succeeds only through a voting member that has a quorum."""
+    while True:
+        found = gateway.call("kv/range", {"key": HISTORY_KEY}, timeout)
+        if history := first_value(found):
+            return Mark(history.hex(), int(found["header"]["revision"]))
+        christening = {
+            "compare": [{"key": HISTORY_KEY, "target": "CREATE", "create_revision": 0}],
+            "success": [{"request_put": {"key": HISTORY_KEY, "value": secrets.token_bytes(8)}}],
+        }
+        gateway.call("kv/txn", christening, timeout)
+
+
+def tell(report: Report) -> None:
+    os.write(sys.stdout.fileno(), msgspec.json.encode(report) + b"\n")
+
+
+def main() -> None:
+    orders = msgspec.json.decode(sys.argv[1], type=Orders)
+    die_with(orders.broker_pid)
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: sys.exit(0))
+    try:
+        os.chdir(orders.folder)
+        with open("lock", "w") as lock:
+            fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            Keeper(orders).run()
+    except BlockingIOError:
+        tell(Report(f"another broker is using {orders.folder}", serious=True))
+    except (OSError, ConfigError) as error:
+        tell(Report(f"cannot run: {error}", serious=True))
+    finally:
+        # The relay's thread is in mid-conversation, and has nothing to finish.
+        if not isinstance(sys.exception(), Exception):
+            os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,125 @@
+"""One etcd process and its disk."""
+
+import ctypes
+import os
+import platform
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from gridlink.cluster.etcd_relay import CLIENT_SOCKET, peer_socket
+from gridlink.cluster.etcd_roll import Answer, Mark
+from gridlink.wire.folder import write_whole
+
+SETTINGS = {
+    # A lost leader is replaced in 0.4 to 0.8 s, and a member that was cut off deposes nobody.
+    "heartbeat-interval": "40",
+    "election-timeout": "400",
+    "pre-vote": "true",
+    # The check delays each change by 5 s. Ours only remove a stopped member, or add a learner.
+    "strict-reconfig-check": "false",
+    # Nobody reads history.
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "10s",
+    "snapshot-count": "1000",
+    "max-snapshots": "2",
+    "max-wals": "2",
+    "max-request-bytes": str(10 << 20),
+    "logger": "zap",
+    "log-level": "error",
+}
+
+_PR_SET_PDEATHSIG = 1
+_prctl = ctypes.CDLL(None).prctl
+
+
+def die_with(parent: int) -> None:
+    """Have the kernel kill this process when the thread that started it ends."""
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def peer_url(index: int) -> str:
+    return f"unix://{peer_socket(index)}"
+
+
+class EtcdProcess:
+    def __init__(self, program: str, folder: Path, index: int) -> None:
+        self._program = program
+        self._folder = folder
+        self._index = index
+        self._disk = folder / "disk"
+        self._mark_file = self._disk / "mark.json"
+        self._log_file = folder / "etcd.log"
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def answer(self) -> Answer:
+        has_log = any(self._disk.glob("member/wal/*.wal"))
+        try:
+            mark = msgspec.json.decode(self._mark_file.read_bytes(), type=Mark)
+        except FileNotFoundError:
+            mark = None
+        except msgspec.DecodeError:
+            mark = Mark(history="damaged", revision=0)
+        return Answer(self._index, self._process is not None, has_log, mark if has_log else None)
+
+    def mark(self, mark: Mark) -> None:
+        self._disk.mkdir(mode=0o700, exist_ok=True)
+        write_whole(self._mark_file, msgspec.json.encode(mark))
+
+    def erase(self) -> None:
+        """Empty the disk, in a way that a crash cannot leave half done."""
+        rubbish = self._folder / "erased"
+        shutil.rmtree(rubbish, ignore_errors=True)
+        if self._disk.exists():
+            shutil.rmtree(self._disk.rename(rubbish))
+
+    def set_aside(self) -> Path:
+        return self._disk.rename(self._folder / f"disk-{os.urandom(4).hex()}")
+
+    def start(self, members: Iterable[int], *, joining: bool) -> None:
+        """Start etcd. If its disk has a log, it takes the members from that instead."""
+        settings = SETTINGS | {
+            "name": f"seed{self._index}",
+            "data-dir": self._disk.name,
+            "listen-client-urls": f"unix://{CLIENT_SOCKET}",
+            "advertise-client-urls": f"unix://{CLIENT_SOCKET}",
+            "listen-peer-urls": peer_url(self._index),
+            "initial-advertise-peer-urls": peer_url(self._index),
+            "initial-cluster": ",".join(f"seed{index}={peer_url(index)}" for index in members),
+            "initial-cluster-state": "existing" if joining else "new",
+        }
+        for name in (CLIENT_SOCKET, peer_socket(self._index)):
+            (self._folder / name).unlink(missing_ok=True)
+        # etcd obeys ETCD_* variables, so it inherits none. Version 3.4 wants this one on Arm.
+        environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+        with self._log_file.open("wb") as log:
+            self._process = subprocess.Popen(
+                [self._program, *(f"--{name}={value}" for name, value in settings.items())],
+                cwd=self._folder,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                preexec_fn=partial(die_with, os.getpid()),
+            )
+
+    def obituary(self) -> str | None:
+        """Why etcd ended, if it has."""
+        if self._process is None or self._process.poll() is None:
+            return None
+        said = self._log_file.read_text(errors="replace").strip().partition("\n")[0][:400]
+        return f"etcd ended with status {self._process.returncode}. {said}"
+
+    def stop(self) -> None:
+        # etcd is made to be killed, and asked nicely it waits seconds for peers that have gone.
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            self._process = None

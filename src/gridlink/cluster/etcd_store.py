@@ -1,0 +1,94 @@
+"""The store of a run on several machines.
+
+A swap may reach etcd twice, or long after its caller gave up, from the queue of a member that was
+frozen. Each swap therefore replaces one stamp key, and applies only if that key is still as it was
+just before. So it applies at most once, and never after a later swap.
+"""
+
+import base64
+import hashlib
+import secrets
+import time
+from collections.abc import Mapping, Sequence
+
+from gridlink.cluster.etcd_gateway import TIMEOUT, Gateway, Json, Login, first_value
+from gridlink.cluster.store import MAX_WRITES, StoreUnavailable
+
+__all__ = ["EtcdStore", "Login", "run_prefix"]
+
+STAMP_BYTES = 8
+STAMPS_KEPT = 32 * STAMP_BYTES
+
+
+def run_prefix(token: str) -> str:
+    """Where a run keeps its keys in an etcd that it shares. It does not give away the token."""
+    return "gridlink/" + hashlib.sha256(f"etcd prefix {token}".encode()).hexdigest()[:16]
+
+
+class EtcdStore:
+    def __init__(self, endpoints: Sequence[str], prefix: str, login: Login | None = None) -> None:
+        self._gateway = Gateway(endpoints, login or Login())
+        self._keys = f"{prefix}/keys/".encode()
+        self._stamp_key = f"{prefix}/stamps".encode()
+
+    def get(self, key: str) -> bytes | None:
+        return first_value(self._gateway.call("kv/range", {"key": self._keys + key.encode()}))
+
+    def read_all(self) -> dict[str, bytes]:
+        everything = {"key": self._keys, "range_end": self._keys[:-1] + b"0"}  # "0" follows "/"
+        return {
+            base64.b64decode(pair["key"]).removeprefix(self._keys).decode(): base64.b64decode(
+                pair.get("value", "")
+            )
+            for pair in self._gateway.call("kv/range", everything).get("kvs", [])
+        }
+
+    def swap(self, guard: str, expected: bytes | None, writes: Mapping[str, bytes]) -> bool:
+        if len(writes) > MAX_WRITES:
+            raise ValueError(f"A swap takes at most {MAX_WRITES} keys, not {len(writes)}.")
+        deadline = time.monotonic() + TIMEOUT
+        puts = [_put(self._keys + key.encode(), value) for key, value in writes.items()]
+        reads = [
+            {"request_range": {"key": key}}
+            for key in (self._keys + guard.encode(), self._stamp_key)
+        ]
+        held, stamps = _values(self._gateway.call("kv/txn", {"success": reads}))
+        while held == expected:
+            # The key holds the latest stamps, oldest first, so a doubled swap can find its own.
+            stamp = secrets.token_bytes(STAMP_BYTES)
+            before = stamps or b""
+            transaction = {
+                "compare": [_holds(self._stamp_key, stamps)],
+                "success": [*puts, _put(self._stamp_key, (before + stamp)[-STAMPS_KEPT:])],
+                "failure": reads,
+            }
+            reply = self._gateway.call("kv/txn", transaction, deadline - time.monotonic())
+            if reply.get("succeeded"):
+                return True
+            held, stamps = _values(reply)
+            after = stamps or b""
+            if stamp in after:
+                return True
+            nothing_forgotten = len(after) < STAMPS_KEPT or (
+                before and before[-STAMP_BYTES:] in after
+            )
+            if not nothing_forgotten:
+                raise StoreUnavailable("etcd: too many swaps overtook this one to tell its fate")
+        return False
+
+    def close(self) -> None:
+        self._gateway.close()
+
+
+def _put(key: bytes, value: bytes) -> Json:
+    return {"request_put": {"key": key, "value": value}}
+
+
+def _holds(key: bytes, value: bytes | None) -> Json:
+    if value is None:
+        return {"key": key, "target": "CREATE", "create_revision": 0}
+    return {"key": key, "target": "VALUE", "value": value}
+
+
+def _values(reply: Json) -> list[bytes | None]:
+    return [first_value(response["response_range"]) for response in reply["responses"]]
