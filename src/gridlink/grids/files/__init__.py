@@ -1,0 +1,105 @@
+"""Grids from the files that modellers already have: one module for each format."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from pathlib import Path
+from typing import Protocol
+
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.files import cf, esmf, fms, maps, mpas, oasis, scrip, ugrid
+from gridlink.grids.files.angles import read_angle
+from gridlink.grids.files.assemble import assemble
+from gridlink.grids.files.coordinates import Survey
+from gridlink.grids.files.masks import named_mask
+from gridlink.grids.files.netcdf import File, listing, open_file
+from gridlink.grids.files.options import Format, Options, parse_options
+from gridlink.grids.files.outline import Outline
+from gridlink.grids.files.units import steradians
+from gridlink.grids.files.values import cell_dimensions, on_cells
+from gridlink.grids.grid import Grid
+
+__all__ = ["read_grid"]
+
+
+class Reader(Protocol):
+    @property
+    def OPTIONS(self) -> tuple[str, ...]:
+        """Those of `_CHOICES` that this format takes."""
+
+    def recognises(self, file: File) -> bool: ...
+
+    def read(self, file: File, options: Options) -> Outline: ...
+
+
+_READERS: dict[Format, Reader] = {
+    "map": maps,
+    "scrip": scrip,
+    "esmf": esmf,
+    "mpas": mpas,
+    "ugrid": ugrid,
+    "fms": fms,
+    "oasis": oasis,
+    "cf": cf,
+}
+"""The first to recognise a file reads it."""
+
+_CHOICES = ("grid", "variable", "lon", "lat", "bounds")
+
+
+def read_grid(path: str | os.PathLike[str], **given: object) -> Grid:
+    """The grid in a file, or a ConfigError that says what is wrong or unclear."""
+    options = parse_options(given)
+    with open_file(_entry(Path(path))) as file:
+        kind = options.format or next(k for k, r in _READERS.items() if r.recognises(file))
+        for name in _CHOICES:
+            if name in given and name not in _READERS[kind].OPTIONS:
+                raise file.error(f'the option {name} does not apply to the format "{kind}".')
+        outline = _READERS[kind].read(file, options)
+        if options.mask is not False and not options.own_mask:
+            outline.mask = _mask(file, options, outline)
+        if options.area is not False and not options.own_area:
+            outline.area = _area(file, options, outline)
+        return assemble(file, options, outline, read_angle(file, options, outline))
+
+
+def _entry(path: Path) -> Path:
+    """The file itself, or the one that stands for a folder's grid set."""
+    if not os.path.isdir(path):
+        return path
+    found = [*path.glob(oasis.GRIDS), *path.glob("*mosaic.nc")]
+    if len(found) != 1:
+        raise ConfigError(
+            f"{path}: a folder must hold either an OASIS {oasis.GRIDS} or one FMS *mosaic.nc. "
+            "Name the grid's file instead."
+        )
+    return found[0]
+
+
+@contextmanager
+def _variable(file: File, path: str, name: str | bool, option: str) -> Iterator[tuple[File, str]]:
+    """The file and the variable that a pair of options such as mask_file and mask name."""
+    with open_file(path) if path else nullcontext(file) as source:
+        if not isinstance(name, str):
+            fields = Survey(source).data
+            if len(fields) != 1:
+                raise source.error(f'choose with {option} = "NAME", out of {listing(fields)}.')
+            name = fields[0]
+        yield source, name
+
+
+def _mask(file: File, options: Options, outline: Outline) -> Bools:
+    wanted = options.variable if options.variable_masks else options.mask
+    with _variable(file, options.mask_file, wanted, "mask") as (source, name):
+        dimensions = cell_dimensions(source, name, outline, same_file=source is file)
+        return named_mask(source, options, name, dimensions)
+
+
+def _area(file: File, options: Options, outline: Outline) -> Floats:
+    with _variable(file, options.area_file, options.area, "area") as (source, name):
+        values = on_cells(source, name, outline, same_file=source is file)
+        area = steradians(source, options, name, values)
+        if area is None:
+            raise source.error(f'"{name}" is in "{source.text(name, "units")}", not an area.')
+        return area

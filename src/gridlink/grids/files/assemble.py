@@ -1,0 +1,79 @@
+"""From what a reader found to a Grid."""
+
+from typing import Any
+
+import numpy as np
+
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.files.netcdf import File
+from gridlink.grids.files.options import Options
+from gridlink.grids.files.outline import LonLat, Outline
+from gridlink.grids.files.units import on_sphere
+from gridlink.grids.grid import Grid
+
+MAX_CORNERS = 64
+
+
+def assemble(file: File, options: Options, outline: Outline, angle: Floats | None) -> Grid:
+    mask = np.ones(outline.size, bool) if outline.mask is None else outline.mask.ravel()
+    if not mask.any():
+        raise file.error("every cell is masked. Check the mask options, or give mask = false.")
+    area = None if outline.area is None else np.nan_to_num(outline.area.ravel())
+    if options.own_area and area is not None and not ((area > 0) & (area < 13))[mask].all():
+        area = None  # writers that do not know the areas leave them zero
+    extras: dict[str, Any] = {
+        "model_area": area,
+        "angle": None if angle is None else angle.ravel(),
+    }
+    if outline.corners is not None:
+        lon, lat = (c.reshape(*outline.shape, -1) for c in _corners(file, outline.corners, mask))
+        make, extras["centres"] = Grid.polygons, _centres(outline.centres, mask)
+    else:
+        assert outline.edges is not None and outline.centres is not None
+        lon, lat = outline.edges
+        make = Grid.rectilinear  # type: ignore[assignment]
+        extras["centres"] = outline.centres[0][0], outline.centres[1][:, 0].clip(-90, 90)
+    try:
+        return make(lon, lat, mask, **extras)
+    except ConfigError as error:
+        raise file.error(str(error)) from None
+
+
+def _corners(file: File, corners: LonLat, mask: Bools) -> LonLat:
+    """Corners with each unused slot filled by its neighbour, and with zeros for lost cells."""
+    lon, lat = corners
+    usable = on_sphere(lon, lat)
+    if (wrong := ~usable & ~np.isnan(lon + lat) & mask[:, None]).any():
+        cell, slot = np.argwhere(wrong)[0]
+        raise file.error(
+            f"cell {cell} has a corner at longitude {lon[cell, slot]:g}, latitude "
+            f"{lat[cell, slot]:g} degrees. Check the option units and the file's _FillValue, or "
+            "mask the cell."
+        )
+    counts = usable.sum(axis=1)
+    if (wrong := (counts < 3) & mask).any():
+        raise file.error(
+            f"{wrong.sum():,} unmasked cells have fewer than three known corners; the first is "
+            f'cell {wrong.argmax()}. Mask them with mask = "NAME", or use a file with all corners.'
+        )
+    most = max(3, int(counts.max()))
+    if most > MAX_CORNERS:
+        raise file.error(f"cell {counts.argmax()} has {most} corners; the limit is {MAX_CORNERS}.")
+    if not usable.all():
+        order = np.argsort(~usable, axis=1, kind="stable")
+        slots = np.take_along_axis(order, np.minimum(np.arange(most), counts[:, None] - 1), axis=1)
+        lon, lat = (np.take_along_axis(values, slots, axis=1) for values in (lon, lat))
+        lon[counts < 3] = lat[counts < 3] = 0
+    return lon, lat.clip(-90, 90)
+
+
+def _centres(centres: LonLat | None, mask: Bools) -> LonLat | None:
+    """The file's centres, if it has one for every cell that exists."""
+    if centres is None:
+        return None
+    lon, lat = centres[0].ravel(), centres[1].ravel()
+    usable = on_sphere(lon, lat)
+    if not usable[mask].all() or not (lon.any() or lat.any()):
+        return None
+    return np.where(usable, lon, 0), np.where(usable, lat.clip(-90, 90), 0)

@@ -1,0 +1,150 @@
+"""Which variables of a CF file are the longitude and latitude of the wanted grid."""
+
+import re
+from dataclasses import dataclass, field
+
+from gridlink.grids.files.netcdf import File, listing
+from gridlink.grids.files.options import Options
+from gridlink.grids.files.units import spelling
+
+_BOUNDS_SUFFIXES = ("_bnds", "_bounds", "_vertices", "_b")
+
+_SIGNS = {
+    "longitude": (r"degrees?(e|east)", r"(nav_|x|geo)?(lon|long|longitude)s?|rlon"),
+    "latitude": (r"degrees?(n|north)", r"(nav_|x|geo)?(lat|latitude)s?|rlat"),
+}
+"""The units and the names that give a coordinate away."""
+
+
+@dataclass
+class Coordinates:
+    lon: str
+    lat: str
+    dimensions: tuple[str, ...]
+    """Those of the grid, rows first."""
+    variables: list[str] = field(default_factory=list)
+    """The data that lies on it."""
+
+
+def space_dimensions(file: File, name: str) -> tuple[str, ...]:
+    return tuple(d for d in file.dimensions(name) if not file.is_time(d))
+
+
+def bounds_of(file: File, name: str) -> str:
+    """The variable that holds a coordinate's bounds, or empty."""
+    named = (file.text(name, "bounds"), file.text(name, "edges"))
+    usual = (name + suffix for suffix in _BOUNDS_SUFFIXES)
+    return next((other for other in (*named, *usual) if other in file and other != name), "")
+
+
+def is_rotated(file: File, name: str) -> bool:
+    return file.text(name, "standard_name").startswith("grid_l") or name in ("rlon", "rlat")
+
+
+class Survey:
+    """The coordinates and the data variables of a file."""
+
+    def __init__(self, file: File) -> None:
+        self.file = file
+        numeric = [name for name in file.names if file.is_numeric(name) and file.shape(name)]
+        bounds = {bounds_of(file, name) for name in numeric}
+        self.dimensions = {n: space_dimensions(file, n) for n in numeric if n not in bounds}
+        self.lons = [name for name in self.dimensions if self._is(name, "longitude")]
+        self.lats = [name for name in self.dimensions if self._is(name, "latitude")]
+        described = {c for name in numeric for c in file.text(name, "coordinates").split()}
+        described.update(self.lons, self.lats, *map(file.dimensions, numeric))
+        self.data = [name for name in self.dimensions if name not in described]
+
+    def pair(self, lon: str, lat: str) -> Coordinates | None:
+        """The grid that two variables span, if they span one."""
+        x, y = space_dimensions(self.file, lon), space_dimensions(self.file, lat)
+        if len(x) == len(y) == 1 and x != y:
+            return Coordinates(lon, lat, y + x)
+        if x and sorted(x) == sorted(y) and len(set(x)) == len(x):
+            return Coordinates(lon, lat, x)
+        return None
+
+    def grids_of(self, variable: str | None) -> list[Coordinates]:
+        """The grids that a variable may lie on; for None, all those that the coordinates span."""
+        lons, lats = (self._candidates(names, variable) for names in (self.lons, self.lats))
+        if len(lons) * len(lats) > 10_000:
+            raise self.file.error("there are too many coordinates. Give the options lon and lat.")
+        pairs = [pair for lon in lons for lat in lats if (pair := self.pair(lon, lat))]
+        pairs = [p for p in pairs if is_rotated(self.file, p.lon) == is_rotated(self.file, p.lat)]
+        # Next to two-dimensional coordinates, axes in degrees are only nominal.
+        rank = max((len(self.dimensions[pair.lon]) for pair in pairs), default=0)
+        return [pair for pair in pairs if len(self.dimensions[pair.lon]) == rank]
+
+    def choose(self, options: Options) -> Coordinates:
+        """The one grid that the file and the options mean."""
+        file = self.file
+        if options.lon:
+            chosen = self.pair(options.lon, options.lat)
+            if chosen is None:
+                raise file.error(f'"{options.lon}" and "{options.lat}" do not span a grid.')
+            spanned = set(chosen.dimensions)
+            chosen.variables = [
+                name
+                for name in ([options.variable] if options.variable else self.data)
+                if spanned <= set(file.dimensions(name)) and name not in (chosen.lon, chosen.lat)
+            ]
+            return chosen
+
+        used: dict[tuple[str, str], Coordinates] = {}
+        for name in [options.variable] if options.variable else self.data:
+            for grid in self.grids_of(name):
+                used.setdefault((grid.lon, grid.lat), grid).variables.append(name)
+        grids = list(used.values()) if used or options.variable else self.grids_of(None)
+        if len(grids) == 1:
+            return grids[0]
+        if not grids:
+            subject = f' for "{options.variable}"' if options.variable else ""
+            raise file.error(
+                f"found no longitude and latitude{subject}, and no grid in another known format. "
+                f'Name them with lon = "NAME", lat = "NAME", out of {listing(file.names, 16)}.'
+            )
+        return _unstaggered(grids) or self._refuse(grids)
+
+    def _refuse(self, grids: list[Coordinates]) -> Coordinates:
+        choices = "; ".join(
+            f'lon = "{grid.lon}", lat = "{grid.lat}"'
+            + (f" (for {listing(grid.variables, 2)})" if grid.variables else "")
+            for grid in grids[:6]
+        )
+        raise self.file.error(
+            f'there are {len(grids)} grids: {choices}. Choose one with variable = "NAME", or with '
+            "lon and lat."
+        )
+
+    def _candidates(self, names: list[str], variable: str | None) -> list[str]:
+        if variable is None:
+            return names
+        spanned = set(self.file.dimensions(variable))
+        names = [name for name in names if set(self.dimensions[name]) <= spanned]
+        listed = self.file.text(variable, "coordinates").split()
+        true = [name for name in names if name in listed and not is_rotated(self.file, name)]
+        return true or names
+
+    def _is(self, name: str, kind: str) -> bool:
+        units, names = _SIGNS[kind]
+        standard = self.file.text(name, "standard_name").lower()
+        if not self.dimensions[name] or standard.startswith("projection_"):
+            return False
+        if standard.endswith(("longitude", "latitude")):
+            return standard.endswith(kind)
+        return bool(
+            re.fullmatch(units, spelling(self.file, name)) or re.fullmatch(names, name.lower())
+        )
+
+
+def _unstaggered(grids: list[Coordinates]) -> Coordinates | None:
+    """Of an Arakawa C grid's three, the cells: they share one dimension with each set of faces."""
+    if len(grids) != 3 or len({grid.dimensions for grid in grids}) != 3:
+        return None
+    for grid in grids:
+        faces = [other for other in grids if other is not grid]
+        shared = [set(grid.dimensions) & set(other.dimensions) for other in faces]
+        is_hub = [len(names) for names in shared] == [1, 1] and shared[0] != shared[1]
+        if is_hub and all(len(grid.variables) >= len(other.variables) > 0 for other in faces):
+            return grid
+    return None

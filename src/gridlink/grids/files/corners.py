@@ -1,0 +1,149 @@
+"""Cell boundaries for files that give only centres, and one-dimensional bounds made into edges."""
+
+import numpy as np
+
+from gridlink.grids.arrays import Floats
+from gridlink.grids.edges import SINGLE_PRECISION
+from gridlink.grids.files.netcdf import File
+from gridlink.grids.files.outline import LonLat, Outline, quadrilaterals
+from gridlink.grids.files.units import on_sphere
+from gridlink.grids.polygons import vectors
+
+_ROUNDING = 0.02
+"""The share of a cell's width by which two edges may differ and be the same edge."""
+
+_POLAR_GAP = 0.4
+"""A global grid that ends within this share of a row of a pole reaches it (Gaussian: 0.27)."""
+
+
+def to_degrees(vectors: Floats) -> LonLat:
+    x, y, z = np.moveaxis(vectors, -1, 0)
+    return np.degrees(np.arctan2(y, x)), np.degrees(np.arctan2(z, np.hypot(x, y)))
+
+
+def axis_edges(file: File, name: str, centres: Floats, bounds: Floats | None, lon: bool) -> Floats:
+    """The edges along one axis, from its bounds (n, 2) or else half way between its centres."""
+    if np.isnan(centres).any() or (bounds is not None and np.isnan(bounds).any()):
+        raise file.error(f'the axis "{name}" or its bounds have missing values.')
+    if lon and not _is_monotonic(centres):
+        centres = np.unwrap(centres, period=360)
+    if not _is_monotonic(centres):
+        raise file.error(f'the axis "{name}" neither rises nor falls all the way.')
+    if not lon and not on_sphere(np.zeros(1), centres).all():
+        raise file.error(
+            f'"{name}" holds a latitude of {centres[abs(centres).argmax()]:g} degrees. Check the '
+            "options lon, lat and units."
+        )
+    if bounds is not None:
+        edges = _join(file, name, centres, bounds, lon)
+    elif centres.size > 1:
+        padded = np.pad(centres, 1, "reflect", reflect_type="odd")
+        edges = (padded[:-1] + padded[1:]) / 2
+    else:
+        raise file.error(f'the axis "{name}" has one point and no bounds, so it has no width.')
+    return _close_ring(edges) if lon else edges.clip(-90, 90)
+
+
+def rectilinear_edges(
+    file: File,
+    names: tuple[str, str],
+    centres: LonLat,
+    bounds: tuple[Floats | None, Floats | None] = (None, None),
+) -> LonLat:
+    lon = axis_edges(file, names[0], centres[0], bounds[0], lon=True)
+    lat = axis_edges(file, names[1], centres[1], bounds[1], lon=False)
+    if bounds[1] is None and abs(lon[-1] - lon[0]) > 360 - 1e-9:
+        for end, inner in ((0, 1), (-1, -2)):
+            pole = np.copysign(90, lat[end] - lat[inner])
+            if abs(pole - lat[end]) < _POLAR_GAP * abs(lat[end] - lat[inner]):
+                lat[end] = pole
+    return lon, lat
+
+
+def rectilinear(
+    file: File,
+    names: tuple[str, str],
+    centres: LonLat,
+    bounds: tuple[Floats | None, Floats | None] = (None, None),
+) -> Outline:
+    """The grid of two one-dimensional axes."""
+    shape = (centres[1].size, centres[0].size)
+    file.check_cells(shape[0] * shape[1])
+    lon, lat = np.broadcast_arrays(centres[0], centres[1][:, None])
+    return Outline(shape, edges=rectilinear_edges(file, names, centres, bounds), centres=(lon, lat))
+
+
+def from_centres(file: File, names: tuple[str, str], centres: LonLat) -> Outline:
+    """The grid whose corners lie amid each four neighbouring centres."""
+    lon, lat = centres
+    if lon.ndim != 2 or min(lon.shape) < 2:
+        raise file.error(
+            f'"{names[0]}" and "{names[1]}" are a list of points with no corners, which does not '
+            "say where the cells are. Use a file with cell bounds, such as the model's grid file."
+        )
+    if (lon == lon[0]).all() and (lat == lat[:, :1]).all():
+        return rectilinear(file, names, (lon[0], lat[:, 0]))
+
+    known = on_sphere(lon, lat)
+    for blank in (0, -1):  # what NEMO writes where no process runs
+        if np.count_nonzero(blanked := (lon == blank) & (lat == blank)) > 2:
+            known &= ~blanked
+    points = np.where(known[..., None], vectors(lon, lat), np.nan)
+    points = _extend(_extend(points).swapaxes(0, 1)).swapaxes(0, 1)
+    nodes = to_degrees((points[:-1, :-1] + points[:-1, 1:]) + (points[1:, :-1] + points[1:, 1:]))
+    corners = quadrilaterals(nodes[0]), quadrilaterals(nodes[1])
+    corners[0][np.isnan(corners[0]).any(axis=1)] = np.nan
+    return Outline(lon.shape, corners=corners, centres=centres)
+
+
+def _extend(points: Floats) -> Floats:
+    """Add a row at both ends: the far side's if the rows form a ring, else a step further on."""
+
+    def distance(a: int, b: int) -> Floats:
+        return np.asarray(np.linalg.norm(points[a] - points[b], axis=-1))
+
+    step = np.maximum(distance(0, 1), distance(-1, -2))
+    rows = len(points)
+    for repeated in (3, 2, 1) if rows > 6 else ():
+        if np.nanmedian(np.append(distance(0, -repeated) / step, np.inf)) < _ROUNDING:
+            return points[[-repeated - 1, *range(rows), repeated]]
+    if rows > 3 and np.nanmedian(np.append(distance(0, -1) / step, np.inf)) < 1.5:
+        return points[[-1, *range(rows), 0]]
+    ends, inner = points[[0, -1]], points[[1, -2]]
+    beyond = 2 * (ends * inner).sum(axis=-1, keepdims=True) * ends - inner
+    return np.concatenate([beyond[:1], points, beyond[1:]])
+
+
+def _is_monotonic(values: Floats) -> bool:
+    steps = np.diff(values)
+    return bool((steps > 0).all() or (steps < 0).all())
+
+
+def _join(file: File, name: str, centres: Floats, bounds: Floats, lon: bool) -> Floats:
+    if lon and centres.size > 1:
+        bounds = bounds - 360 * np.round((bounds - centres[:, None]) / 360)
+    elif lon and not bounds.min() <= centres[0] <= bounds.max():
+        bounds = centres[0] + (bounds - centres[0] + 180) % 360 - 180
+    start, end = np.sort(bounds, axis=1).T[:: 1 if centres[-1] >= centres[0] else -1]
+    width = abs(end - start)
+    apart = abs(start[1:] - end[:-1]) > _ROUNDING * np.minimum(width[1:], width[:-1])
+    astray = abs(centres - (start + end) / 2) > width / 2 + SINGLE_PRECISION
+    if apart.any() or astray.any():
+        cell = apart.argmax() if apart.any() else astray.argmax()
+        fault = "does not end where the next begins" if apart.any() else "is not round its centre"
+        raise file.error(
+            f'by the bounds of "{name}", cell {cell} ({start[cell]:g} to {end[cell]:g}) {fault}. '
+            "Give bounds = false to put the edges half way between the centres."
+        )
+    return np.append(start, end[-1])
+
+
+def _close_ring(edges: Floats) -> Floats:
+    """Make edges that come round again, but for rounding, do so exactly."""
+    turn = np.copysign(360, edges[-1] - edges[0])
+    ring = int(abs(edges - edges[0] - turn).argmin())
+    if ring:
+        again, first = edges[ring:], edges[: edges.size - ring] + turn
+        if abs(again - first).max() <= _ROUNDING * abs(np.diff(edges)).min():
+            again[:] = first
+    return edges

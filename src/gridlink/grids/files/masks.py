@@ -1,0 +1,131 @@
+"""Masks that come from a variable: the one that the options name, or the data's missing values."""
+
+import itertools
+import re
+
+import numpy as np
+
+from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.files.netcdf import File
+from gridlink.grids.files.options import Options
+from gridlink.grids.files.values import arranged
+
+_MOST_VARIABLES = 32
+"""How many of a file's data variables are compared for their missing values."""
+
+_MASK_NAMES = r"([itk]_?|grid_i?)?mask|mask_rho|wet"
+
+
+def named_mask(file: File, options: Options, name: str, dimensions: tuple[str, ...]) -> Bools:
+    """The cells that exist, by a variable and the options' rule."""
+    levels = {d: n for d, n in _other_sizes(file, name, dimensions).items() if not file.is_time(d)}
+    level = options.mask_level
+    if level is not None and (len(levels) > 1 or level >= max(levels.values(), default=1)):
+        raise file.error(f'"{name}", of shape {file.shape(name)}, has no level {level}.')
+    if level is None and levels and options.has_mask_rule:
+        raise file.error(f'"{name}" has levels. Choose one with mask_level; 0 is the first.')
+    ends = _end_levels(levels) if level is None else [dict.fromkeys(levels, level)]
+    masks = [
+        _apply_rule(file, options, name, arranged(file, name, dimensions, at, valid_range=True))
+        for at in ends
+    ]
+    return np.asarray(np.any(masks, axis=0))
+
+
+def implied_mask(
+    file: File, options: Options, variables: list[str], dimensions: tuple[str, ...]
+) -> Bools | None:
+    """The cells where the data is not missing, if all the data agrees about them."""
+    mask, witness, moving = None, "", ""
+    for name in variables[:_MOST_VARIABLES]:
+        if 0 in file.shape(name):
+            continue
+        present = _present(file, name, dimensions, last_time=False)
+        if present.all() and (_is_area(file, name) or _is_mask(file, name)):
+            continue
+        if not present.any():
+            continue
+        may_move = not present.all() and _has_times(file, name, dimensions)
+        if may_move and (present != _present(file, name, dimensions, last_time=True)).any():
+            moving = name
+        elif mask is None:
+            mask, witness = present, name
+        elif (present != mask).any():
+            raise file.error(
+                f'the mask is unclear: "{witness}" has values in {mask.sum():,} cells and '
+                f'"{name}" in {present.sum():,}. Choose with variable = "NAME", or give '
+                "mask = false."
+            )
+    if mask is None and moving:
+        raise file.error(
+            f'the cells where "{moving}" is missing change with time, so they may not be a mask. '
+            f'Give mask = "{moving}" to take those of its first time, or mask = false.'
+        )
+    if mask is not None and not mask.all():
+        return mask
+    for name in variables:
+        if _is_mask(file, name) and (arranged(file, name, dimensions) == 0).any():
+            raise file.error(
+                f'"{name}" looks like a mask, but CF does not say which way round. Give mask = '
+                f'"{name}" if 1 marks the cells that exist, with mask_keep = 0 if 0 does; or give '
+                "mask = false."
+            )
+    return None
+
+
+def _apply_rule(file: File, options: Options, name: str, values: Floats) -> Bools:
+    mask = ~np.isnan(values)
+    if options.has_mask_rule:
+        if options.mask_keep is not None:
+            mask &= np.isin(values, options.mask_keep)
+        if options.mask_drop is not None:
+            mask &= ~np.isin(values, options.mask_drop)
+        if options.mask_above is not None:
+            mask &= values > options.mask_above
+        if options.mask_below is not None:
+            mask &= values < options.mask_below
+        return mask
+    if _is_area(file, name):
+        return values > 0
+    if np.isin(values[mask], (0, 1)).all():
+        return np.asarray(values == (0 if name.endswith(".msk") else 1))
+    is_classes = file.dtype(name).kind != "f" and file.attribute(name, "scale_factor") is None
+    if mask.all() or is_classes:
+        raise file.error(
+            f'"{name}" holds values from {np.nanmin(values):g} to {np.nanmax(values):g}. Say which '
+            "mark the cells that exist, with mask_keep, mask_drop, mask_above or mask_below."
+        )
+    return mask
+
+
+def _is_area(file: File, name: str) -> bool:
+    return file.text(name, "standard_name") == "cell_area" or name.startswith("areacell")
+
+
+def _is_mask(file: File, name: str) -> bool:
+    is_sea = file.text(name, "standard_name") == "sea_binary_mask"
+    return is_sea or bool(re.fullmatch(_MASK_NAMES, name.lower()))
+
+
+def _other_sizes(file: File, name: str, dimensions: tuple[str, ...]) -> dict[str, int]:
+    return {d: n for d, n in file.sizes(name).items() if d not in dimensions and n > 1}
+
+
+def _has_times(file: File, name: str, dimensions: tuple[str, ...]) -> bool:
+    return any(map(file.is_time, _other_sizes(file, name, dimensions)))
+
+
+def _end_levels(levels: dict[str, int]) -> list[dict[str, int]]:
+    """The surface is the first level or the last."""
+    ends = itertools.product(*((0, n - 1) for n in levels.values()))
+    return [dict(zip(levels, end, strict=True)) for end in itertools.islice(ends, 8)]
+
+
+def _present(file: File, name: str, dimensions: tuple[str, ...], last_time: bool) -> Bools:
+    others = _other_sizes(file, name, dimensions)
+    times = {d: n - 1 if last_time else 0 for d, n in others.items() if file.is_time(d)}
+    present = []
+    for level in _end_levels({d: n for d, n in others.items() if d not in times}):
+        values = arranged(file, name, dimensions, times | level, valid_range=True)
+        present.append(values > 0 if _is_area(file, name) else ~np.isnan(values))
+    return np.asarray(np.any(present, axis=0))

@@ -1,0 +1,256 @@
+"""A netCDF file, read with suspicion: every failure is a ConfigError that names the file."""
+
+import difflib
+import math
+import os
+import re
+import threading
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.files import classic
+
+MAX_CELLS = 50_000_000
+MAX_VALUES = 300_000_000
+"""The most values read from one variable."""
+MAX_TEXT = 1_000_000
+
+_LIBRARY = threading.RLock()
+"""The netCDF library is not thread-safe, and its wrapper releases the GIL."""
+
+_LIBRARY_ERRORS = (OSError, RuntimeError, ValueError, TypeError, AttributeError, LookupError)
+
+
+def listing(names: Iterable[str], most: int = 8) -> str:
+    """Names for a message."""
+    quoted = [f'"{name}"' for name in names]
+    return ", ".join(quoted[:most]) + (", …" if len(quoted) > most else "")
+
+
+def suggestion(name: str, names: Iterable[str]) -> str:
+    """A sentence that offers the nearest of `names`, or else all of them."""
+    names = list(names)
+    near = difflib.get_close_matches(name, names, n=1)
+    return f'Did you mean "{near[0]}"?' if near else f"There are: {listing(names, 16) or 'none'}."
+
+
+class File:
+    """The root group of an open file."""
+
+    def __init__(self, path: Path, dataset: netCDF4.Dataset) -> None:
+        self.path = path
+        self._dataset = dataset
+        self._variables: dict[str, Any] = dataset.variables
+        self._attributes: dict[str | None, dict[str, Any]] = {}
+        self.names = list(self._variables)
+        dataset.set_auto_maskandscale(False)
+        dataset.set_auto_chartostring(False)
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._variables
+
+    def error(self, message: str) -> ConfigError:
+        return ConfigError(f"{self.path}: {message}")
+
+    def dimensions(self, name: str) -> tuple[str, ...]:
+        with _reading(self.path):
+            return tuple(self._variable(name).dimensions)
+
+    def shape(self, name: str) -> tuple[int, ...]:
+        with _reading(self.path):
+            return tuple(self._variable(name).shape)
+
+    def sizes(self, name: str) -> dict[str, int]:
+        return dict(zip(self.dimensions(name), self.shape(name), strict=True))
+
+    def dtype(self, name: str) -> np.dtype[Any]:
+        """The stored type; `object` for strings and user-defined types."""
+        datatype = self._variable(name).datatype
+        return datatype if isinstance(datatype, np.dtype) else np.dtype(object)
+
+    def is_numeric(self, name: str) -> bool:
+        return self.dtype(name).kind in "iuf"
+
+    def is_time(self, dimension: str) -> bool:
+        if re.match(r"(valid_)?time|t$|record$", dimension, re.IGNORECASE):
+            return True
+        return dimension in self and " since " in self.text(dimension, "units")
+
+    def attribute(self, name: str | None, key: str) -> Any:
+        """An attribute of a variable, or with None of the file. None if there is none."""
+        if name not in self._attributes:
+            owner = self._dataset if name is None else self._variable(name)
+            with _reading(self.path):
+                self._attributes[name] = {key: owner.getncattr(key) for key in owner.ncattrs()}
+        return self._attributes[name].get(key)
+
+    def text(self, name: str | None, key: str) -> str:
+        """An attribute as text, empty if there is none."""
+        value = self.attribute(name, key)
+        if isinstance(value, list):
+            value = " ".join(map(str, value))
+        return value.strip() if isinstance(value, str) else ""
+
+    def number(self, name: str | None, key: str, default: float) -> float:
+        """An attribute as one number, even if it was written as text."""
+        value = self.attribute(name, key)
+        if value is None:
+            return default
+        numbers = _as_numbers(value)
+        if numbers.size != 1 or not np.isfinite(numbers[0]):
+            raise self.error(f'the attribute "{name or ""}:{key}" is not a number.')
+        return float(numbers[0])
+
+    def numbers(
+        self, name: str, at: Mapping[str, int] | None = None, *, valid_range: bool = False
+    ) -> Floats:
+        """A variable, unpacked, with NaN where it is missing. `at` picks one index of dimensions.
+
+        Valid ranges apply only on request: those of coordinates are often stale or rounded inwards.
+        """
+        if not self.is_numeric(name):
+            raise self.error(f'"{name}" does not hold numbers.')
+        stored = self._read(name, at or {}, MAX_VALUES)
+        fill = self.attribute(name, "_FillValue")
+        if fill is None and stored.itemsize > 1:
+            fill = netCDF4.default_fillvals[stored.dtype.str[1:]]
+        missing = ~np.isfinite(stored)
+        for mark in (*_as_numbers(fill), *_as_numbers(self.attribute(name, "missing_value"))):
+            missing |= stored == (stored.dtype.type(mark) if stored.dtype.kind == "f" else mark)
+        if stored.dtype.kind == "i" and self.text(name, "_Unsigned").lower() == "true":
+            stored = stored.view(stored.dtype.str.replace("i", "u"))
+        elif valid_range:
+            missing |= self._out_of_range(name, stored)
+
+        values = stored.astype(np.float64, copy=False)
+        scale, offset = self.number(name, "scale_factor", 1), self.number(name, "add_offset", 0)
+        if (scale, offset) != (1, 0):
+            values = np.asarray(values * scale + offset)
+        values[missing] = np.nan
+        return values
+
+    def integers(self, name: str, missing: int = -1) -> Ints:
+        values = self.numbers(name)
+        values[np.isnan(values)] = missing
+        if (values != np.rint(values)).any() or (abs(values) > 2**53).any():
+            raise self.error(f'"{name}" must hold whole numbers.')
+        return values.astype(np.int64)
+
+    def strings(self, name: str) -> list[str]:
+        """A variable of strings, or of characters along its last dimension."""
+        stored = np.atleast_1d(self._read(name, {}, MAX_TEXT))
+        if stored.dtype.kind != "S":
+            return [str(item).strip() for item in stored.ravel()]
+        rows = stored.reshape(-1, stored.shape[-1])
+        return [os.fsdecode(row.tobytes().partition(b"\0")[0]).strip() for row in rows]
+
+    def check_cells(self, count: int) -> None:
+        if count > MAX_CELLS:
+            raise self.error(f"the grid has {count:,} cells; the limit is {MAX_CELLS:,}.")
+        if count == 0:
+            raise self.error("the grid has no cells.")
+
+    def _variable(self, name: str) -> Any:
+        if name not in self:
+            raise self.error(f'there is no variable "{name}". {suggestion(name, self.names)}')
+        return self._variables[name]
+
+    def _read(self, name: str, at: Mapping[str, int], limit: int) -> NDArray[Any]:
+        dimensions = self.dimensions(name)
+        shape = [n for d, n in zip(dimensions, self.shape(name), strict=True) if d not in at]
+        if math.prod(shape) > limit:
+            raise self.error(f'"{name}" has {math.prod(shape):,} values; the limit is {limit:,}.')
+        if 0 in self.shape(name):
+            raise self.error(f'"{name}" is empty.')
+        with _reading(self.path):
+            index = tuple(at.get(dimension, slice(None)) for dimension in dimensions)
+            return np.asarray(self._variables[name][index or ...])
+
+    def _out_of_range(self, name: str, stored: NDArray[Any]) -> Bools:
+        ends = _as_numbers(self.attribute(name, "valid_range"))
+        if ends.size != 2:
+            ends = np.array(
+                [self.number(name, "valid_min", -np.inf), self.number(name, "valid_max", np.inf)]
+            )
+        packed = self.attribute(name, "scale_factor") is not None
+        if packed and stored.dtype.kind != "f":
+            # Some archives state the range of a packed variable in unpacked units.
+            given = (self.attribute(name, k) for k in ("valid_range", "valid_min", "valid_max"))
+            if any(np.asarray(end).dtype.kind == "f" for end in given):
+                return np.zeros(stored.shape, bool)
+        if stored.dtype.kind == "f":
+            ends = ends.astype(stored.dtype)
+        return np.asarray((stored < ends[0]) | (stored > ends[1]))
+
+
+def _as_numbers(value: Any) -> Floats:
+    try:
+        return np.ravel(np.asarray([] if value is None else value, np.float64))
+    except (TypeError, ValueError):
+        return np.empty(0)
+
+
+@contextmanager
+def _reading(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except _LIBRARY_ERRORS as error:
+        cause = getattr(error, "strerror", None) or error
+        raise ConfigError(
+            f"{path}: the file is damaged or cut short ({cause}). Copy or write it again."
+        ) from error
+
+
+def _check_format(path: Path) -> None:
+    try:
+        if not path.is_file():
+            problem = "this is not a regular file" if path.exists() else "there is no such file"
+            raise ConfigError(f"{path}: {problem}.")
+        length = path.stat().st_size
+        with path.open("rb") as stream:
+            magic = stream.read(4)
+            if magic in (b"CDF\1", b"CDF\2", b"CDF\5"):
+                with _reading(path):
+                    if (needed := classic.needed_length(stream, magic[3])) > length:
+                        raise ValueError(f"it has {length:,} of {needed:,} bytes")
+                return
+            for start in (0, *(512 << power for power in range(12))):
+                stream.seek(start)  # HDF5 may follow a user block
+                if stream.read(4) == b"\x89HDF":
+                    return
+    except OSError as error:
+        raise ConfigError(f"{path}: cannot be read: {error.strerror}.") from error
+    known = {
+        b"": "it is empty",
+        b"\x1f\x8b\x08": "it is compressed: gunzip it",
+        b"GRI": "it is GRIB: convert it with `cdo -f nc copy`",
+        b"net": "it looks like CDL text: convert it with ncgen",
+        b"ver": "it looks like a Git LFS pointer: fetch the file itself",
+    }
+    hint = f" ({known[magic[:3]]})" if magic[:3] in known else ""
+    raise ConfigError(f"{path}: this is not a netCDF file{hint}.")
+
+
+@contextmanager
+def open_file(path: str | os.PathLike[str]) -> Iterator[File]:
+    """Open a local netCDF file. Other threads' files wait until it is closed."""
+    path = Path(path)
+    _check_format(path)
+    with _LIBRARY, np.errstate(all="ignore"):
+        with _reading(path):
+            dataset = netCDF4.Dataset(path.resolve())  # absolute, so never taken for a URL
+        try:
+            yield File(path, dataset)
+        except MemoryError as error:
+            raise ConfigError(f"{path}: there is not enough memory to read this file.") from error
+        finally:
+            with _reading(path):
+                dataset.close()

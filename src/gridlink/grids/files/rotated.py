@@ -1,0 +1,51 @@
+"""CF rotated-pole grids: rectilinear about another pole, so their corners are known exactly."""
+
+import numpy as np
+
+from gridlink.grids.arrays import Floats
+from gridlink.grids.files.corners import rectilinear_edges, to_degrees
+from gridlink.grids.files.netcdf import File
+from gridlink.grids.files.outline import LonLat, Outline, quadrilaterals
+from gridlink.grids.polygons import vectors
+
+
+def find_mapping(file: File, variables: list[str]) -> str:
+    """The rotated-pole mapping that the variables name, or the file's only one, or empty."""
+    mappings = [
+        name
+        for name in file.names
+        if file.text(name, "grid_mapping_name") == "rotated_latitude_longitude"
+    ]
+    named = {word.rstrip(":") for v in variables for word in file.text(v, "grid_mapping").split()}
+    mappings = [name for name in mappings if name in named] or mappings
+    return mappings[0] if len(mappings) == 1 else ""
+
+
+def outline(
+    file: File,
+    mapping: str,
+    names: tuple[str, str],
+    centres: LonLat,
+    bounds: tuple[Floats | None, Floats | None],
+) -> Outline:
+    """The grid of two rotated axes."""
+    shape = (centres[1].size, centres[0].size)
+    file.check_cells(shape[0] * shape[1])
+    edges = rectilinear_edges(file, names, centres, bounds)
+    pole = [file.number(mapping, f"grid_north_pole_{x}itude", np.nan) for x in ("long", "lat")]
+    if np.isnan(pole).any():
+        raise file.error(f'"{mapping}" lacks grid_north_pole_longitude or _latitude.')
+    turn = file.number(mapping, "north_pole_grid_longitude", 0)
+
+    # The rotated axes in true coordinates. The true pole lies at rotated longitude `turn`.
+    z = vectors(np.array(pole[0]), np.array(pole[1]))
+    x = vectors(np.array(pole[0] + 180), np.array(90 - pole[1]))
+    y = np.cross(z, x)
+
+    def unrotate(lon: Floats, lat: Floats) -> LonLat:
+        v = vectors(*np.meshgrid(lon - turn, lat))
+        return to_degrees(v[..., :1] * x + v[..., 1:2] * y + v[..., 2:] * z)
+
+    nodes = unrotate(*edges)
+    corners = quadrilaterals(nodes[0]), quadrilaterals(nodes[1])
+    return Outline(shape, corners=corners, centres=unrotate(*centres))
