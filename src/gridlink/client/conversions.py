@@ -1,0 +1,123 @@
+"""Dates as model time, and xarray in and out. Neither cftime nor xarray is imported until used."""
+
+import datetime
+import operator
+import sys
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from gridlink.config.spec import FieldSpec, RunSpec
+from gridlink.errors import UsageError
+
+if TYPE_CHECKING:
+    import xarray
+
+    from gridlink.client.frame import Frame
+
+_SECOND = np.timedelta64(1, "s")
+
+
+def model_time(run: RunSpec, t: Any) -> int:
+    """Whole seconds from the run's start, for an integer, a timedelta or a date."""
+    if hasattr(t, "dtype") and getattr(t, "shape", None) == ():
+        t = np.asarray(t)[()]  # such as one element of an xarray time axis
+    if isinstance(t, datetime.timedelta):
+        return _whole_seconds(t, t)
+    if isinstance(t, np.timedelta64):
+        if np.isnat(t) or np.datetime_data(t.dtype)[0] in ("Y", "M", "generic") or t % _SECOND:
+            raise _not_whole(t)
+        return int(t // _SECOND)
+    if isinstance(t, np.datetime64):
+        if np.isnat(t) or t != t.astype("datetime64[s]"):
+            raise _not_whole(t)
+        t = t.astype("datetime64[s]").item()
+    if isinstance(t, datetime.date) or hasattr(t, "calendar"):
+        return _whole_seconds(_in_calendar(run, t) - start_date(run), t)
+    if isinstance(t, int | np.integer) and not isinstance(t, bool):
+        return operator.index(t)
+    raise _not_whole(t)
+
+
+def start_date(run: RunSpec) -> Any:
+    """Model time 0 as a cftime date."""
+    import cftime
+
+    if not run.start:
+        raise UsageError("a date needs the run's first day: set `start` under [run].")
+    return cftime.num2date(0, f"seconds since {run.start}", run.calendar)
+
+
+def _in_calendar(run: RunSpec, date: Any) -> Any:
+    import cftime
+
+    calendar = start_date(run).calendar
+    if getattr(date, "calendar", "") not in ("", calendar):
+        raise UsageError(
+            f"{date} is in the {date.calendar} calendar, but the run's is {run.calendar}."
+        )
+    if getattr(date, "tzinfo", None):
+        date = date.astimezone(datetime.UTC)
+    clock = (getattr(date, part, 0) for part in ("hour", "minute", "second", "microsecond"))
+    if getattr(date, "nanosecond", 0):
+        raise _not_whole(date)
+    try:
+        return cftime.datetime(date.year, date.month, date.day, *clock, calendar=calendar)
+    except ValueError:
+        raise UsageError(f"{date} does not exist in the run's {run.calendar} calendar.") from None
+
+
+def _whole_seconds(span: datetime.timedelta, given: object) -> int:
+    seconds, rest = divmod(span, datetime.timedelta(seconds=1))
+    if rest:
+        raise _not_whole(given)
+    return seconds
+
+
+def _not_whole(t: object) -> UsageError:
+    return UsageError(
+        f"model time is whole seconds, not {t!r}. Give an integer, a timedelta or a date."
+    )
+
+
+def as_arrays(fields: object) -> Mapping[str, ArrayLike]:
+    """The fields of a put. NaN in xarray's arrays is its mark for missing, so it is masked."""
+    if not isinstance(fields, Mapping):
+        raise UsageError(
+            "fields are a mapping from names to arrays, or an xarray Dataset, "
+            f"not a {type(fields).__name__}."
+        )
+    xarray = sys.modules.get("xarray")
+    labelled = xarray.DataArray if xarray else ()
+    return {
+        name: values.to_masked_array(copy=False) if isinstance(values, labelled) else values
+        for name, values in fields.items()
+    }
+
+
+def to_xarray(
+    frame: "Frame",
+    specs: Mapping[str, FieldSpec] | None = None,
+    cells: NDArray[Any] | None = None,
+) -> "xarray.Dataset":
+    """A frame as a Dataset: NaN where missing, and each field's fraction as a coordinate."""
+    import xarray
+
+    dataset = xarray.Dataset(attrs={"window": list(frame.window)})
+    for name in frame:
+        spec, values = (specs or {}).get(name, FieldSpec()), frame[name]
+        dims = _cell_dims(values.ndim - bool(spec.levels))
+        if cells is not None:
+            dataset.coords["cell_index"] = dims, cells
+        if spec.levels:
+            dims = (f"level_{spec.levels}", *dims)
+        labels = {key: getattr(spec, key) for key in ("units", "standard_name", "long_name")}
+        dataset[name] = dims, values.filled(np.nan), {k: v for k, v in labels.items() if v}
+        dataset.coords[f"{name}_fraction"] = dims, frame.fraction(name)
+    return dataset
+
+
+def _cell_dims(count: int) -> tuple[str, ...]:
+    return {1: ("cell",), 2: ("y", "x")}.get(count) or tuple(f"dim_{n}" for n in range(count))
