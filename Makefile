@@ -1,0 +1,59 @@
+# Each target does its own set-up, given Python 3.11 or later and a C compiler.
+
+PYTHON ?= python3
+JOBS ?= $(shell nproc)
+SEED ?= 1
+# Passed on to the target's program, as in: make demo ARGS=--full
+ARGS ?=
+
+BIN := .venv/bin
+export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
+
+BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.[ch]')
+
+.PHONY: demo test lint bench chaos simulate dist system-packages clean
+
+demo: .venv/installed
+	$(BIN)/gridlink demo $(ARGS)
+
+test: system-packages lint
+	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra $(ARGS)
+
+lint: .venv/installed-for-tests
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+bench: .venv/installed
+	$(BIN)/python -m benchmarks.exchange $(ARGS)
+
+chaos: .venv/installed-for-tests
+	.ci/install-packages etcd ip nft
+	$(BIN)/python -m tests.chaos --seed $(SEED) $(ARGS)
+
+simulate: .venv/installed-for-tests
+	$(BIN)/python -m tests.simulator $(ARGS)
+
+dist: .venv/installed-for-tests
+	$(BIN)/python -m build
+
+system-packages:
+	.ci/install-packages
+
+clean:
+	rm -rf .venv .tools build dist src/*.egg-info
+	find src -name '*.so' -delete
+
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \
+		{ echo "Gridlink needs Python 3.11 or later. Name one: make PYTHON=python3.12"; exit 1; }
+	$(PYTHON) -m venv .venv
+
+.venv/installed: $(BUILD_INPUTS) | $(BIN)/pip
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable .
+	@touch $@
+
+.venv/installed-for-tests: $(BUILD_INPUTS) | $(BIN)/pip
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[test]'
+	@touch $@ .venv/installed
