@@ -17,3 +17,7 @@ SimulateMachines = Annotated[
     bool,
     typer.Option("--simulate-machines", help="Treat each broker as a machine of its own."),
 ]
+Restarts = Annotated[int, typer.Option(min=0, help="How often one rank may be restarted.")]
+Quiet = Annotated[
+    bool, typer.Option("--quiet", help="Leave the components' output in the folder's logs only.")
+]

@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 START_TIMEOUT = 120.0
 """Beyond `timeouts.lost`, which a cold start may spend waiting for a holder."""
 STOP_TIMEOUT = 60.0
+ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 
 def up(
@@ -82,11 +83,9 @@ def local_manifest(
     run: RunSpec, folder: RunFolder, brokers: int | None, simulate_machines: bool
 ) -> Manifest:
     before = folder.manifest() if folder.manifest_file.exists() else None
-    if before and before.seeds and (claims.running(folder) or not folder.store_file.exists()):
-        raise ConfigError(
-            f"{folder.path} belongs to a run on several machines. Start its brokers as before."
-        )
-    had = len(before.local or folder.cards()) if before else 0
+    if before and before.seeds and claims.running(folder):
+        raise ConfigError(f"The run in {folder.path} is live, and its brokers were given seeds.")
+    had = brokers_before(folder)
     count = brokers or had or 3
     if count < 2:
         raise ConfigError("A run needs at least two brokers, for two copies of each piece.")
@@ -100,8 +99,21 @@ def local_manifest(
     simulated = simulate_machines or bool(before and before.simulated)
     if not simulated:
         refuse_memory_only(run)
-    names = [f"b{index}" for index in range(count)]
-    return Manifest(run=resumed(run, folder), local=names, simulated=simulated)
+    return Manifest(run=resumed(run, folder), local=broker_names(count), simulated=simulated)
+
+
+def broker_names(count: int) -> list[str]:
+    return [f"b{index}" for index in range(count)]
+
+
+def brokers_before(folder: RunFolder) -> int:
+    """How many numbered brokers may have data in the folder."""
+    if not folder.manifest_file.exists():
+        return 0
+    manifest, cards = folder.manifest(), folder.cards()
+    if manifest.seeds and cards and not folder.store_file.exists():
+        raise ConfigError(f"{folder.path} is one machine's part of a run. Use `gridlink broker`.")
+    return len(manifest.local or cards)
 
 
 def await_brokers(
@@ -141,7 +153,7 @@ def _fork(folder: RunFolder, names: list[str], turn: int) -> None:
         text=True,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
-        env=os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
+        env=os.environ | ONE_THREAD,
         pass_fds=[turn],
         start_new_session=True,
         check=False,

@@ -7,48 +7,41 @@ that every broker is either findable or dead.
 
 import gc
 import os
-import socket
 import sys
 import traceback
+from importlib import import_module
 from pathlib import Path
 from typing import NoReturn
 
-from gridlink.broker.server import serve
-from gridlink.cluster.sqlite_store import SqliteStore
-from gridlink.launch import claims
-from gridlink.launch.limits import raise_file_limit
 from gridlink.launch.logs import log_as_broker, open_log
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.launch.station import Station, local_station
+from gridlink.wire.folder import RunFolder
 
 
 def main(path: str, turn: str) -> None:
     folder = RunFolder(path)
     manifest = folder.manifest()
     names = sys.stdin.read().split()
-    raise_file_limit()
+    import_module("gridlink.broker.server")
     gc.freeze()  # or each fork's first collection would copy every page
     for name in names:
         if os.fork() == 0:
-            _become(name, folder, manifest, int(turn))
+            _become(local_station(name, manifest), folder, int(turn))
 
 
-def _become(name: str, folder: RunFolder, manifest: Manifest, turn: int) -> NoReturn:
+def _become(station: Station, folder: RunFolder, turn: int) -> NoReturn:
+    def let_go() -> None:
+        os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+        os.close(turn)
+
     status = 1
     try:
         os.setsid()
-        log = open_log(folder.log_file(name))
-        os.dup2(log, sys.stderr.fileno())
+        with open(open_log(folder.log_file(station.name)), "ab") as log:
+            os.dup2(log.fileno(), sys.stderr.fileno())
         log_as_broker()
-        Path("/proc/self/comm").write_text(f"gridlink-{name}")
-        with claims.claim(folder, name):
-            os.dup2(log, sys.stdout.fileno())
-            os.close(log)
-            os.close(turn)
-            store = SqliteStore(folder.store_file) if name in manifest.local[:3] else None
-            machine = name if manifest.simulated else socket.gethostname()
-            serve(folder, name, machine=machine, store=store)
-            if store:
-                store.close()
+        Path("/proc/self/comm").write_text(f"gridlink-{station.name}")
+        station.serve(folder, claimed=let_go)
         status = 0
     except BaseException:
         traceback.print_exc()

@@ -1,0 +1,76 @@
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gridlink.cli.options import Folder, Quiet, Restarts, RunFile
+
+
+def command(
+    run_file: RunFile,
+    folder: Folder,
+    name: Annotated[
+        str, typer.Option(help="The same at each start.", show_default="the host's name")
+    ] = "",
+    seeds: Annotated[
+        str,
+        typer.Option(
+            metavar="HOST:PORT,...",
+            help="The three brokers that may be the coordinator, in the same order everywhere.",
+        ),
+    ] = "",
+    token_file: Annotated[
+        Path | None, typer.Option(help="The run's secret, the same on every machine.")
+    ] = None,
+    listen: Annotated[str, typer.Option(help="The address to listen on.")] = "127.0.0.1",
+    port: Annotated[
+        int, typer.Option(min=0, max=65535, show_default="a seed's own, or any free port")
+    ] = 0,
+    advertise: Annotated[
+        str,
+        typer.Option(help="This host, as others reach it.", show_default="as it faces the seeds"),
+    ] = "",
+    machine: Annotated[
+        str,
+        typer.Option(
+            help="What fails as one. The two copies go to different machines.",
+            show_default="the host's name",
+        ),
+    ] = "",
+    etcd: Annotated[
+        str, typer.Option(metavar="URL,...", help="Use this etcd, and start none on the seeds.")
+    ] = "",
+    share: Annotated[
+        str,
+        typer.Option(metavar="I/N", help="Also run the ranks of machine I of N, counting from 0."),
+    ] = "",
+    restarts: Restarts = 5,
+    quiet: Quiet = False,
+) -> None:
+    """Run one broker in the foreground, for a launcher that runs one on each machine."""
+    import socket
+
+    from gridlink.config.runfile import load
+    from gridlink.launch import machines, supervisor
+    from gridlink.launch.logs import log_as_broker
+    from gridlink.launch.station import Station
+    from gridlink.wire.folder import RunFolder
+
+    run, place = load(run_file), RunFolder(folder)
+    part = machines.parse_share(share) if share else None
+    station = Station(
+        name=name or socket.gethostname(),
+        machine=machine or socket.gethostname(),
+        listen=listen,
+        port=port,
+        advertise=advertise,
+        etcd=etcd.replace(",", " ").split(),
+    )
+    addresses = seeds.replace(",", " ").split()
+    station = machines.settle(run, place, station, addresses, token_file, bool(machine))
+    if part:
+        site = machines.Share(run, place, station, *part)
+        echo = None if quiet else typer.echo
+        raise typer.Exit(supervisor.run(site, cwd=run_file.parent, restarts=restarts, echo=echo))
+    log_as_broker()
+    station.serve(place)

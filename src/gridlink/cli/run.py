@@ -1,0 +1,75 @@
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gridlink.cli.options import BrokerCount, Quiet, Restarts, RunFile, SimulateMachines
+
+SLURM = "Inside a Slurm allocation"
+
+
+def command(
+    run_file: RunFile,
+    folder: Annotated[
+        Path | None,
+        typer.Option(
+            "--dir",
+            help="The run's folder. A run that it holds is resumed.",
+            show_default="a new one in ./gridlink-runs",
+        ),
+    ] = None,
+    brokers: BrokerCount = None,
+    simulate_machines: SimulateMachines = False,
+    restarts: Restarts = 5,
+    quiet: Quiet = False,
+    stop_before: Annotated[
+        str, typer.Option(help="Stop this long before the time limit.", rich_help_panel=SLURM)
+    ] = "3min",
+    port: Annotated[
+        int,
+        typer.Option(
+            min=0,
+            max=65535,
+            help="The first broker's port.",
+            show_default="from the job's id",
+            rich_help_panel=SLURM,
+        ),
+    ] = 0,
+    local: Annotated[
+        bool, typer.Option("--local", help="Use this machine alone.", rich_help_panel=SLURM)
+    ] = False,
+) -> None:
+    """Start the brokers and every component's command, restart what crashes, and stop all."""
+    import tempfile
+    import time
+
+    from gridlink.apps.monitor.history import recording
+    from gridlink.config.quantities import wall_duration
+    from gridlink.config.runfile import load
+    from gridlink.launch import slurm, supervisor
+    from gridlink.launch.sites import Site, ThisMachine
+    from gridlink.wire.folder import RunFolder
+
+    run = load(run_file)
+    try:
+        margin = wall_duration(stop_before)
+    except ValueError as error:
+        raise typer.BadParameter(str(error), param_hint="--stop-before") from None
+    if folder is None:
+        Path("gridlink-runs").mkdir(exist_ok=True)
+        prefix = f"{run.name}-{time.strftime('%Y%m%d-%H%M%S')}-"
+        folder = Path(tempfile.mkdtemp(prefix=prefix, dir="gridlink-runs"))
+    place = RunFolder(folder)
+    site: Site
+    if slurm.in_allocation() and not (local or brokers or simulate_machines):
+        site = slurm.Allocation(run, place, margin, port)
+    else:
+        site = ThisMachine(run, place, brokers, simulate_machines)
+    typer.echo(f"gridlink: Running {run.name} in {place.path}", err=True)
+    with recording(place):
+        status = supervisor.run(
+            site, cwd=run_file.parent, restarts=restarts, echo=None if quiet else typer.echo
+        )
+    if not status:
+        typer.echo("gridlink: All components finished.", err=True)
+    raise typer.Exit(status)

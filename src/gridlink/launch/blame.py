@@ -1,0 +1,53 @@
+"""Tells the crash that ended a run from the errors that followed from it."""
+
+import re
+import signal
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from gridlink.errors import GridlinkError
+from gridlink.launch.tasks import Task
+
+_SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
+
+
+class RunFailed(GridlinkError):
+    """A component or broker crashed, and could not be restarted."""
+
+
+@dataclass(frozen=True)
+class Crash:
+    task: Task
+    status: int
+    words: str
+    """The end of its output."""
+    log: Path
+
+    @property
+    def complaint(self) -> str:
+        """The error about another process that it died of, if it did."""
+        found = _SECONDARY.findall(self.words)
+        return str(found[-1]) if found else ""
+
+    def __str__(self) -> str:
+        # A shell or a launcher passes on its child's signal as 128 + the number.
+        number = -self.status if self.status < 0 else self.status - 128
+        if number in list(signal.Signals):
+            return f"{self.task} was killed by {signal.Signals(number).name}"
+        return f"{self.task} exited with status {self.status}"
+
+
+def root_cause(fatal: Crash, crashes: Sequence[Crash]) -> Crash:
+    """`fatal`, or the latest crash of the component that it complains of."""
+    for crash in reversed(crashes):
+        named = re.search(rf"(?<![\w-]){crash.task.component}(?![\w-])", fatal.complaint)
+        if named and not crash.complaint:
+            return crash
+    return fatal
+
+
+def failure(crash: Crash, reason: str) -> RunFailed:
+    words = "\n".join(crash.words.splitlines()[-30:])
+    output = f"Its last output, from {crash.log}:\n{words}" if words else "It wrote nothing."
+    return RunFailed(f"{crash}. {reason} {output}", crash.task.component, crash.task.rank)

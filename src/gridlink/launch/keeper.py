@@ -1,0 +1,60 @@
+"""A broker as a child process that is restarted when it crashes."""
+
+import os
+import subprocess
+import sys
+import time
+
+import msgspec
+
+from gridlink.errors import GridlinkError
+from gridlink.launch import local
+from gridlink.launch.logs import open_log, tail
+from gridlink.launch.sites import Deaths
+from gridlink.launch.station import Station
+from gridlink.wire.folder import RunFolder
+
+
+class Keeper:
+    def __init__(self, station: Station, folder: RunFolder) -> None:
+        """Return when the broker listens."""
+        self._station, self._folder = station, folder
+        self._log = folder.log_file(station.name)
+        self._deaths = Deaths(folder, station.name)
+        before = folder.card(station.name)
+        self._process = self._start()
+        try:
+            while folder.card(station.name) == before:
+                if self._process.poll() is not None:
+                    raise GridlinkError(f"Broker {station.name} did not start:\n{tail(self._log)}")
+                time.sleep(0.02)
+        except BaseException:
+            self.stop()
+            raise
+
+    def watch(self) -> bool:
+        """False once the broker has ended in good order."""
+        if self._process.poll():
+            self._deaths.add()
+            self._process = self._start()
+        return self._process.returncode != 0
+
+    def stop(self) -> None:
+        self._process.terminate()
+        try:
+            self._process.wait(local.STOP_TIMEOUT)
+        except subprocess.TimeoutExpired:
+            self._process.kill()
+            self._process.wait()
+
+    def _start(self) -> "subprocess.Popen[bytes]":
+        orders = msgspec.json.encode(self._station)
+        with open(open_log(self._log), "ab") as log:
+            return subprocess.Popen(
+                [sys.executable, "-P", "-m", "gridlink.launch.station", self._folder.path, orders],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | local.ONE_THREAD,
+                start_new_session=True,
+            )

@@ -1,0 +1,91 @@
+"""Where a supervised run's brokers and ranks go."""
+
+import logging
+import math
+import time
+from abc import ABC, abstractmethod
+
+from gridlink.config.spec import RunSpec
+from gridlink.launch import claims, local
+from gridlink.launch.blame import RunFailed
+from gridlink.launch.logs import tail
+from gridlink.launch.tasks import Task, tasks_of
+from gridlink.wire.folder import RunFolder
+
+log = logging.getLogger(__name__)
+
+MAX_DEATHS_A_MINUTE = 10
+
+
+class Site(ABC):
+    deadline = math.inf
+    """When, by `time.monotonic`, the run must begin to stop."""
+
+    def __init__(self, run: RunSpec, folder: RunFolder) -> None:
+        self.run = run
+        self.folder = folder
+
+    def tasks(self) -> list[Task]:
+        components = self.run.components.items()
+        return [task for name, spec in components if spec.command for task in tasks_of(name, spec)]
+
+    @abstractmethod
+    def start(self) -> None:
+        """Start the brokers, and return when ranks can join. Leaves none if it raises."""
+
+    @abstractmethod
+    def watch(self) -> None:
+        """Restart the brokers that crashed. It is called several times a second."""
+
+    def is_over(self) -> bool:
+        """Whether the brokers can stop, now that all the tasks here have finished."""
+        return True
+
+    @abstractmethod
+    def stop(self, failed: bool) -> None: ...
+
+
+class ThisMachine(Site):
+    def __init__(
+        self,
+        run: RunSpec,
+        folder: RunFolder,
+        brokers: int | None = None,
+        simulate_machines: bool = False,
+    ) -> None:
+        super().__init__(run, folder)
+        self._options = brokers, simulate_machines
+        self._deaths: list[Deaths] = []
+
+    def start(self) -> None:
+        local.up(self.run, self.folder, *self._options)
+        self._deaths = [Deaths(self.folder, name) for name in self.folder.manifest().local]
+
+    def watch(self) -> None:
+        crashed = [deaths for deaths in self._deaths if claims.crashed(self.folder, deaths.broker)]
+        if crashed and not self.folder.stopped_file.exists():
+            for deaths in crashed:
+                deaths.add()
+            local.revive(self.folder)
+
+    def stop(self, failed: bool) -> None:
+        local.down(self.folder)
+
+
+class Deaths:
+    """Counts one broker's crashes, to give up on one that cannot live."""
+
+    def __init__(self, folder: RunFolder, broker: str) -> None:
+        self.broker = broker
+        self._log = folder.log_file(broker)
+        self._times: list[float] = []
+
+    def add(self) -> None:
+        now = time.monotonic()
+        self._times = [*(then for then in self._times if now - then < 60), now]
+        if len(self._times) > MAX_DEATHS_A_MINUTE:
+            raise RunFailed(
+                f"Broker {self.broker} died {len(self._times)} times in a minute. "
+                f"From {self._log}:\n{tail(self._log)}"
+            )
+        log.warning("Broker %s died. Restarting it.", self.broker)

@@ -1,0 +1,188 @@
+"""A run inside a Slurm allocation: a broker on each node, and a job step for each component.
+
+The nodes share the run folder. The first node's broker is the only seed, with its store in SQLite:
+that node runs the batch script, so the job would not outlive it whatever we replicated.
+"""
+
+import logging
+import os
+import re
+import socket
+import subprocess
+import sys
+import time
+
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError, GridlinkError
+from gridlink.launch import claims, local
+from gridlink.launch.blame import RunFailed
+from gridlink.launch.keeper import Keeper
+from gridlink.launch.logs import open_log, tail
+from gridlink.launch.resume import refuse_memory_only, resumed
+from gridlink.launch.sites import Site
+from gridlink.launch.station import LOOPBACK, Station, address_facing, split_address
+from gridlink.launch.supervisor import TICK, on_stop_signals
+from gridlink.launch.tasks import Task, has_launcher, shell
+from gridlink.wire.folder import Manifest, RunFolder
+
+log = logging.getLogger(__name__)
+
+_STEP = ("srun", "--mem=0", "--export=ALL")
+"""With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
+
+
+def in_allocation() -> bool:
+    """In a batch script or under `salloc`, but not as one task of a step."""
+    step = os.environ.get("SLURM_STEP_ID")
+    interactive = step is None or int(step) >= 0xFFFFFFF0
+    return "SLURM_JOB_ID" in os.environ and "SLURM_JOB_NODELIST" in os.environ and interactive
+
+
+class Allocation(Site):
+    def __init__(self, run: RunSpec, folder: RunFolder, stop_before: float, port: int = 0) -> None:
+        super().__init__(run, folder)
+        job = os.environ["SLURM_JOB_ID"]
+        self._nodes = _ask("scontrol", "show", "hostnames", os.environ["SLURM_JOB_NODELIST"])
+        self._port = port or 20000 + int(job) % 10000  # below the kernel's ephemeral ports
+        self._log = folder.log_file("srun.brokers")
+        time_left, cpus = _ask("squeue", "--noheader", f"--jobs={job}", "--format=%L %C")[:2]
+        self._cpus = int(cpus)
+        seconds = seconds_left(time_left)
+        self.deadline = time.monotonic() + max(seconds - stop_before, seconds / 2)
+
+    def tasks(self) -> list[Task]:
+        threads = int(os.environ.get("SLURM_CPUS_PER_TASK", "1"))
+        tasks = []
+        needed = 0
+        for name, spec in self.run.components.items():
+            argv = shell(spec.command)
+            if spec.command and not has_launcher(spec.command):
+                needed += spec.ranks * threads
+                argv = [
+                    *(*_STEP, "--exact", "--kill-on-bad-exit=1", "--wait=0", "--label"),
+                    *(f"--job-name={name}", f"--ntasks={spec.ranks}", f"--cpus-per-task={threads}"),
+                    f"--nodes=1-{min(spec.ranks, len(self._nodes))}",
+                    *argv,
+                ]
+            if spec.command:
+                tasks.append(Task(name, None, argv))
+        if needed > self._cpus:
+            raise ConfigError(
+                f"The components need {needed} CPUs, and the job has {self._cpus}: some would "
+                "never start. Ask Slurm for more tasks."
+            )
+        return tasks
+
+    def start(self) -> None:
+        with claims.turn(self.folder):
+            names = self._prepare_folder()
+            self._srun = self._start_brokers(len(names))
+            try:
+                timeout = local.START_TIMEOUT + self.run.lost
+                local.await_brokers(self.folder, names, timeout, self._check)
+            except BaseException:
+                self._srun.terminate()
+                self._srun.wait()
+                raise
+        log.info("%d brokers serve on %d nodes.", len(names), len(self._nodes))
+
+    def watch(self) -> None:
+        """Each node restarts its own broker."""
+        if self._srun.poll():
+            self._check()
+
+    def stop(self, failed: bool) -> None:
+        try:
+            local.down(self.folder)
+            self._srun.wait(local.STOP_TIMEOUT)
+        except subprocess.TimeoutExpired:
+            log.warning("Cancelling the brokers' step, which did not end by itself.")
+        finally:
+            self._srun.terminate()
+            self._srun.wait()
+
+    def _prepare_folder(self) -> list[str]:
+        """Brokers are named by number, not by node, so the next job finds their data anywhere."""
+        folder = self.folder
+        if running := claims.running(folder):
+            raise ConfigError(f"Broker {running[0]} still runs in {folder.path}. Stop it first.")
+        had = local.brokers_before(folder)
+        host = LOOPBACK
+        if len(self._nodes) == 1:
+            refuse_memory_only(self.run)
+        if len(self._nodes) > 1 or os.environ.get("SLURMD_NODENAME") != self._nodes[0]:
+            host = _ask("sinfo", "--noheader", f"--nodes={self._nodes[0]}", "--format=%o")[0]
+        folder.create(Manifest(run=resumed(self.run, folder), seeds=[f"{host}:{self._port}"]))
+        folder.stopped_file.unlink(missing_ok=True)
+        return local.broker_names(max(len(self._nodes), had, 3))
+
+    def _start_brokers(self, count: int) -> "subprocess.Popen[bytes]":
+        per_node = -(-count // len(self._nodes))
+        with open(open_log(self._log), "ab") as output:
+            self._log_start = output.tell()
+            return subprocess.Popen(
+                [
+                    *(*_STEP, "--job-name=gridlink", "--label", "--mpi=none", "--cpu-bind=none"),
+                    *("--overlap", "--overcommit", "--whole", "--distribution=cyclic"),
+                    *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
+                    *(f"--nodes={len(self._nodes)}", f"--ntasks={count}"),
+                    f"--ntasks-per-node={per_node}",
+                    *(sys.executable, "-P", "-m", __name__, self.folder.path),
+                ],
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                start_new_session=True,
+            )
+
+    def _check(self) -> None:
+        words = tail(self._log, self._log_start)
+        if self._srun.poll() is not None or "Exited with exit code" in words:
+            raise RunFailed(f"The brokers' job step failed. From {self._log}:\n{words}")
+
+
+def seconds_left(text: str) -> float:
+    """squeue's `[[days-]hours:]minutes:seconds`. Its words, such as UNLIMITED, mean no limit."""
+    match = re.fullmatch(r"(?:(?:(\d+)-)?(\d+):)?(\d+):(\d+)", text)
+    if not match:
+        return float("inf")
+    days, hours, minutes, seconds = (int(part or 0) for part in match.groups())
+    return ((days * 24 + hours) * 60 + minutes) * 60 + seconds
+
+
+def _ask(*command: str) -> list[str]:
+    answer = subprocess.run(command, capture_output=True, text=True, check=False)
+    if answer.returncode or not answer.stdout.split():
+        raise GridlinkError(
+            f"`{' '.join(command)}` failed: {answer.stderr.strip()} "
+            "Use --local to run on this machine without Slurm."
+        )
+    return answer.stdout.split()
+
+
+def _keep_broker(folder: RunFolder) -> None:
+    """What each task of the brokers' step does."""
+    index = int(os.environ["SLURM_PROCID"])
+    host, port = split_address(folder.manifest().seeds[0])
+    station = Station(
+        name=local.broker_names(index + 1)[index],
+        machine=socket.gethostname(),
+        listen=LOOPBACK if host == LOOPBACK else "0.0.0.0",
+        port=0 if index else port,
+        advertise=host if os.environ["SLURM_NODEID"] == "0" else address_facing(host, port),
+        seed=None if index else 0,
+        shared_host=True,
+    )
+    signals: list[int] = []
+    with on_stop_signals(signals.append):
+        keeper = Keeper(station, folder)
+        while not signals and not folder.stopped_file.exists() and keeper.watch():
+            time.sleep(TICK)
+        keeper.stop()
+
+
+if __name__ == "__main__":
+    try:
+        _keep_broker(RunFolder(sys.argv[1]))
+    except GridlinkError as error:
+        sys.exit(str(error))

@@ -1,0 +1,152 @@
+"""One broker in this process, and what it must know about its machine and the seeds."""
+
+import resource
+import socket
+import sys
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from ipaddress import ip_address
+from urllib.parse import urlsplit
+
+import msgspec
+import psutil
+from msgspec import Struct
+
+from gridlink.cluster.store import Store
+from gridlink.errors import ConfigError, GridlinkError
+from gridlink.launch import claims
+from gridlink.launch.logs import log_as_broker
+from gridlink.wire.folder import Manifest, RunFolder
+
+LOOPBACK = "127.0.0.1"
+EVERYWHERE = ("0.0.0.0", "::")
+
+
+class Station(Struct, frozen=True, kw_only=True):
+    name: str
+    machine: str
+    listen: str = LOOPBACK
+    port: int = 0
+    advertise: str = ""
+    seed: int | None = None
+    """Its place among the seeds, if it is one."""
+    shared_host: bool = False
+    """Whether all seeds are on one host, and so keep their store in SQLite."""
+    etcd: Sequence[str] = ()
+    """The user's etcd, if any."""
+
+    def serve(self, folder: RunFolder, claimed: Callable[[], None] = lambda: None) -> None:
+        """Return when the run is stopped, or on SIGTERM."""
+        from gridlink.broker.server import serve
+
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # a socket for each partner
+        with claims.claim(folder, self.name), ExitStack() as cleanup:
+            claimed()
+            if store := self._store(folder):
+                cleanup.callback(store.close)
+            serve(
+                folder,
+                self.name,
+                machine=self.machine,
+                listen=self.listen,
+                port=self.port,
+                advertise=self.advertise,
+                store=store,
+            )
+
+    def _store(self, folder: RunFolder) -> Store | None:
+        if self.seed is None:
+            return None
+        if self.shared_host:
+            from gridlink.cluster.sqlite_store import SqliteStore
+
+            return SqliteStore(folder.store_file)
+        if self.etcd:
+            from gridlink.cluster.etcd_store import EtcdStore, Login, run_prefix
+
+            return EtcdStore(self.etcd, run_prefix(folder.token()), Login.from_environment())
+        from gridlink.cluster.etcd_member import EtcdMember
+
+        seeds, data = folder.manifest().seeds, folder.data_dir(self.name)
+        return EtcdMember(seeds, self.seed, data, folder.token(), listen=self.listen)
+
+
+def local_station(name: str, manifest: Manifest) -> Station:
+    seeds = manifest.local[:3]
+    return Station(
+        name=name,
+        machine=name if manifest.simulated else socket.gethostname(),
+        seed=seeds.index(name) if name in seeds else None,
+        shared_host=True,
+    )
+
+
+def locate(station: Station, seeds: Sequence[str]) -> Station:
+    """Fill in whether this is a seed, its port, and the address by which others reach it."""
+    places = [split_address(seed) for seed in seeds]
+    everywhere = station.listen in EVERYWHERE
+    if station.advertise or not everywhere:
+        mine = resolve(station.advertise or station.listen)
+    else:
+        mine = {a.address for card in psutil.net_if_addrs().values() for a in card}
+        mine |= {ip for host, _ in places for ip in resolve(host) if ip_address(ip).is_loopback}
+    if not everywhere and is_loopback(station.listen):
+        for host, _ in places:
+            if not is_loopback(host):
+                raise ConfigError(
+                    f"The seed {host} could not reach a broker on loopback. "
+                    "Add --listen with this machine's address, or 0.0.0.0."
+                )
+    here = [
+        index
+        for index, (host, port) in enumerate(places)
+        if station.port in (0, port) and mine & resolve(host)
+    ]
+    if len(here) > 1:
+        raise ConfigError(
+            "Several seeds are on this machine. Say with --port which one this is, "
+            "or give a port of its own to a broker that is not a seed."
+        )
+    if here:
+        host, port = places[here[0]]
+        return msgspec.structs.replace(station, seed=here[0], port=port, advertise=host)
+    advertise = station.advertise or (address_facing(*places[0]) if everywhere else station.listen)
+    return msgspec.structs.replace(station, advertise=advertise)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    try:
+        url = urlsplit(f"//{address}")
+        if url.hostname and url.port:
+            return url.hostname, url.port
+    except ValueError:
+        pass
+    raise ConfigError(f'The seed "{address}" is not host:port, as in node0:7700.')
+
+
+def resolve(host: str) -> set[str]:
+    try:
+        return {str(found[4][0]) for found in socket.getaddrinfo(host, None)}
+    except (OSError, UnicodeError) as error:
+        raise ConfigError(f'Cannot find the host "{host}": {error}') from None
+
+
+def is_loopback(host: str) -> bool:
+    return all(ip_address(address).is_loopback for address in resolve(host))
+
+
+def address_facing(host: str, port: int) -> str:
+    """This machine's address on the way to `host`. Connecting a UDP socket sends nothing."""
+    family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
+    with socket.socket(family, kind) as probe:
+        probe.connect(address)
+        return str(probe.getsockname()[0])
+
+
+if __name__ == "__main__":
+    log_as_broker()
+    try:
+        msgspec.json.decode(sys.argv[2], type=Station).serve(RunFolder(sys.argv[1]))
+    except (GridlinkError, OSError) as error:
+        sys.exit(f"{type(error).__name__}: {error}")

@@ -1,0 +1,174 @@
+"""Runs a run from start to end: its brokers, its components, and the restarts of both."""
+
+import logging
+import signal
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from threading import current_thread, main_thread
+
+from gridlink.errors import ConfigError, RunStopped
+from gridlink.launch import claims
+from gridlink.launch.blame import Crash, failure, root_cause
+from gridlink.launch.sites import Site
+from gridlink.launch.tasks import Life, Task, end
+
+log = logging.getLogger(__name__)
+
+OUT_OF_TIME = 75
+"""The exit status of a run that stopped for the next job: EX_TEMPFAIL."""
+RESTARTS = 5
+TICK = 0.1
+INQUEST = 3.0
+"""Seconds to wait, after an error about a peer, for that peer's own exit."""
+
+
+def run(
+    site: Site,
+    *,
+    cwd: Path | None = None,
+    restarts: int = RESTARTS,
+    echo: Callable[[str], None] | None = None,
+) -> int:
+    """Give 0 if all components finished, `OUT_OF_TIME`, or 128 + the signal that stopped them.
+
+    Raises `RunFailed` with the root cause. In every case no process is left. `echo` is given each
+    line that a component writes, which is in the folder's logs too.
+    """
+    if not any(spec.command for spec in site.run.components.values()):
+        raise ConfigError(
+            "No component has a command. Add them to the run file, "
+            "or use `gridlink up` and start the models yourself."
+        )
+    for name, spec in site.run.components.items():
+        if not spec.command:
+            log.warning("%s has no command: start it with GRIDLINK_RUN=%s", name, site.folder.path)
+    supervisor = _Supervisor(site, cwd, restarts, echo)
+    with claims.sole_supervisor(site.folder), on_stop_signals(supervisor.hear):
+        return supervisor.run()
+
+
+@contextmanager
+def on_stop_signals(handler: Callable[[int], None]) -> Iterator[None]:
+    with ExitStack() as restore:
+        if current_thread() is main_thread():
+            for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+                if number == signal.SIGTERM or signal.getsignal(number) != signal.SIG_IGN:  # nohup
+                    before = signal.signal(number, lambda heard, _: handler(heard))
+                    restore.callback(signal.signal, number, before)
+        yield
+
+
+class _Supervisor:
+    def __init__(
+        self, site: Site, cwd: Path | None, restarts: int, echo: Callable[[str], None] | None
+    ) -> None:
+        self._site, self._cwd, self._restarts, self._echo = site, cwd, restarts, echo
+        self._tasks = site.tasks()
+        self._lives: dict[Task, Life] = {}
+        self._crashes: list[Crash] = []
+        self._tries: Counter[Task] = Counter()
+        self._signal = 0
+        self._starting = True
+
+    def hear(self, number: int) -> None:
+        self._signal = self._signal or number
+        if self._starting:  # a start can wait for long, and cleans up after itself
+            self._starting = False
+            raise KeyboardInterrupt
+
+    def run(self) -> int:
+        try:
+            self._site.start()
+            self._starting = False
+        except KeyboardInterrupt:
+            return 128 + self._signal
+        failed = True
+        try:
+            status = self._supervise()
+            failed = False
+            return status
+        finally:
+            try:
+                self._end(list(self._lives))
+            finally:
+                self._site.stop(failed)
+
+    def _supervise(self) -> int:
+        self._start(self._tasks)
+        while self._lives or not self._site.is_over():
+            time.sleep(TICK)
+            crashes = self._collect()
+            if self._signal:
+                log.warning("Stopping on %s.", signal.Signals(self._signal).name)
+                return 128 + self._signal
+            if time.monotonic() > self._site.deadline:
+                log.warning("Stopping near the wall-time limit. The next job can resume.")
+                return OUT_OF_TIME
+            self._recover(crashes)
+            self._site.watch()
+        return 0
+
+    def _start(self, tasks: list[Task]) -> None:
+        for task in tasks:
+            self._lives[task] = Life(task, self._site.folder, self._cwd)
+
+    def _end(self, tasks: list[Task]) -> None:
+        lives = [self._lives.pop(task) for task in tasks if task in self._lives]
+        end(lives)
+        for life in lives:
+            self._show(life)
+
+    def _collect(self) -> list[Crash]:
+        crashes = []
+        for task, life in list(self._lives.items()):
+            if (status := life.status()) is not None:
+                self._lives.pop(task).kill()
+            if status:
+                crashes.append(Crash(task, status, life.last_words(), life.log))
+            self._show(life)
+        self._crashes += crashes
+        return crashes
+
+    def _show(self, life: Life) -> None:
+        if self._echo:
+            for line in life.new_lines():
+                self._echo(f"[{life.task}] {line}")
+
+    def _recover(self, crashes: list[Crash]) -> None:
+        restarting: dict[Task, None] = {}
+        for crash in sorted(crashes, key=lambda crash: bool(crash.complaint)):
+            if crash.task in restarting:
+                continue
+            if self._site.folder.stopped_file.exists() or crash.complaint.startswith("RunStopped"):
+                raise RunStopped(f"The run was stopped from outside, before {crash.task} finished.")
+            group = self._restart_group(crash.task)
+            if not group or self._tries[crash.task] >= self._restarts:
+                raise self._inquest(crash)
+            self._tries.update(group)
+            restarting |= dict.fromkeys(group)
+            what = "it" if len(group) == 1 else f"all of {crash.task.component}"
+            tries = self._tries[crash.task]
+            log.warning("%s. Restarting %s (%d of %d).", crash, what, tries, self._restarts)
+        self._end(list(restarting))
+        self._start(list(restarting))
+
+    def _restart_group(self, task: Task) -> list[Task]:
+        spec = self._site.run.components[task.component]
+        if spec.checkpoint_every:
+            return [other for other in self._tasks if other.component == task.component]
+        return [] if spec.outputs else [task]
+
+    def _inquest(self, fatal: Crash) -> Exception:
+        deadline = time.monotonic() + INQUEST
+        while (cause := root_cause(fatal, self._crashes)).complaint:
+            if not self._lives or time.monotonic() > deadline:
+                return failure(cause, f"It was waiting for another: {cause.complaint}\n")
+            time.sleep(TICK)
+            self._collect()
+        if not self._restart_group(cause.task):
+            return failure(cause, "It has outputs but no checkpoint_every, so it cannot restart.")
+        tries = self._tries[cause.task]
+        return failure(cause, f"It had been restarted {tries} time{'' if tries == 1 else 's'}.")

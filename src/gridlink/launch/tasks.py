@@ -1,0 +1,127 @@
+"""The processes of components: how a command becomes tasks, and how tasks start and end."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from gridlink.config.spec import ComponentSpec
+from gridlink.launch.logs import open_log, tail
+from gridlink.wire.folder import RunFolder
+
+GRACE = 10.0
+"""Seconds from SIGTERM to SIGKILL."""
+
+_LAUNCHER = re.compile(
+    r"(?:^|[;&|(\n])\s*(?:(?:\w+=(?:\"[^\"]*\"|'[^']*'|\S*)|env|exec|time|nice)\s+)*+"
+    r"[\"']?(?:\S*/)?(?:mpirun|mpiexec|srun|aprun|ibrun|jsrun)(?:\.(?!sh\b|py\b)\w+)?[\"']?\s"
+)
+
+
+@dataclass(eq=False)
+class Task:
+    """One rank, or a launcher that starts all of a component's ranks."""
+
+    component: str
+    rank: int | None
+    argv: list[str]
+    variables: Mapping[str, str] = field(default_factory=dict)
+
+    def __str__(self) -> str:
+        return self.component if self.rank is None else f"{self.component} rank {self.rank}"
+
+
+def has_launcher(command: str) -> bool:
+    return bool(_LAUNCHER.search(command))
+
+
+def shell(command: str) -> list[str]:
+    return ["/bin/sh", "-c", command]
+
+
+def tasks_of(component: str, spec: ComponentSpec) -> list[Task]:
+    ranks: Iterable[int | None] = [None] if has_launcher(spec.command) else range(spec.ranks)
+    return [Task(component, rank, shell(spec.command)) for rank in ranks]
+
+
+def environment(folder: RunFolder) -> dict[str, str]:
+    """Ours, with one thread a rank unless it says otherwise, and this Python within reach."""
+    variables = {"OMP_NUM_THREADS": "1", "PYTHONUNBUFFERED": "1", **os.environ}
+    for name in ("OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"):
+        variables.setdefault(name, variables["OMP_NUM_THREADS"])
+    path, ours = os.get_exec_path(), os.path.dirname(sys.executable)
+    variables["PATH"] = os.pathsep.join(path if ours in path else [ours, *path])
+    variables["GRIDLINK_RUN"] = str(folder.path)
+    for name in ("GRIDLINK_RANK", "GRIDLINK_BROKER"):
+        variables.pop(name, None)
+    return variables
+
+
+class Life:
+    """One start of a task, as a process group of its own that writes to the task's log."""
+
+    def __init__(self, task: Task, folder: RunFolder, cwd: Path | None) -> None:
+        self.task = task
+        self.log = folder.log_file(f"{task.component}.{'all' if task.rank is None else task.rank}")
+        rank = {} if task.rank is None else {"GRIDLINK_RANK": str(task.rank)}
+        with open(open_log(self.log), "ab") as output:
+            self._start = self._echoed = output.tell()
+            self._process = subprocess.Popen(
+                task.argv,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                cwd=cwd,
+                env={**environment(folder), **rank, **task.variables},
+                start_new_session=True,
+            )
+        self._gone = False
+
+    def status(self) -> int | None:
+        return self._process.poll()
+
+    def signal(self, number: int) -> bool:
+        """False once the group is empty. Its id may then be reused, so it is never tried again."""
+        self.status()
+        if not self._gone:
+            try:
+                os.killpg(self._process.pid, number)
+            except ProcessLookupError:
+                self._gone = True
+        return not self._gone
+
+    def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        self._process.wait()
+        self._gone = True
+
+    def last_words(self) -> str:
+        return tail(self.log, self._start, lines=200)
+
+    def new_lines(self) -> list[str]:
+        """The whole lines that it has written since the last call."""
+        text = b""
+        with suppress(FileNotFoundError), open(self.log, "rb") as file:
+            file.seek(self._echoed)
+            text = file.read()
+        if not self._gone:
+            text = text[: max(text.rfind(b"\n"), text.rfind(b"\r")) + 1]
+        self._echoed += len(text)
+        return text.decode(errors="replace").splitlines()
+
+
+def end(lives: Collection[Life]) -> None:
+    for life in lives:
+        life.signal(signal.SIGTERM)
+        life.signal(signal.SIGCONT)
+    deadline = time.monotonic() + GRACE
+    while [life for life in lives if life.signal(0)] and time.monotonic() < deadline:
+        time.sleep(0.02)
+    for life in lives:
+        life.kill()
