@@ -61,6 +61,7 @@ class Keeper:
         self._own = Gateway([urls.pop(orders.index)], login)
         self._others = Gateway(urls, login)
         self._established = False
+        self._has_written = False
 
     def run(self) -> None:
         self._relay.start(self._orders.listen)
@@ -133,6 +134,10 @@ class Keeper:
         """Whether this member votes in a quorum. If so, mark its disk with how far it has come."""
         try:
             mark = _read_mark(self._own, 0.5)
+            if not self._has_written:
+                # etcd notes on disk that a promotion is committed only with the next write.
+                self._own.call("kv/put", {"key": b"greeting"})
+                self._has_written = True
         except StoreUnavailable:
             return False
         if mark != self._etcd.answer().mark:

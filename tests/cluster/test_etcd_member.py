@@ -1,0 +1,211 @@
+"""Three real etcd members, killed, frozen and given the wrong disks."""
+
+import contextlib
+import socket
+import ssl
+
+import psutil
+import pytest
+
+from gridlink.cluster.etcd_credentials import seed_login, write_credentials
+from gridlink.cluster.etcd_gateway import Gateway
+from gridlink.cluster.etcd_member import EtcdMember, relay_addresses
+from gridlink.cluster.etcd_store import Login
+from gridlink.cluster.store import StoreUnavailable
+from gridlink.errors import ConfigError
+from tests.cluster.seeds import TOKEN, Seeds, etcd_or_skip, eventually
+
+
+@pytest.fixture
+def unstarted(tmp_path):
+    etcd_or_skip()
+    seeds = Seeds(tmp_path)
+    yield seeds
+    seeds.kill(*seeds.processes)
+    for index in range(3):
+        if seeds.disk(index).exists():
+            seeds.empty(index)  # etcd reserves 128 MB.
+
+
+@pytest.fixture
+def seeds(unstarted):
+    unstarted.start(0, 1, 2)
+    unstarted.serving(0, 1, 2)
+    unstarted.write("key", b"first")
+    return unstarted
+
+
+def open_member(seeds, index, data_dir=None):
+    host = seeds.addresses[index].partition(":")[0]
+    data_dir = data_dir or seeds.disk(index)
+    return contextlib.closing(EtcdMember(seeds.addresses, index, data_dir, TOKEN, listen=host))
+
+
+def test_two_empty_seeds_wait_for_the_third_and_closing_leaves_no_process(unstarted):
+    unstarted.start(1)
+    before = psutil.Process().children()
+    with open_member(unstarted, 0) as member:
+        eventually(lambda: f"waiting for {unstarted.addresses[2]}:" in member.state)
+        with pytest.raises(StoreUnavailable, match="waiting for"):
+            member.get("key")
+        unstarted.start(2)
+        eventually(lambda: member.swap("unset", None, {"key": b"1"}))
+        assert unstarted.read(2) == {"key": b"1"}
+        [keeper] = set(psutil.Process().children()) - {
+            *before,
+            psutil.Process(unstarted.processes[2].pid),
+        }
+        [etcd] = keeper.children()
+    assert not keeper.is_running() and not etcd.is_running()
+
+
+def test_members_that_return_with_any_disk_are_replaced_one_after_another(seeds):
+    seeds.copy_disk(0, "old")
+    first_members = seeds.members()
+    for index, disk in enumerate(["old", "empty", "good"]):
+        seeds.kill(index)
+        seeds.write(disk, b"written without it")
+        if disk == "old":
+            seeds.restore_disk(index, "old")
+        elif disk == "empty":
+            seeds.empty(index)
+        seeds.start(index)
+        seeds.serving(index)
+        assert "rejoining as a learner" in seeds.log(index)
+    assert len(seeds.members()) == 3
+    assert not set(seeds.members().values()) & set(first_members.values())
+    assert set(seeds.read(0)) == {"key", "old", "empty", "good"}
+
+
+def test_a_frozen_leader_is_replaced_and_serves_nothing_stale_on_waking(seeds):
+    leader = seeds.leader()
+    for process in seeds.family(leader):
+        process.suspend()
+    seeds.write("key", b"second")
+    for process in seeds.family(leader):
+        process.resume()
+    assert seeds.read(leader) == {"key": b"second"}
+
+
+@pytest.mark.parametrize("victim", [1, 2], ids=["keeper", "etcd"])
+def test_a_member_that_dies_under_a_live_broker_comes_back(seeds, victim):
+    member = seeds.members()[0]
+    seeds.family(0)[victim].kill()
+    eventually(lambda: seeds.members().get(0, member) != member)
+    assert seeds.read(0) == {"key": b"first"}
+
+
+@pytest.mark.parametrize("fault", ["none", "empty", "damaged"])
+def test_the_next_job_resumes_on_other_hosts(seeds, fault):
+    seeds.kill(0, 1, 2)
+    if fault == "empty":
+        seeds.empty(0)
+    elif fault == "damaged":
+        for file in seeds.disk(0).rglob("*.wal"):
+            file.write_bytes(b"rubbish" * 100)
+    seeds.move()
+    seeds.start(0, 1, 2)
+    seeds.serving(0, 1, 2)
+    assert seeds.read(0) == {"key": b"first"}
+
+
+def test_an_old_disk_and_a_lagging_one_do_not_outvote_the_newest(seeds):
+    seeds.copy_disk(0, "old")
+    seeds.kill(1)
+    seeds.write("key", b"only on 0 and 2")
+    revision = int(seeds.gateway.call("kv/range", {"key": b"any"})["header"]["revision"])
+    eventually(lambda: seeds.marked_revision(2) >= revision)
+    seeds.kill(0, 2)
+    seeds.restore_disk(0, "old")
+    with open_member(seeds, 2) as newest:
+        seeds.start(0, 1)
+        assert eventually(newest.read_all) == {"key": b"only on 0 and 2"}
+
+
+def test_two_empty_disks_never_replace_the_third(seeds):
+    seeds.kill(0, 1, 2)
+    seeds.copy_disk(1, "mislaid")
+    seeds.empty(0)
+    seeds.empty(1)
+    seeds.start(0, 1, 2)
+    for index in range(3):
+        eventually(lambda index=index: f"cannot resume: {seeds.addresses[2]}" in seeds.log(index))
+    with pytest.raises(StoreUnavailable):
+        seeds.store.read_all()
+
+    seeds.kill(1)
+    seeds.restore_disk(1, "mislaid")
+    seeds.start(1)
+    assert seeds.read(0) == {"key": b"first"}
+
+
+def test_two_seeds_resume_when_the_third_machine_is_gone(seeds):
+    seeds.kill(0, 1, 2)
+    seeds.start(1, 2)
+    assert seeds.read(1) == {"key": b"first"}
+
+
+def test_only_the_token_opens_the_one_port(seeds, tmp_path):
+    address = relay_addresses(seeds.addresses)[0]
+    sockets = [s for process in seeds.family(0) for s in process.net_connections()]
+    assert [tuple(s.laddr) for s in sockets if s.status == "LISTEN"] == [address]
+    assert (seeds.disk(0) / "etcd").stat().st_mode & 0o077 == 0
+
+    (tmp_path / "other run").mkdir()
+    write_credentials(tmp_path / "other run", "another token")
+    ours, theirs = seeds.login, seed_login(tmp_path / "other run")
+
+    def first_answer(certificate, service):
+        context = Login(ours.ca_file, certificate).context()
+        context.set_alpn_protocols([service])
+        with (
+            contextlib.suppress(ssl.SSLError, ConnectionError),
+            socket.create_connection(address, timeout=60) as plain,
+            context.wrap_socket(plain, server_hostname=ours.server_name) as connection,
+        ):
+            connection.sendall(b"GET /version HTTP/1.1\r\nHost: seed\r\n\r\n")
+            return connection.recv(100)
+
+    for service in ("http/1.1", "etcd-peer", "roll-call"):
+        assert eventually(lambda service=service: first_answer(ours.cert_file, service))
+        assert not first_answer(theirs.cert_file, service)
+        assert not first_answer(None, service)
+
+
+def test_history_is_compacted(seeds):
+    def first_write_is_forgotten():
+        seeds.write("pulse", b"beat")
+        try:
+            Gateway(seeds.urls, seeds.login).call("kv/range", {"key": b"any", "revision": 2}, 0.5)
+        except StoreUnavailable as error:
+            return "compacted" in str(error)
+
+    assert eventually(first_write_is_forgotten)
+
+
+def test_a_disk_is_not_started_in_another_seeds_place(seeds):
+    seeds.kill(0)
+    with pytest.raises(ConfigError, match="belongs to seed number 1"):
+        open_member(seeds, 1, seeds.disk(0))
+
+
+def test_a_port_in_use_is_named(unstarted):
+    with (
+        socket.create_server(relay_addresses(unstarted.addresses)[0]),
+        open_member(unstarted, 0) as member,
+    ):
+        assert eventually(lambda: "address already in use" in member.state)
+
+
+@pytest.mark.parametrize(
+    ("addresses", "message"),
+    [
+        (["a:7000", "b:7000"], "3 seeds"),
+        (["a:7000", "a:7001", "b:7000"], "overlap"),
+        (["a:7000", "b:7000", "c"], "not host:port"),
+        (["a:7000", "b:7000", "c:70000"], "not host:port"),
+    ],
+)
+def test_bad_seeds_are_refused(addresses, message):
+    with pytest.raises(ConfigError, match=message):
+        relay_addresses(addresses)

@@ -1,0 +1,132 @@
+"""What the coordinator relies on, of both stores."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from gridlink.cluster.etcd_store import EtcdStore
+from gridlink.cluster.sqlite_store import SqliteStore
+from gridlink.cluster.store import MAX_WRITES, StoreUnavailable
+from tests.cluster.seeds import alive, eventually, lone_etcd
+
+
+@pytest.fixture(scope="module")
+def etcd_url(tmp_path_factory):
+    with lone_etcd(tmp_path_factory.mktemp("etcd")) as url:
+        yield url
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+def open_store(request, tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def open_store():
+            if request.param == "sqlite":
+                store = SqliteStore(tmp_path / "keys.sqlite")
+            else:
+                store = EtcdStore([request.getfixturevalue("etcd_url")], tmp_path.name)
+            return stack.enter_context(contextlib.closing(store))
+
+        yield open_store
+
+
+def test_a_swap_writes_all_or_nothing(open_store):
+    store = open_store()
+    assert store.read_all() == {}
+    assert not store.swap("owner", b"a", {"x": b"0"})
+    assert store.swap("owner", None, {"owner": b"a", "x": b"1"})
+    assert not store.swap("owner", None, {"owner": b"b", "x": b"2"})
+    assert not store.swap("owner", b"b", {"x": b"3"})
+    assert store.swap("owner", b"a", {"y": b"4"})
+    assert open_store().read_all() == {"owner": b"a", "x": b"1", "y": b"4"}
+
+
+def test_an_empty_value_is_not_an_unset_key(open_store):
+    store = open_store()
+    assert not store.swap("key", b"", {"key": b"1"})
+    assert store.swap("key", None, {"key": b""})
+    assert (store.get("key"), store.get("other")) == (b"", None)
+    assert not store.swap("key", None, {})
+    assert store.swap("key", b"", {})
+
+
+def test_any_keys_and_bytes_come_back_unchanged(open_store):
+    store = open_store()
+    written = {}
+    for batch in range(6):
+        writes = {f"ö/'{batch}/{n}": os.urandom(10_000) for n in range(MAX_WRITES)}
+        eventually(lambda writes=writes: store.swap("unset", None, writes))
+        written |= writes
+    assert eventually(store.read_all) == written
+
+
+def test_racing_swaps_each_count_once(open_store):
+    def count(store):
+        won = unsure = 0
+        while won < 25:
+            try:
+                held = store.get("count")
+                won += store.swap("count", held, {"count": b"%d" % (int(held or 0) + 1)})
+            except StoreUnavailable:
+                unsure += 1
+        return unsure
+
+    shared = open_store()
+    with ThreadPoolExecutor(4) as pool:
+        unsure = sum(pool.map(count, [shared, shared, open_store(), open_store()]))
+    assert 100 <= int(shared.get("count")) <= 100 + unsure
+
+
+WRITER = """
+import sys
+from gridlink.cluster.sqlite_store import SqliteStore
+store = SqliteStore(sys.argv[1])
+for count in range(1, 1_000_000):
+    store.swap("unset", None, {"count": b"%d" % count, "ballast": bytes([count % 256]) * 200_000})
+    print(count, flush=True)
+"""
+
+
+@pytest.fixture
+def busy_writer(tmp_path):
+    command = [sys.executable, "-c", WRITER, tmp_path / "keys.sqlite"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as writer:
+        yield writer
+        writer.kill()
+
+
+def test_a_broker_frozen_while_it_writes_blocks_nobody(busy_writer, tmp_path):
+    with contextlib.closing(SqliteStore(tmp_path / "keys.sqlite")) as store:
+        for turn in range(30):
+            busy_writer.stdout.readline()
+            os.killpg(busy_writer.pid, signal.SIGSTOP)
+            assert store.swap("unset", None, {"turn": bytes([turn])})
+            os.killpg(busy_writer.pid, signal.SIGCONT)
+
+
+def test_a_killed_broker_loses_no_swap_and_leaves_no_process(busy_writer, tmp_path):
+    acknowledged = [int(busy_writer.stdout.readline()) for _ in range(10)][-1]
+    [clerk] = psutil.Process(busy_writer.pid).children()
+    busy_writer.kill()
+    eventually(lambda: not alive(clerk))
+    with contextlib.closing(SqliteStore(tmp_path / "keys.sqlite")) as store:
+        keys = store.read_all()
+    assert int(keys["count"]) >= acknowledged
+    assert keys["ballast"][0] == int(keys["count"]) % 256
+
+
+def test_a_file_that_is_not_sqlite_is_named_and_kept(tmp_path):
+    file = tmp_path / "keys.sqlite"
+    file.write_text("something else " * 100)
+    with (
+        contextlib.closing(SqliteStore(file)) as store,
+        pytest.raises(StoreUnavailable, match=r"keys\.sqlite: file is not a database"),
+    ):
+        store.get("key")
+    assert file.read_text().startswith("something else")
