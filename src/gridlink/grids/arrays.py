@@ -21,9 +21,30 @@ def spread(counts: Ints) -> tuple[Ints, Ints]:
     return row, np.arange(len(row)) - starts_of(counts)[row]
 
 
+def distinct(values: Ints) -> Ints:
+    """These non-negative values, ascending and each once. Sorting beats np.unique's hashing."""
+    values = np.sort(values)
+    return values[np.diff(values, prepend=-1) > 0]
+
+
 def locate(ascending: Ints, wanted: Ints) -> tuple[Ints, Bools]:
     """The place of each wanted value in `ascending`, and whether it is really there."""
     if not len(ascending):
         return np.zeros(wanted.shape, np.int64), np.zeros(wanted.shape, bool)
     place = np.minimum(np.searchsorted(ascending, wanted), len(ascending) - 1)
     return place, ascending[place] == wanted
+
+
+def dot(a: Floats, b: Floats) -> Floats:
+    """Of vectors along the last axis. Unlike a matrix product, it always rounds the same way."""
+    return a[..., 0] * b[..., 0] + a[..., 1] * b[..., 1] + a[..., 2] * b[..., 2]
+
+
+def unit(vectors: Floats) -> Floats:
+    """Scaled to length 1; a zero vector stays zero."""
+    return vectors / np.maximum(np.sqrt(dot(vectors, vectors)), 1e-300)[..., None]
+
+
+def sums(row: Ints, values: Floats, count: int) -> Floats:
+    """The total of each of `count` rows, added in the order given."""
+    return np.bincount(row, values, count).astype(np.float64, copy=False)

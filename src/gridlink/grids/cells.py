@@ -1,6 +1,8 @@
 """Some cells of one grid, with all that is needed to compute weights for them."""
 
+import math
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -8,13 +10,13 @@ from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from gridlink.grids import cover, edges, polygons
-from gridlink.grids.arrays import Bools, Floats, Ints, locate
+from gridlink.grids.arrays import Bools, Floats, Ints, unit
 
 _PER_CELL = ("index", "mask", "model_area", "angle")
 _PER_POLYGON = ("lon", "lat", "lon_centres", "lat_centres")
 
 
-class Cells(Struct, frozen=True, eq=False, kw_only=True):
+class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
     """Whatever is computed here for one cell has the same bits in every subset that holds it."""
 
     shape: tuple[int, ...]
@@ -40,9 +42,23 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True):
     def rectilinear(self) -> bool:
         return self.lon.ndim == 1
 
+    @property
+    def is_whole(self) -> bool:
+        return len(self) == math.prod(self.shape)
+
+    @cached_property
+    def measures(self) -> polygons.Measures:
+        """Only for polygons."""
+        return polygons.measure(self.lon, self.lat)
+
     def take(self, chosen: NDArray[Any] | slice) -> "Cells":
         """The cells at these places (not global indices): booleans, a slice or ascending places."""
-        return structs.replace(self, **{k: v[chosen] for k, v in self._per_cell().items()})
+        part = structs.replace(self, **{k: v[chosen] for k, v in self._per_cell().items()})
+        if "measures" in vars(self):
+            vars(part)["measures"] = polygons.Measures(
+                np.ascontiguousarray(self.measures.table[chosen])
+            )
+        return part
 
     def unmasked(self) -> "Cells":
         return self if self.mask.all() else self.take(self.mask)
@@ -70,7 +86,37 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True):
         """In steradians. A masked polygon whose corners make no sense has 0."""
         if self.rectilinear:
             return edges.areas(self.lon, self.lat, *self.rows_and_columns())
-        return polygons.measure(self.lon, self.lat).area
+        return self.measures.area.copy()
+
+    def moments(self) -> Floats:
+        """The integral of the position vector over each cell: (cells, 3)."""
+        if not self.rectilinear:
+            return self.measures.moment
+        row, column = self.rows_and_columns()
+        upward = edges.upward(*edges.intervals(self.lat))
+        return upward[row] * edges.across(*edges.intervals(self.lon))[column]
+
+    def corner_degrees(self) -> tuple[Floats, Floats]:
+        """Longitudes and latitudes: (cells, corners)."""
+        if not self.rectilinear:
+            return self.lon, self.lat
+        boxes = self.boxes()
+        return boxes[:, [0, 1, 1, 0]], boxes[:, [2, 2, 3, 3]]
+
+    def corners(self) -> Floats:
+        """Unit vectors: (cells, corners, 3)."""
+        return polygons.vectors(*self.corner_degrees())
+
+    def hull(self) -> Floats:
+        """Unit vectors whose convex hull holds the cell, if that is narrower than 180°."""
+        corners = self.corners()
+        if not self.rectilinear:
+            return corners
+        # A circle of latitude lies between its chord and the tangents at its ends.
+        west, east, *_ = self.boxes().T
+        tips = (corners[:, [0, 2]] + corners[:, [1, 3]]) / 2
+        tips[..., 2] *= np.cos(np.radians(east - west) / 2)[:, None] ** 2
+        return np.concatenate([corners, unit(tips)], axis=1)
 
     def centres(self) -> tuple[Floats, Floats]:
         """Longitudes and latitudes: the model's own, or else midpoints or centroids."""
@@ -80,7 +126,7 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True):
             lon, lat = self.centre_lines()
             return lon[column], lat[row]
         if lon is None or lat is None:
-            return polygons.degrees(polygons.measure(self.lon, self.lat).moment)
+            return polygons.degrees(self.measures.moment)
         return lon, lat
 
     def centre_lines(self) -> tuple[Floats, Floats]:
@@ -99,10 +145,7 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True):
         They are east and north, turned by `angle` if the grid has one.
         """
         lon, lat = self.centres()
-        east, north = (
-            polygons.vectors(lon + 90, np.zeros_like(lat)),
-            polygons.vectors(lon, lat + 90),
-        )
+        east, north = polygons.tangents(lon, lat)
         if self.angle is not None:
             cos, sin = np.hsplit(polygons.vectors(self.angle, np.zeros_like(lat))[:, :2], 2)
             east, north = cos * east + sin * north, cos * north - sin * east
@@ -111,50 +154,43 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True):
     def boxes(self) -> Floats:
         """Bounds in degrees: (cells, 4) of west, east, south, north, with west <= east."""
         if not self.rectilinear:
-            return polygons.measure(self.lon, self.lat).box
+            return self.measures.box
         row, column = self.rows_and_columns()
         across = [end[column] for end in edges.intervals(self.lon)]
         return np.stack(across + [end[row] for end in edges.intervals(self.lat)], axis=1)
 
-    def diameter(self) -> float:
-        """In degrees, at least the greatest distance across any unmasked cell."""
-        cells = self.unmasked()
+    def diameters(self) -> Floats:
+        """In degrees, at least the greatest distance across each cell."""
         if not self.rectilinear:
-            return float(polygons.measure(cells.lon, cells.lat).diameter.max(initial=0))
-        west, east, south, north = cells.boxes().T
+            return self.measures.diameter
+        south, north = edges.intervals(self.lat)
         widest = np.cos(np.radians(np.clip(0, south, north)))
-        return float(np.hypot((east - west) * widest, north - south).max(initial=0))
+        row, column = self.rows_and_columns()
+        return np.hypot(np.abs(np.diff(self.lon))[column] * widest[row], (north - south)[row])
+
+    def diameter(self) -> float:
+        """The greatest of the unmasked cells' diameters."""
+        return float(self.diameters().max(initial=0, where=self.mask))
 
     def cover(self, rows: int, reach: float = 0.0) -> Bools:
         """Which of (rows, 2 * rows) bins lie within `reach` degrees of an unmasked cell."""
-        return cover.paint(cover.widen(self.unmasked().boxes(), reach), rows)
+        return cover.paint(cover.widen(self.boxes()[self.mask], reach), rows)
 
     def touching(self, bins: Bools) -> Bools:
         """For each cell: is it unmasked, and may it touch one of these bins?"""
-        touches = np.zeros(len(self), bool)
-        touches[self.mask] = cover.touching(self.unmasked().boxes(), bins)
-        return touches
+        return self.mask & cover.touching(self.boxes(), bins)
 
     def repeats(self) -> Bools:
         """For each cell: is it an unmasked copy of an unmasked cell here with a lower index?"""
-        cells = self.unmasked()
+        if not self.rectilinear:
+            return polygons.repeats(self.lon, self.lat, self.measures, self.mask)
         repeats = np.zeros(len(self), bool)
-        if self.rectilinear:
-            repeats[self.mask] = cells._repeated_columns()
-        else:
-            repeats[self.mask] = polygons.repeats(cells.lon, cells.lat)
-        return repeats
-
-    def _repeated_columns(self) -> Bools:
-        twins = edges.twins(self.lon)
-        repeats = np.zeros(len(self), bool)
-        if twins.max() >= 0:
+        original = edges.originals(self.lon)
+        if (np.diff(original) != 1).any():
             row, column = self.rows_and_columns()
-            while (later := np.flatnonzero((column >= 0) & (twins[column] >= 0))).size:
-                earlier = np.full(len(self), -1)
-                earlier[later] = twins[column[later]]
-                repeats[later] |= locate(self.index, row[later] * len(twins) + earlier[later])[1]
-                column = earlier
+            place = np.where(self.mask, row * len(original) + original[column], -1)
+            repeats[self.mask] = True
+            repeats[np.unique(place, return_index=True)[1]] = False
         return repeats
 
     def counted(self) -> "Cells":

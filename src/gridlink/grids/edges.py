@@ -99,20 +99,37 @@ def areas(lon: Floats, lat: Floats, row: Ints, column: Ints) -> Floats:
     return band(*intervals(lat))[row] * np.radians(np.abs(np.diff(lon)))[column]
 
 
-def twins(lon: Floats) -> Ints:
-    """For each column, the earlier one that it repeats after a full turn, or -1."""
+def across(west: Floats, east: Floats) -> Floats:
+    """The integrals over longitude of the three components of position, less their latitude part."""
+    middle, width = np.radians((west + east) / 2), np.radians(east - west)
+    chord = 2 * np.sin(width / 2)
+    return np.stack([chord * np.cos(middle), chord * np.sin(middle), width], axis=1)
+
+
+def upward(south: Floats, north: Floats) -> Floats:
+    """The latitude part of those integrals. Times `across`, it is a cell's moment."""
+    middle, height = np.radians((south + north) / 2), np.radians(north - south)
+    series = height**3 / 6 * (1 - height**2 / 20 * (1 - height**2 / 42 * (1 - height**2 / 72)))
+    excess = np.where(height < 0.1, series, height - np.sin(height))
+    outward = excess / 2 + np.sin(height) * np.cos(middle) ** 2
+    return np.stack([outward, outward, np.sin(height) * np.sin(middle) * np.cos(middle)], axis=1)
+
+
+def originals(lon: Floats) -> Ints:
+    """For each column, the first that is in the same place: itself, unless it is a turn later."""
     along = np.abs(lon - lon[0])
     low, high = along[:-1], along[1:]
     tolerance = np.minimum(SINGLE_PRECISION, (high - low) / 100)
-    earlier = np.minimum(np.searchsorted(low, low - 360 - tolerance), len(low) - 1)
-    apart = np.maximum(np.abs(low[earlier] + 360 - low), np.abs(high[earlier] + 360 - high))
-    return np.where(apart <= tolerance, earlier, -1)
+    back = 360 * ((low + tolerance) // 360)
+    first = np.searchsorted(low, low - back - tolerance)
+    apart = np.maximum(np.abs(low[first] + back - low), np.abs(high[first] + back - high))
+    return np.where(apart <= tolerance, first, np.arange(len(low)))
 
 
 def source_columns(lon: Floats) -> tuple[Floats, Floats]:
     """The columns' intervals, less any part beyond a full turn that is not a whole repeat."""
     low, high = intervals(lon)
-    reach = np.where(twins(lon) < 0, 360.0, np.inf)
+    reach = np.where(originals(lon) == np.arange(len(low)), 360.0, np.inf)
     return np.clip(low, lon[0] - reach, lon[0] + reach), np.clip(
         high, lon[0] - reach, lon[0] + reach
     )

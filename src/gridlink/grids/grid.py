@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from gridlink.errors import ConfigError
 from gridlink.grids import edges, polygons
-from gridlink.grids.arrays import Bools, Floats, Ints, locate
+from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
@@ -115,10 +115,13 @@ class Grid:
         def arranged(values: ArrayLike, name: str) -> Floats:
             return _per_cell(values, name, given, exists)[order]
 
+        lon, lat = (corners.reshape(-1, corners.shape[-1])[order] for corners in (lon, lat))
+        polygons.tidy(lon, lat)
         own_area = _model_area(model_area, given, exists)
         grid = cls(
             whole,
-            *polygons.padded(*(c.reshape(-1, c.shape[-1])[order] for c in (lon, lat))),
+            lon,
+            lat,
             mask=None if exists is None else exists[order],
             centres=None
             if centres is None
@@ -187,7 +190,7 @@ class Grid:
                 self.mask.ravel() if self.held is None else self._exists(np.arange(len(chosen)))
             )
         else:
-            chosen = _ascending(_indices(index, self.size))
+            chosen = distinct(_indices(index, self.size))
             place = self._places(chosen)
             exists = self._exists(place)
         geometry = slice(None) if self.is_rectilinear else place
@@ -294,11 +297,6 @@ def _indices(cells: ArrayLike, size: int) -> Ints:
         wrong = index[(index < 0) | (index >= size)][0]
         raise ConfigError(f"cells include {wrong}, but this grid's run from 0 to {size - 1}.")
     return index.astype(np.int64)
-
-
-def _ascending(index: Ints) -> Ints:
-    index = np.sort(index)
-    return index[np.diff(index, prepend=-1) > 0]
 
 
 def _holding(

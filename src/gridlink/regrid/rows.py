@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec import Struct
 
-from gridlink.grids.arrays import Bools, Floats, Ints, starts_of
+from gridlink.grids.arrays import Bools, Floats, Ints, starts_of, sums
 
 
 class Slopes(Struct, frozen=True, eq=False):
@@ -48,7 +48,7 @@ class Rows(Struct, frozen=True, eq=False):
         return np.repeat(np.arange(len(self)), np.diff(self.starts))
 
     def sums(self) -> Floats:
-        return np.bincount(self.targets(), self.weights, len(self)).astype(np.float64)
+        return sums(self.targets(), self.weights, len(self))
 
     def scattered(self, mask: Bools) -> "Rows":
         """These rows where `mask` is true, and empty ones between."""
@@ -57,10 +57,20 @@ class Rows(Struct, frozen=True, eq=False):
         return Rows(starts_of(counts), self.sources, self.weights, self.offsets, self.slopes)
 
 
-def collect(count: int, target: Ints, source: Ints, weight: Floats) -> Rows:
+def collect(
+    count: int, target: Ints, source: Ints, weight: Floats, offsets: Floats | None = None
+) -> Rows:
     """Rows from entries in any order. Entries for the same pair of cells are added, in order."""
-    order = np.argsort(target * (source.max(initial=0) + 1) + source, kind="stable")
-    target, source = target[order], source[order]
-    first = (np.diff(target, prepend=-1) != 0) | (np.diff(source, prepend=-1) != 0)
-    total = np.bincount(np.cumsum(first) - 1, weight[order]).astype(np.float64)
-    return Rows(starts_of(np.bincount(target[first], minlength=count)), source[first], total)
+    pair = target * (source.max(initial=0) + 1) + source
+    order = np.argsort(pair, kind="stable")
+    first = np.diff(pair[order], prepend=-1) != 0
+    if first.all():
+        starts = starts_of(np.bincount(target, minlength=count))
+        return Rows(
+            starts, source[order], weight[order], None if offsets is None else offsets[order]
+        )
+    kept, entry = order[first], np.cumsum(first) - 1
+    if offsets is not None:
+        offsets = np.stack([sums(entry, part[order], len(kept)) for part in offsets.T], axis=1)
+    starts = starts_of(np.bincount(target[kept], minlength=count))
+    return Rows(starts, source[kept], sums(entry, weight[order], len(kept)), offsets)

@@ -8,34 +8,43 @@ from gridlink.grids.cells import Cells
 from gridlink.regrid.rows import Rows, collect
 
 
-def conservative(source: Cells, target: Cells) -> Rows:
-    return product(along_latitude(source, target), along_longitude(source, target), source, target)
+def conservative(source: Cells, target: Cells, moments: bool) -> Rows:
+    rows, columns = _along_latitude(source, target), _along_longitude(source, target)
+    cell, down, across, index = _pairs(rows, columns, source, target)
+    starts = starts_of(np.bincount(cell, minlength=len(target)))
+    assert rows.offsets is not None and columns.offsets is not None
+    offsets = rows.offsets[down] * columns.offsets[across] if moments else None
+    return Rows(starts, index, rows.weights[down] * columns.weights[across], offsets)
 
 
-def along_latitude(source: Cells, target: Cells) -> Rows:
+def _along_latitude(source: Cells, target: Cells) -> Rows:
     south, north = edges.intervals(target.lat)
-    row, other, low, high = overlaps(*edges.intervals(source.lat), south, north)
-    return collect(len(south), row, other, edges.band(low, high) / edges.band(south, north)[row])
+    row, other, low, high = _overlaps(*edges.intervals(source.lat), south, north)
+    whole = edges.band(south, north)[row]
+    moments = edges.upward(low, high) / whole[:, None]
+    return collect(len(south), row, other, edges.band(low, high) / whole, moments)
 
 
-def along_longitude(source: Cells, target: Cells) -> Rows:
+def _along_longitude(source: Cells, target: Cells) -> Rows:
     west, east = edges.intervals(target.lon)
-    column, other, low, high = overlaps_round(source.lon, target.lon)
-    return collect(len(west), column, other, (high - low) / (east - west)[column])
+    column, other, low, high = _overlaps_round(source.lon, target.lon)
+    whole = (east - west)[column]
+    moments = edges.across(low, high) / np.radians(whole)[:, None]
+    return collect(len(west), column, other, (high - low) / whole, moments)
 
 
-def overlaps_round(source: Floats, target: Floats) -> tuple[Ints, Ints, Floats, Floats]:
-    """As `overlaps`, for longitude edges: the source's are tried at every turn that may fit."""
+def _overlaps_round(source: Floats, target: Floats) -> tuple[Ints, Ints, Floats, Floats]:
+    """As `_overlaps`, for longitude edges: the source's are tried at every turn that may fit."""
     low, high = edges.source_columns(source)
     turns = range(
         int((target.min() - high.max()) // 360), int((target.max() - low.min()) // 360) + 1
     )
-    found = [overlaps(low + 360 * n, high + 360 * n, *edges.intervals(target)) for n in turns]
+    found = [_overlaps(low + 360 * n, high + 360 * n, *edges.intervals(target)) for n in turns]
     column, other, begin, end = map(np.concatenate, zip(*found, strict=True))
     return column, other, begin, end
 
 
-def overlaps(
+def _overlaps(
     low: Floats, high: Floats, target_low: Floats, target_high: Floats
 ) -> tuple[Ints, Ints, Floats, Floats]:
     """Each overlap's target interval, source interval, beginning and end.
@@ -58,14 +67,9 @@ def overlaps(
     return target[real], source[real], begin[real], end[real]
 
 
-def product(rows: Rows, columns: Rows, source: Cells, target: Cells) -> Rows:
-    """The weights of `target`'s cells from those of its rows and columns, for `source`'s cells."""
-    cell, down, across, index = pairs(rows, columns, source, target)
-    starts = starts_of(np.bincount(cell, minlength=len(target)))
-    return Rows(starts, index, rows.weights[down] * columns.weights[across])
-
-
-def pairs(rows: Rows, columns: Rows, source: Cells, target: Cells) -> tuple[Ints, Ints, Ints, Ints]:
+def _pairs(
+    rows: Rows, columns: Rows, source: Cells, target: Cells
+) -> tuple[Ints, Ints, Ints, Ints]:
     """For each weight: its target's place, its entries in `rows` and `columns`, and its source."""
     row, column = target.rows_and_columns()
     cell, step = spread(np.diff(rows.starts)[row])
@@ -73,7 +77,7 @@ def pairs(rows: Rows, columns: Rows, source: Cells, target: Cells) -> tuple[Ints
     strip, step = spread(np.diff(columns.starts)[column[cell]])
     across = columns.starts[column[cell]][strip] + step
     index = (rows.sources[down] * source.shape[1])[strip] + columns.sources[across]
-    if len(source) < source.shape[0] * source.shape[1]:
+    if not source.is_whole:
         present = locate(source.index, index)[1]
         strip, across, index = strip[present], across[present], index[present]
     return cell[strip], down[strip], across, index

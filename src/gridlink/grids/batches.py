@@ -1,0 +1,30 @@
+"""Work on cells in batches that fit the cache, on one core unless the caller asks for more."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+_SIZE = 1 << 13
+_map: ContextVar[Callable[..., Iterator[Any]]] = ContextVar("map", default=map)
+
+
+@contextmanager
+def on_cores(count: int) -> Iterator[None]:
+    """Within this, the calling thread's batches are shared among this many threads."""
+    from concurrent.futures import ThreadPoolExecutor
+
+    with ThreadPoolExecutor(count) as pool:
+        token = _map.set(pool.map)
+        try:
+            yield
+        finally:
+            _map.reset(token)
+
+
+def in_batches(work: Callable[[slice], T], count: int) -> list[T]:
+    """The results for consecutive slices of `count` cells. There is always at least one."""
+    batches = [slice(start, start + _SIZE) for start in range(0, max(count, 1), _SIZE)]
+    return list(_map.get()(work, batches))

@@ -1,0 +1,56 @@
+"""Finding what lies near what. It is done in three dimensions, where there is no pole or seam."""
+
+from functools import reduce
+
+import numpy as np
+
+from gridlink.grids import _search
+from gridlink.grids.arrays import Floats, Ints, dot
+
+_SLACK = 1e-12
+
+
+def enclose(corners: Floats) -> Floats:
+    """Boxes, as (n, 2, 3) low and high ends, round polygons given as (n, corners, 3) vectors."""
+    each = list(corners.swapaxes(0, 1))
+    low, high = reduce(np.minimum, each), reduce(np.maximum, each)
+    # A flat polygon in a ball of radius r is at most 1 - sqrt(1 - r²) <= r² below the sphere.
+    bulge = (dot(high - low, high - low) / 4 + _SLACK)[:, None]
+    return np.stack([low - bulge, high + bulge], axis=1)
+
+
+class BoxTree:
+    """A balanced binary tree of boxes, in the order of a curve that fills space."""
+
+    def __init__(self, boxes: Floats) -> None:
+        self._order = np.argsort(_morton(boxes[:, 0] + boxes[:, 1]))
+        leaves = 1 << max(len(boxes) - 1, 0).bit_length()
+        nodes = self._nodes = np.empty((2 * leaves, 2, 3))
+        nodes[leaves : leaves + len(boxes)] = boxes[self._order]
+        nodes[leaves + len(boxes) :] = [[np.inf], [-np.inf]]
+        while leaves := leaves // 2:
+            left, right = (nodes[2 * leaves + side : 4 * leaves : 2] for side in (0, 1))
+            nodes[leaves : 2 * leaves, 0] = np.minimum(left[:, 0], right[:, 0])
+            nodes[leaves : 2 * leaves, 1] = np.maximum(left[:, 1], right[:, 1])
+
+    def meeting(self, boxes: Floats) -> tuple[Ints, Ints]:
+        """Every pair of one of these boxes and one of the tree's that meet, by their places."""
+        pairs = np.frombuffer(_search.descend(self._nodes, boxes), np.int64).reshape(-1, 2)
+        return pairs[:, 0].copy(), self._order[pairs[:, 1]]
+
+
+def _morton(points: Floats) -> Ints:
+    """Codes with the bits of the three coordinates interleaved."""
+    points = points - points.min(initial=np.inf, axis=0)
+    whole = (points * ((2**20 - 1) / points.max(initial=_SLACK))).astype(np.int64)
+    ten_bits = np.arange(1024)
+    spaced = sum((ten_bits >> bit & 1) << 3 * bit for bit in range(10)) + np.zeros_like(ten_bits)
+    x, y, z = (spaced[whole >> 10] << 30 | spaced[whole & 1023]).T
+    return np.asarray(x << 2 | y << 1 | z)
+
+
+def coinciding(points: Floats, tolerance: Floats) -> Ints:
+    """For each unit vector, the place of the first that is within the tolerances of both."""
+    first = np.empty(len(points), np.int64)
+    _search.coincide(np.ascontiguousarray(points), np.ascontiguousarray(tolerance), first)
+    return first

@@ -1,0 +1,22 @@
+from gridlink.grids.arrays import Floats, Ints
+
+def polygons(
+    subjects: Floats,
+    subject_corners: int,
+    windows: Floats,
+    window_corners: int,
+    subject: Ints,
+    window: Ints,
+    moments: bool,
+    /,
+) -> bytes: ...
+def lattice(
+    polygons: Floats,
+    corners: int,
+    measures: Floats,
+    west: Floats,
+    east: Floats,
+    lat: Floats,
+    moments: bool,
+    /,
+) -> bytes: ...

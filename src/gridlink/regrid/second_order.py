@@ -1,0 +1,54 @@
+"""Second-order conservative weights: each source cell holds a limited linear function.
+
+The function is linear in the position vector, and zero at the cell's centroid. Moments of overlaps
+add up to the cell's, so whatever the slope, it moves nothing in or out of the cell.
+"""
+
+import numpy as np
+
+from gridlink.grids import polygons
+from gridlink.grids.arrays import Floats, Ints, dot, starts_of, sums, unit
+from gridlink.grids.cells import Cells
+from gridlink.regrid.adjacency import neighbours
+from gridlink.regrid.rows import Rows, Slopes
+
+_COLLINEAR = 1e-3
+"""Neighbours this nearly in a line, as along a strait, give a slope along that line only."""
+
+
+def with_slopes(rows: Rows, source: Cells) -> Rows:
+    """From rows whose `offsets` are the overlaps' moments over their targets' areas."""
+    assert rows.offsets is not None
+    used, entry = np.unique(np.searchsorted(source.index, rows.sources), return_inverse=True)
+    centroids = unit(source.moments())
+    axes = np.stack(polygons.tangents(*polygons.degrees(centroids[used])), axis=1)
+
+    hull = source.take(used).hull()
+    height = dot(hull, centroids[used, None])
+    corners = dot(hull[:, :, None], axes[:, None]) / np.maximum(height, 0.1)[..., None]
+    cell, other = neighbours(source, used)
+    flat_enough = (height.min(axis=1) > 0.1)[cell]
+    cell, other = cell[flat_enough], other[flat_enough]
+
+    slopes = Slopes(
+        source.index[used],
+        starts_of(np.bincount(cell, minlength=len(used))),
+        source.index[other],
+        _least_squares(cell, *(dot(centroids[other], axes[cell, k]) for k in (0, 1)), len(used)),
+        corners,
+    )
+    offsets = dot(rows.offsets[:, None], axes[entry]) / rows.weights[:, None]
+    # A sliver's centroid is a quotient of two roundings, and could fall outside its cell.
+    offsets = np.clip(offsets, corners.min(axis=1)[entry], corners.max(axis=1)[entry])
+    return Rows(rows.starts, rows.sources, rows.weights, offsets, slopes)
+
+
+def _least_squares(cell: Ints, x: Floats, y: Floats, count: int) -> Floats:
+    """Each neighbour's share in its cell's slope, for a fit weighted by inverse square distance."""
+    nearness = 1 / np.maximum(x * x + y * y, 1e-30)
+    xx, xy, yy = (sums(cell, nearness * term, count) for term in (x * x, x * y, y * y))
+    determinant, size = xx * yy - xy * xy, np.maximum(xx + yy, 1e-30) ** 2
+    spans = determinant > _COLLINEAR * size
+    inverse = np.where(spans, [yy, -xy, xx], [xx, xy, yy]) / np.where(spans, determinant, size)
+    a, b, c = inverse[:, cell] * nearness
+    return np.stack([a * x + b * y, b * x + c * y], axis=1)
