@@ -8,7 +8,7 @@ from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.files.units import spelling
 from gridlink.grids.files.values import on_cells
-from gridlink.grids.polygons import vectors
+from gridlink.grids.polygons import tangents, vectors
 
 
 def read_angle(file: File, options: Options, outline: Outline) -> Floats | None:
@@ -25,5 +25,5 @@ def read_angle(file: File, options: Options, outline: Outline) -> Floats | None:
         raise file.error('angle = true needs rows of cells with centres. Give angle = "NAME".')
     lon, lat = (values.reshape(outline.shape) for values in outline.centres)
     along = np.gradient(vectors(lon, lat), axis=-2, edge_order=2)
-    east, north = vectors(lon + 90, np.zeros_like(lat)), vectors(lon, lat + 90)
+    east, north = tangents(lon, lat)
     return np.asarray(np.degrees(np.arctan2(np.vecdot(along, north), np.vecdot(along, east))))

@@ -11,8 +11,7 @@ from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline
 from gridlink.grids.files.units import on_sphere
 from gridlink.grids.grid import Grid
-
-MAX_CORNERS = 64
+from gridlink.grids.polygons import MAX_CORNERS
 
 
 def assemble(file: File, options: Options, outline: Outline, angle: Floats | None) -> Grid:
@@ -27,7 +26,7 @@ def assemble(file: File, options: Options, outline: Outline, angle: Floats | Non
         "angle": None if angle is None else angle.ravel(),
     }
     if outline.corners is not None:
-        lon, lat = (c.reshape(*outline.shape, -1) for c in _corners(file, outline.corners, mask))
+        lon, lat = (c.reshape(*outline.shape, -1) for c in _corners(file, outline, mask))
         make, extras["centres"] = Grid.polygons, _centres(outline.centres, mask)
     else:
         assert outline.edges is not None and outline.centres is not None
@@ -40,9 +39,10 @@ def assemble(file: File, options: Options, outline: Outline, angle: Floats | Non
         raise file.error(str(error)) from None
 
 
-def _corners(file: File, corners: LonLat, mask: Bools) -> LonLat:
+def _corners(file: File, outline: Outline, mask: Bools) -> LonLat:
     """Corners with each unused slot filled by its neighbour, and with zeros for lost cells."""
-    lon, lat = corners
+    assert outline.corners is not None
+    lon, lat = outline.corners
     usable = on_sphere(lon, lat)
     if (wrong := ~usable & ~np.isnan(lon + lat) & mask[:, None]).any():
         cell, slot = np.argwhere(wrong)[0]
@@ -53,8 +53,11 @@ def _corners(file: File, corners: LonLat, mask: Bools) -> LonLat:
         )
     counts = usable.sum(axis=1)
     if (wrong := (counts < 3) & mask).any():
+        fault = "have fewer than three corners"
+        if outline.inferred:
+            fault = "have no corners, and centres too uneven or incomplete to infer them from"
         raise file.error(
-            f"{wrong.sum():,} unmasked cells have fewer than three known corners; the first is "
+            f"{wrong.sum():,} unmasked cells {fault}; the first is "
             f'cell {wrong.argmax()}. Mask them with mask = "NAME", or use a file with all corners.'
         )
     most = max(3, int(counts.max()))

@@ -1,7 +1,6 @@
 """CF files: one-dimensional axes, two-dimensional coordinates or a list of cells."""
 
 import math
-import re
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from gridlink.grids.files.coordinates import (
     is_rotated,
     space_dimensions,
 )
-from gridlink.grids.files.masks import implied_mask
+from gridlink.grids.files.masks import implied_mask, is_marked_area, measures
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline, quadrilaterals
@@ -50,10 +49,8 @@ def own_area(
     file: File, options: Options, variables: list[str], dimensions: tuple[str, ...]
 ) -> Floats | None:
     """The cell areas that the variables name, or else the only ones on these dimensions."""
-    measures = " ".join(file.text(name, "cell_measures") for name in variables)
-    named = [name for name in re.findall(r"area:\s*(\S+)", measures) if name in file]
-    marked = [name for name in file.names if file.text(name, "standard_name") == "cell_area"]
-    found = {n for n in named or marked if sorted(space_dimensions(file, n)) == sorted(dimensions)}
+    areas = measures(file, variables) or [n for n in file.names if is_marked_area(file, n)]
+    found = {n for n in areas if sorted(space_dimensions(file, n)) == sorted(dimensions)}
     if len(found) != 1:
         return None
     name = found.pop()

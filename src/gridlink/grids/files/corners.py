@@ -7,7 +7,7 @@ from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.outline import LonLat, Outline, quadrilaterals
 from gridlink.grids.files.units import on_sphere
-from gridlink.grids.polygons import vectors
+from gridlink.grids.polygons import degrees, vectors
 
 _ROUNDING = 0.02
 """The share of a cell's width by which two edges may differ and be the same edge."""
@@ -15,10 +15,13 @@ _ROUNDING = 0.02
 _POLAR_GAP = 0.4
 """A global grid that ends within this share of a row of a pole reaches it (Gaussian: 0.27)."""
 
+_LOPSIDED = 0.25
+"""The share of its diagonal by which an inferred cell's middle may miss its centre."""
 
-def to_degrees(vectors: Floats) -> LonLat:
-    x, y, z = np.moveaxis(vectors, -1, 0)
-    return np.degrees(np.arctan2(y, x)), np.degrees(np.arctan2(z, np.hypot(x, y)))
+
+def to_degrees(directions: Floats) -> LonLat:
+    lon, lat = degrees(directions.reshape(-1, 3))
+    return lon.reshape(directions.shape[:-1]), lat.reshape(directions.shape[:-1])
 
 
 def axis_edges(file: File, name: str, centres: Floats, bounds: Floats | None, lon: bool) -> Floats:
@@ -89,11 +92,21 @@ def from_centres(file: File, names: tuple[str, str], centres: LonLat) -> Outline
         if np.count_nonzero(blanked := (lon == blank) & (lat == blank)) > 2:
             known &= ~blanked
     points = np.where(known[..., None], vectors(lon, lat), np.nan)
-    points = _extend(_extend(points).swapaxes(0, 1)).swapaxes(0, 1)
-    nodes = to_degrees((points[:-1, :-1] + points[:-1, 1:]) + (points[1:, :-1] + points[1:, 1:]))
-    corners = quadrilaterals(nodes[0]), quadrilaterals(nodes[1])
-    corners[0][np.isnan(corners[0]).any(axis=1)] = np.nan
-    return Outline(lon.shape, corners=corners, centres=centres)
+    nodes = _amid(_extend(_extend(points).swapaxes(0, 1)).swapaxes(0, 1))
+    x, y = map(quadrilaterals, to_degrees(nodes))
+
+    # Beside a cut in the grid, or land whose centres were moved, the corners would be fiction.
+    diagonals = nodes[1:, 1:] - nodes[:-1, :-1], nodes[1:, :-1] - nodes[:-1, 1:]
+    across = np.maximum(*(np.linalg.norm(diagonal, axis=-1) for diagonal in diagonals))
+    is_smooth = np.linalg.norm(_amid(nodes) - points, axis=-1) <= _LOPSIDED * across
+    x[~is_smooth.ravel()] = np.nan
+    return Outline(lon.shape, corners=(x, y), centres=centres, inferred=True)
+
+
+def _amid(points: Floats) -> Floats:
+    """The point in the middle of each four neighbours."""
+    sums = (points[:-1, :-1] + points[:-1, 1:]) + (points[1:, :-1] + points[1:, 1:])
+    return np.asarray(sums / np.linalg.norm(sums, axis=-1, keepdims=True))
 
 
 def _extend(points: Floats) -> Floats:

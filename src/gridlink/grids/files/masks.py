@@ -73,6 +73,17 @@ def implied_mask(
     return None
 
 
+def is_marked_area(file: File, name: str) -> bool:
+    is_standard = file.text(name, "standard_name") == "cell_area"
+    return is_standard or name.startswith(("areacell", "cell_area"))
+
+
+def measures(file: File, variables: list[str]) -> list[str]:
+    """The area variables that these name in their cell_measures, and that the file has."""
+    text = " ".join(file.text(name, "cell_measures") for name in variables)
+    return [name for name in re.findall(r"area:\s*(\S+)", text) if name in file]
+
+
 def _apply_rule(file: File, options: Options, name: str, values: Floats) -> Bools:
     mask = ~np.isnan(values)
     if options.has_mask_rule:
@@ -99,7 +110,7 @@ def _apply_rule(file: File, options: Options, name: str, values: Floats) -> Bool
 
 
 def _is_area(file: File, name: str) -> bool:
-    return file.text(name, "standard_name") == "cell_area" or name.startswith("areacell")
+    return is_marked_area(file, name) or name in measures(file, file.names)
 
 
 def _is_mask(file: File, name: str) -> bool:

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
-from gridlink.grids.files import classic
+from gridlink.grids.files import classic, hdf5
 
 MAX_CELLS = 50_000_000
 MAX_VALUES = 300_000_000
@@ -222,10 +222,9 @@ def _check_format(path: Path) -> None:
                     if (needed := classic.needed_length(stream, magic[3])) > length:
                         raise ValueError(f"it has {length:,} of {needed:,} bytes")
                 return
-            for start in (0, *(512 << power for power in range(12))):
-                stream.seek(start)  # HDF5 may follow a user block
-                if stream.read(4) == b"\x89HDF":
-                    return
+            if hdf5.is_hdf5(stream):
+                with _reading(path):
+                    return hdf5.check_heaps(stream, length)
     except OSError as error:
         raise ConfigError(f"{path}: cannot be read: {error.strerror}.") from error
     known = {

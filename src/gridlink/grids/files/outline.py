@@ -24,6 +24,8 @@ class Outline:
     mask: Bools | None = None
     area: Floats | None = None
     """Steradians."""
+    inferred: bool = False
+    """Whether the corners were worked out from the centres."""
     dimensions: tuple[str, ...] = ()
     """The file's names for the axes of `shape`, if it has any."""
 

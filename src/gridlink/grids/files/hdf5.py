@@ -1,0 +1,41 @@
+"""Recognising a netCDF-4 file, and one kind of damage to it that the HDF5 library never reports.
+
+On opening a file the library walks the objects of its global heaps. If a damaged length leads it to
+zeros, it takes steps of no bytes for ever, and cannot be interrupted.
+"""
+
+import re
+import struct
+from typing import BinaryIO
+
+_SEARCHED = 4 << 20
+"""Bytes at each end of the file. Heaps are written when variables are defined."""
+
+_HEAP = re.compile(b"GCOL\1\0\0\0")
+_OBJECT = struct.Struct("<H6xQ")
+"""An object's index and length. A heap's own header is as long, and ends in a length too."""
+
+
+def is_hdf5(stream: BinaryIO) -> bool:
+    for start in (0, *(512 << power for power in range(12))):  # it may follow a user block
+        stream.seek(start)
+        if stream.read(4) == b"\x89HDF":
+            return True
+    return False
+
+
+def check_heaps(stream: BinaryIO, length: int) -> None:
+    """Raises ValueError for a heap that cannot be walked to its end."""
+    for start in {0, max(0, length - _SEARCHED)}:
+        stream.seek(start)
+        data = stream.read(_SEARCHED)
+        walked = 0
+        while (heap := _HEAP.search(data, walked)) and heap.start() + _OBJECT.size <= len(data):
+            end = min(len(data), heap.start() + _OBJECT.unpack_from(data, heap.start())[1])
+            walked = heap.start() + _OBJECT.size
+            while walked + _OBJECT.size <= end:
+                index, size = _OBJECT.unpack_from(data, walked)
+                step = _OBJECT.size + size + -size % 8 if index else size  # 0 is the free space
+                if step == 0 or step >> 63:
+                    raise ValueError(f"a heap is broken at byte {start + walked:,}")
+                walked = min(walked + step, end)
