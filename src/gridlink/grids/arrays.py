@@ -1,4 +1,4 @@
-"""Names for the kinds of array that geometry passes around, and one way to enumerate ragged rows."""
+"""The kinds of array that geometry passes around, and small operations on them."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -166,7 +166,8 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
         south, north = edges.intervals(self.lat)
         widest = np.cos(np.radians(np.clip(0, south, north)))
         row, column = self.rows_and_columns()
-        return np.hypot(np.abs(np.diff(self.lon))[column] * widest[row], (north - south)[row])
+        width = np.abs(np.diff(self.lon))[column] * widest[row]
+        return np.asarray(np.hypot(width, (north - south)[row]))
 
     def diameter(self) -> float:
         """The greatest of the unmasked cells' diameters."""
@@ -182,6 +183,10 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
 
     def repeats(self) -> Bools:
         """For each cell: is it an unmasked copy of an unmasked cell here with a lower index?"""
+        return self._repeats
+
+    @cached_property
+    def _repeats(self) -> Bools:
         if not self.rectilinear:
             return polygons.repeats(self.lon, self.lat, self.measures, self.mask)
         repeats = np.zeros(len(self), bool)

@@ -92,7 +92,7 @@ def middles(edges: Floats) -> Floats:
 def band(south: Floats, north: Floats) -> Floats:
     """sin(north) - sin(south), to full precision even in thin bands and at the poles."""
     from_pole = np.minimum((90 - south) + (90 - north), (90 + south) + (90 + north)) / 2
-    return 2 * np.sin(np.radians(from_pole)) * np.sin(np.radians(north - south) / 2)
+    return np.asarray(2 * np.sin(np.radians(from_pole)) * np.sin(np.radians(north - south) / 2))
 
 
 def areas(lon: Floats, lat: Floats, row: Ints, column: Ints) -> Floats:
@@ -100,7 +100,7 @@ def areas(lon: Floats, lat: Floats, row: Ints, column: Ints) -> Floats:
 
 
 def across(west: Floats, east: Floats) -> Floats:
-    """The integrals over longitude of the three components of position, less their latitude part."""
+    """The longitude part of the integrals of the three components of position."""
     middle, width = np.radians((west + east) / 2), np.radians(east - west)
     chord = 2 * np.sin(width / 2)
     return np.stack([chord * np.cos(middle), chord * np.sin(middle), width], axis=1)

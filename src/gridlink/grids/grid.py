@@ -148,7 +148,7 @@ class Grid:
     @property
     def index(self) -> Ints:
         """Each cell's global index, shaped like the grid."""
-        index = LazyIndex(self.shape)
+        index = LazyIndex(self.shape)  # type: ignore[abstract]
         return np.asarray(index) if self.size <= _SMALL else cast(Ints, index)
 
     @cached_property
@@ -172,7 +172,7 @@ class Grid:
 
     @cached_property
     def digest(self) -> str:
-        """A hash of the content. Where ranks give only their own cells, it is of the shape alone."""
+        """A hash of the content. If ranks give only their own cells, it is of the shape alone."""
         extras = (*(self._centres or (None, None)), self._model_area, self._angle)
         given = [extra is not None for extra in extras]
         hasher = xxhash.xxh3_128(repr((self.shape, self.is_rectilinear, given)).encode())
@@ -223,7 +223,7 @@ class Grid:
     def _exists(self, place: Ints) -> Bools:
         if self._mask_bits is None:
             return np.ones(len(place), bool)
-        return (self._mask_bits[place >> 3] >> (7 - (place & 7)) & 1).astype(bool)
+        return np.asarray(self._mask_bits[place >> 3] >> (7 - (place & 7)) & 1, bool)
 
     def _on_grid(self, values: NDArray[Any]) -> NDArray[Any]:
         if self.held is not None:

@@ -1,6 +1,7 @@
 """Cells with great-circle edges, given as (cells, corners) longitudes and latitudes in degrees."""
 
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -74,7 +75,7 @@ def tangents(lon: Floats, lat: Floats) -> tuple[Floats, Floats]:
 
 
 def tidy(lon: Floats, lat: Floats) -> None:
-    """Replaces missing corners at a cell's end by its last, and rounding past a pole by the pole."""
+    """Pads short cells with their last corner, and brings back corners rounded past a pole."""
     if lon.shape[1] > MAX_CORNERS:
         raise ConfigError(
             f"the cells have {lon.shape[1]} corners each, and the limit is {MAX_CORNERS}. "
@@ -129,7 +130,7 @@ def repeats(lon: Floats, lat: Floats, measures: Measures, mask: Bools) -> Bools:
     later = np.flatnonzero(first != np.arange(len(first)))
     these, those = (vectors(lon[at], lat[at]) for at in (later, first[later]))
     apart = these[:, :, None] - those[:, None]
-    same = dot(apart, apart) <= near[later, None, None] ** 2
+    same: Any = dot(apart, apart) <= near[later, None, None] ** 2
     repeated = np.zeros(len(first), bool)
     repeated[later] = same.any(axis=1).all(axis=1) & same.any(axis=2).all(axis=1)
     return repeated

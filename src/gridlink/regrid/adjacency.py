@@ -23,7 +23,7 @@ def meetings(cells: Cells) -> tuple[Ints, Ints]:
 
 
 def neighbours(cells: Cells, chosen: Ints) -> tuple[Ints, Ints]:
-    """Ascending pairs of a place in `chosen` and the place of a cell that shares a corner with it."""
+    """Ascending pairs of a place in `chosen` and the place of a cell that touches it."""
     counts, members = meetings(cells)
     vertex = np.repeat(np.arange(len(counts)), counts)
     number = np.full(len(cells), -1)

@@ -18,8 +18,9 @@ _Entries = tuple[Ints, Ints, Floats]
 
 def interpolate(source: Cells, target: Cells, overlaps: Rows) -> Rows:
     """A target that no centres surround, at a coast or rim, takes the source it overlaps most."""
-    entries = _on_lattice(source, target) if source.rectilinear else _on_mesh(source, target)
-    cell, place, weight = (part[entries[2] > _NEGLIGIBLE] for part in entries)
+    cell, place, weight = (_on_lattice if source.rectilinear else _on_mesh)(source, target)
+    real = weight > _NEGLIGIBLE
+    cell, place, weight = cell[real], place[real], weight[real]
     total = sums(cell, weight, len(target))
 
     under = overlaps.targets()

@@ -7,12 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.grids import edges, polygons
-from gridlink.grids.arrays import Floats, Ints, locate, spread
+from gridlink.grids.arrays import Floats, Ints, distinct, locate, spread
 from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.grids.search import BoxTree, enclose
 from gridlink.regrid import _clip
-from gridlink.regrid.rows import Rows, collect
+from gridlink.regrid.rows import Rows, collect, combine
 
 OVERLAP = [("first", "i8"), ("second", "i8"), ("area", "f8"), ("moment", "f8", 3)]
 
@@ -30,16 +30,21 @@ def conservative(source: Cells, target: Cells, moments: bool) -> Rows:
     elif target.rectilinear:
         count, work = len(source), _against_lattice(source, target, True, moments)
     else:
-        count, work = len(target), _against_polygons(source, target, moments)
+        count, work = max(len(source), len(target)), _against_polygons(source, target, moments)
     area = target.area()
 
-    def weigh(batch: slice) -> tuple[NDArray[Any], ...]:
+    def weigh(batch: slice) -> tuple[Ints, Rows]:
         found = work(batch)
-        whole = area[found.target]
-        entries = found.target, source.index[found.source], found.records["area"] / whole
-        return (*entries, found.records["moment"] / whole[:, None]) if moments else entries
+        targets, whole = distinct(found.target), area[found.target]
+        return targets, collect(
+            len(targets),
+            np.searchsorted(targets, found.target),
+            source.index[found.source],
+            found.records["area"] / whole,
+            found.records["moment"] / whole[:, None] if moments else None,
+        )
 
-    return collect(len(target), *map(np.concatenate, zip(*in_batches(weigh, count), strict=True)))
+    return combine(len(target), in_batches(weigh, count))
 
 
 def _records(found: bytes, moments: bool) -> NDArray[Any]:
@@ -51,23 +56,29 @@ def _corners(cells: Cells, batch: slice) -> Floats:
 
 
 def _against_polygons(source: Cells, target: Cells, moments: bool) -> Callable[[slice], _Overlaps]:
-    subjects, boxes = np.empty((*source.lon.shape, 3)), np.empty((len(source), 2, 3))
+    """The smaller side goes in a tree, and the larger in batches. The target always cuts."""
+    by_source = len(source) > len(target)
+    many, few = (source, target) if by_source else (target, source)
+    known, boxes = np.empty((*few.lon.shape, 3)), np.empty((len(few), 2, 3))
 
     def prepare(batch: slice) -> None:
-        subjects[batch] = _corners(source, batch)
-        boxes[batch] = enclose(subjects[batch])
+        known[batch] = _corners(few, batch)
+        boxes[batch] = enclose(known[batch])
 
-    in_batches(prepare, len(source))
+    in_batches(prepare, len(few))
     tree = BoxTree(boxes)
 
     def work(batch: slice) -> _Overlaps:
-        windows = _corners(target, batch)
-        window, subject = tree.meeting(enclose(windows))
-        found = _clip.polygons(
-            subjects, subjects.shape[1], windows, windows.shape[1], subject, window, moments
-        )
-        records = _records(found, moments)
-        return _Overlaps(records["first"], records["second"] + batch.start, records)
+        corners = _corners(many, batch)
+        asked, met = tree.meeting(enclose(corners))
+        if by_source:
+            order = np.argsort(met, kind="stable")  # so that each window is prepared once
+            sides = (corners, corners.shape[1], known, known.shape[1], asked[order], met[order])
+        else:
+            sides = (known, known.shape[1], corners, corners.shape[1], met, asked)
+        records = _records(_clip.polygons(*sides, moments), moments)
+        first, second = (batch.start, 0) if by_source else (0, batch.start)
+        return _Overlaps(records["first"] + first, records["second"] + second, records)
 
     return work
 

@@ -1,9 +1,12 @@
 """Weights, as one sparse row for each target cell."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from msgspec import Struct
 
 from gridlink.grids.arrays import Bools, Floats, Ints, starts_of, sums
+from gridlink.grids.batches import for_each
 
 
 class Slopes(Struct, frozen=True, eq=False):
@@ -74,3 +77,26 @@ def collect(
         offsets = np.stack([sums(entry, part[order], len(kept)) for part in offsets.T], axis=1)
     starts = starts_of(np.bincount(target[kept], minlength=count))
     return Rows(starts, source[kept], sums(entry, weight[order], len(kept)), offsets)
+
+
+def combine(count: int, parts: Sequence[tuple[Ints, Rows]]) -> Rows:
+    """Joins parts of rows end to end. Each part comes with the distinct rows that it belongs to."""
+    lengths, before = np.zeros(count, np.int64), []
+    for targets, rows in parts:
+        before.append(lengths[targets])
+        lengths[targets] += np.diff(rows.starts)
+    starts, offsets = starts_of(lengths), parts[0][1].offsets
+    size = starts[-1]
+    offsets = None if offsets is None else np.empty((size, offsets.shape[1]))
+    whole = Rows(starts, np.empty(size, np.int64), np.empty(size), offsets)
+
+    def place(number: int) -> None:
+        targets, rows = parts[number]
+        shift = starts[targets] + before[number] - rows.starts[:-1]
+        at = np.repeat(shift, np.diff(rows.starts)) + np.arange(len(rows.sources))
+        whole.sources[at], whole.weights[at] = rows.sources, rows.weights
+        if offsets is not None:
+            offsets[at] = rows.offsets
+
+    for_each(place, range(len(parts)))
+    return whole

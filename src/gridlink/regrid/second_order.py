@@ -34,7 +34,7 @@ def with_slopes(rows: Rows, source: Cells) -> Rows:
         source.index[used],
         starts_of(np.bincount(cell, minlength=len(used))),
         source.index[other],
-        _least_squares(cell, *(dot(centroids[other], axes[cell, k]) for k in (0, 1)), len(used)),
+        _least_squares(cell, dot(centroids[other, None], axes[cell]), len(used)),
         corners,
     )
     offsets = dot(rows.offsets[:, None], axes[entry]) / rows.weights[:, None]
@@ -43,8 +43,9 @@ def with_slopes(rows: Rows, source: Cells) -> Rows:
     return Rows(rows.starts, rows.sources, rows.weights, offsets, slopes)
 
 
-def _least_squares(cell: Ints, x: Floats, y: Floats, count: int) -> Floats:
+def _least_squares(cell: Ints, places: Floats, count: int) -> Floats:
     """Each neighbour's share in its cell's slope, for a fit weighted by inverse square distance."""
+    x, y = places.T
     nearness = 1 / np.maximum(x * x + y * y, 1e-30)
     xx, xy, yy = (sums(cell, nearness * term, count) for term in (x * x, x * y, y * y))
     determinant, size = xx * yy - xy * xy, np.maximum(xx + yy, 1e-30) ** 2

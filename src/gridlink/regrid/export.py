@@ -1,0 +1,136 @@
+"""Weights for two whole grids, written as an ESMF map file."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import netCDF4
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import sums
+from gridlink.grids.batches import on_cores
+from gridlink.grids.cells import Cells
+from gridlink.regrid.rows import Rows
+from gridlink.regrid.weights import weights
+
+LinearMethod = Literal["conservative", "bilinear", "nearest"]
+"""Second order is not among them: its limiter depends on the data."""
+
+_TITLES = {
+    "conservative": "Conservative remapping",
+    "bilinear": "Bilinear remapping",
+    "nearest": "Nearest neighbor",
+}
+
+_WHOLE = 1 - 1e-6
+"""A cell is covered in full from this share on, allowing for corners stored in 32 bits."""
+
+
+@dataclass(frozen=True)
+class Summary:
+    weights: int
+    uncovered_targets: int
+    partly_covered_targets: int
+    overcovered_targets: int
+    """Source cells overlap each other under these."""
+    uncovered_sources: int
+    partly_covered_sources: int
+    repeated_sources: int
+    conservation_error: float
+    """The area that the weights deliver against the area of the unmasked sources, relatively."""
+    worst_source_error: float
+    """The same for the worst of the source cells that are covered in full."""
+
+
+def write_map(
+    path: Path, method: LinearMethod, source: Cells, target: Cells, cores: int
+) -> Summary:
+    """The file appears whole or not at all."""
+    if not path.parent.is_dir() or (path.exists() and not path.is_file()):
+        raise ConfigError(f"{path}: the map must be a regular file in a folder that exists.")
+    unfinished = path.absolute().with_name(f".{path.name}.{os.getpid()}")
+    try:
+        with netCDF4.Dataset(unfinished, "w", format="NETCDF4_CLASSIC") as file:
+            summary = _fill(file, method, source, target, cores)
+        unfinished.replace(path)
+    except RuntimeError as error:
+        raise ConfigError(f"{path}: cannot be written ({error}). Is the disk full?") from error
+    finally:
+        unfinished.unlink(missing_ok=True)
+    return summary
+
+
+def _fill(
+    file: netCDF4.Dataset, method: LinearMethod, source: Cells, target: Cells, cores: int
+) -> Summary:
+    file.set_fill_off()
+    file.title, file.conventions = "Gridlink weights", "NCAR-CSM"
+    file.map_method, file.normalization = _TITLES[method], "destarea"
+    # One thread makes all the netCDF calls, in order, while this one computes.
+    with on_cores(cores), ThreadPoolExecutor(1) as writer:
+        written = [writer.submit(_put_outline, file, source, "a", "src")]
+        written.append(writer.submit(_put_outline, file, target, "b", "dst"))
+        area_a, area_b = source.area(), target.area()
+        written.append(writer.submit(_put_centres, file, source, "a"))
+        written.append(writer.submit(_put_centres, file, target, "b"))
+        rows = weights(method, source, target)
+        written.append(writer.submit(_put_rows, file, rows))
+        delivered = sums(
+            rows.sources, rows.weights * np.repeat(area_b, np.diff(rows.starts)), len(source)
+        )
+        frac_a, frac_b = delivered / np.where(area_a > 0, area_a, 1), rows.sums()
+    for step in written:
+        step.result()
+    _put(file, "area_a", area_a, "n_a", units="square radians")
+    _put(file, "area_b", area_b, "n_b", units="square radians")
+    _put(file, "frac_a", frac_a * (method == "conservative"), "n_a", units="unitless")
+    _put(file, "frac_b", frac_b, "n_b", units="unitless")
+
+    counted = source.mask & ~source.repeats()
+    frac_a, frac_b, sent = frac_a[counted], frac_b[target.mask], area_a[counted].sum()
+    return Summary(
+        len(rows.weights),
+        int((frac_b == 0).sum()),
+        int(((frac_b > 0) & (frac_b < _WHOLE)).sum()),
+        int((frac_b > 1.001).sum()),
+        int((frac_a == 0).sum()),
+        int(((frac_a > 0) & (frac_a < _WHOLE)).sum()),
+        int(source.mask.sum() - counted.sum()),
+        float(abs(delivered.sum() - sent) / sent) if sent else 0.0,
+        float(np.abs(frac_a - 1).max(initial=0, where=frac_a >= _WHOLE)),
+    )
+
+
+def _put(
+    file: netCDF4.Dataset, name: str, values: NDArray[Any], *axes: str, units: str = ""
+) -> None:
+    for axis, length in zip(axes, values.shape, strict=True):
+        if axis not in file.dimensions:
+            file.createDimension(axis, length)
+    variable = file.createVariable(name, "f8" if values.dtype.kind == "f" else "i4", axes)
+    if units:
+        variable.units = units
+    variable.set_auto_maskandscale(False)
+    variable[:] = values
+
+
+def _put_outline(file: netCDF4.Dataset, cells: Cells, side: str, prefix: str) -> None:
+    _put(file, f"{prefix}_grid_dims", np.array(cells.shape[::-1]), f"{prefix}_grid_rank")
+    _put(file, f"mask_{side}", cells.mask, f"n_{side}", units="unitless")
+    for axis, values in zip("xy", cells.corner_degrees(), strict=True):
+        _put(file, f"{axis}v_{side}", values, f"n_{side}", f"nv_{side}", units="degrees")
+
+
+def _put_centres(file: netCDF4.Dataset, cells: Cells, side: str) -> None:
+    for axis, values in zip("xy", cells.centres(), strict=True):
+        _put(file, f"{axis}c_{side}", values, f"n_{side}", units="degrees")
+
+
+def _put_rows(file: netCDF4.Dataset, rows: Rows) -> None:
+    _put(file, "S", rows.weights, "n_s")
+    _put(file, "col", rows.sources + 1, "n_s")
+    _put(file, "row", rows.targets() + 1, "n_s")

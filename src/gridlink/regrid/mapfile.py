@@ -1,0 +1,171 @@
+"""Weights from a map file of ESMF, TempestRemap, SCRIP or CDO, checked against both grids."""
+
+import math
+import os
+import re
+from typing import NamedTuple
+
+import numpy as np
+
+from gridlink.grids import polygons
+from gridlink.grids.arrays import Floats, Ints, distinct, dot, locate, unit
+from gridlink.grids.cells import Cells
+from gridlink.grids.files.netcdf import File, open_file
+from gridlink.regrid.rows import Rows, collect
+
+_ASTRAY = 0.25
+"""A centre that is further from the grid's than this share of the cell's diameter is another's."""
+
+_REMAKE = "Make the map again for these grids, with `gridlink weights` for example."
+
+
+class _Side(NamedTuple):
+    """The variables that describe one of a map's grids."""
+
+    role: str
+    address: str
+    dims: str
+    centres: tuple[str, str]
+    corners: tuple[str, str]
+    area: str
+    fraction: str
+
+
+def _side(file: File, role: str) -> _Side:
+    p, s, address = ("src", "a", "col") if role == "source" else ("dst", "b", "row")
+    if "S" in file:
+        places = (f"xc_{s}", f"yc_{s}"), (f"xv_{s}", f"yv_{s}")
+        return _Side(role, address, f"{p}_grid_dims", *places, f"area_{s}", f"frac_{s}")
+    if "remap_matrix" not in file:
+        raise file.error('this is not a map file: it has neither "S" nor "remap_matrix".')
+    centres, corners = ((f"{p}_grid_{k}_lon", f"{p}_grid_{k}_lat") for k in ("center", "corner"))
+    dims, area, fraction = (f"{p}_grid_{name}" for name in ("dims", "area", "frac"))
+    return _Side(role, f"{p}_address", dims, centres, corners, area, fraction)
+
+
+def needed(path: str | os.PathLike[str], target: Cells) -> Ints:
+    """The global source indices, ascending, that the rows of these target cells use."""
+    with open_file(path) as file:
+        _check_grid(file, _side(file, "target"), target)
+        return distinct(_entries(file, target)[1])
+
+
+def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Rows:
+    """The rows of `target`'s cells, without the sources that are masked or not in `source`."""
+    with open_file(path) as file:
+        _check_grid(file, _side(file, "target"), target)
+        _check_grid(file, _side(file, "source"), source)
+        cell, index, weight = _entries(file, target, math.prod(source.shape))
+    exists = locate(source.index[source.mask], index)[1]
+    return collect(len(target), cell[exists], index[exists], weight[exists])
+
+
+def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints, Ints, Floats]:
+    """Of the unmasked target cells: places in `target`, global source indices and weights."""
+    side = _side(file, "target")
+    name = "S" if "S" in file else "remap_matrix"
+    if file.shape(name)[:1] == (0,):
+        return target.index[:0], target.index[:0], np.zeros(0)
+    weight = _first_order(file, name)
+    row = _addresses(file, side.address, len(weight), math.prod(target.shape))
+    column = _addresses(file, _side(file, "source").address, len(weight), sources)
+    place, wanted = locate(target.index[target.mask], row)
+    wanted &= weight != 0
+    weight = weight[wanted] * _rescaling(file, side, math.prod(target.shape))[row[wanted]]
+    if not np.isfinite(weight).all():
+        cell = row[wanted][~np.isfinite(weight)][0]
+        raise file.error(f"a weight of target cell {cell} is missing or not finite. {_REMAKE}")
+    return np.flatnonzero(target.mask)[place[wanted]], column[wanted], weight
+
+
+def _first_order(file: File, name: str) -> Floats:
+    """SCRIP's conservative maps have two more weights for each link, to multiply gradients."""
+    weight = file.numbers(name)
+    method = file.text(None, "map_method")
+    if weight.ndim == 2 and weight.shape[1] in (1, 3):
+        weight = weight[:, 0]
+    if weight.ndim != 1 or re.search("largest", method, re.IGNORECASE):
+        raise file.error(
+            f'a map of the method "{method}", with "{name}" of shape {weight.shape}, is not a '
+            "weighted sum of source values. Use a conservative, bilinear or nearest map."
+        )
+    return weight
+
+
+def _addresses(file: File, name: str, links: int, cells: float) -> Ints:
+    address = file.integers(name)
+    if address.shape != (links,):
+        raise file.error(f'"{name}" has shape {address.shape}, but there are {links} weights.')
+    if address.min() < 1 or address.max() > cells:
+        raise file.error(
+            f'"{name}" runs from {address.min()} to {address.max()}, but must count the cells of '
+            f"the grid from 1. {_REMAKE}"
+        )
+    return address - 1
+
+
+def _rescaling(file: File, side: _Side, cells: int) -> Floats:
+    """For each target cell, what turns its conservative weights into shares of its whole area."""
+    normalization = file.text(None, "normalization").lower()
+    if "conserv" in file.text(None, "map_method").lower():
+        if normalization == "fracarea":
+            return _per_cell(file, side.fraction, cells)[:, 0]
+        if normalization in ("none", "no norm"):
+            return 1 / _per_cell(file, side.area, cells)[:, 0]
+    return np.ones(cells)
+
+
+def _per_cell(file: File, name: str, cells: int) -> Floats:
+    values = file.numbers(name)
+    if values.shape[:1] != (cells,):
+        raise file.error(f'"{name}" has shape {values.shape}, but its grid has {cells} cells.')
+    return values.reshape(cells, -1)
+
+
+def _check_grid(file: File, side: _Side, cells: Cells) -> None:
+    size = math.prod(cells.shape)
+    described = [name for name in (side.centres[0], side.corners[0], side.area) if name in file]
+    dims = tuple(map(int, file.integers(side.dims).ravel()[::-1])) if side.dims in file else ()
+    if not described and not dims:
+        raise file.error(f"this map does not describe its {side.role} grid. {_REMAKE}")
+    stated = math.prod(file.shape(described[0])[:1] if described else dims)
+    if stated != size or (
+        len(dims) == len(cells.shape) == 2 and min(dims) > 1 and dims != cells.shape
+    ):
+        raise file.error(
+            f"this map's {side.role} grid has {stated} cells, shaped {dims or (stated,)}, but the "
+            f"run's has {size}, shaped {cells.shape}. Is it the map for the other direction?"
+        )
+    _check_places(file, side, cells.unmasked())
+
+
+def _check_places(file: File, side: _Side, cells: Cells) -> None:
+    """Models differ on what a centre is, so it is enough if the corners agree instead."""
+    if side.centres[0] not in file and side.corners[0] not in file:
+        return
+    found = None
+    for names in (side.centres, side.corners):
+        if not len(cells) or names[0] not in file:
+            continue
+        lon, lat = (_degrees(file, name, math.prod(cells.shape))[cells.index] for name in names)
+        allowed = _ASTRAY * np.radians(cells.diameters())
+        if names is side.centres:
+            apart = polygons.vectors(lon[:, 0], lat[:, 0]) - cells.points()
+            allowed[np.abs(lat[:, 0]) > 89.999] /= _ASTRAY  # half cells centred on a pole
+        else:
+            polygons.tidy(lon, lat)
+            apart = unit(polygons.measure(lon, lat).moment) - unit(cells.moments())
+        astray = ~(dot(apart, apart) <= allowed**2)
+        cells, found = cells.take(astray), (lon[astray], lat[astray])
+    if len(cells) and found is not None:
+        lon, lat = cells.centres()
+        raise file.error(
+            f"cell {cells.index[0]} of this map's {side.role} grid is near ({found[0][0, 0]:.6g}, "
+            f"{found[1][0, 0]:.6g}), but the run's is centred on ({lon[0]:.6g}, {lat[0]:.6g}). "
+            f"The map is for another grid, or another order of cells. {_REMAKE}"
+        )
+
+
+def _degrees(file: File, name: str, cells: int) -> Floats:
+    values = _per_cell(file, name, cells)
+    return np.degrees(values) if file.text(name, "units").lower().startswith("rad") else values
