@@ -1,0 +1,1 @@
+"""The archiver: a consumer that writes its reads as CF NetCDF."""

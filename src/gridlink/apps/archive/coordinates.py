@@ -1,0 +1,86 @@
+"""The CF coordinates of an archive file: time, levels and the grid."""
+
+from typing import Any
+
+import netCDF4
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from gridlink import Grid
+from gridlink.apps.dates import time_units
+from gridlink.config.spec import RunSpec
+from gridlink.grids.polygons import vectors
+
+_AXES = {
+    "lon": {"standard_name": "longitude", "units": "degrees_east"},
+    "lat": {"standard_name": "latitude", "units": "degrees_north"},
+}
+
+
+def define_time(file: netCDF4.Dataset, run: RunSpec, bounded: bool) -> None:
+    file.createDimension("time", None)
+    file.createDimension("bnds", 2)
+    time = file.createVariable("time", "f8", ("time",))
+    time.setncatts(
+        {"standard_name": "time", "units": time_units(run), "calendar": run.calendar, "axis": "T"}
+    )
+    if not run.start:
+        time.comment = "The run has no start date: only the time since its start has meaning."
+    if bounded:
+        time.bounds = "time_bnds"
+        file.createVariable("time_bnds", "f8", ("time", "bnds"))
+
+
+def define_levels(file: netCDF4.Dataset, levels: int) -> str:
+    """The name of the dimension that fields with this many levels share."""
+    name = f"level_{levels}"
+    if name not in file.dimensions:
+        file.createDimension(name, levels)
+        numbers = file.createVariable(name, "i4", (name,))
+        numbers.setncatts({"long_name": "level, in the model's order", "units": "1"})
+        numbers[:] = np.arange(levels)
+    return name
+
+
+def define_grid(file: netCDF4.Dataset, grid: Grid) -> tuple[tuple[str, ...], dict[str, str]]:
+    """The dimensions of a field on this grid, and the attributes that tie it to the coordinates."""
+    if grid.is_rectilinear:
+        lines = grid.cells([]).centre_lines()
+        for name, centres, edges in zip(_AXES, lines, (grid.lon, grid.lat), strict=True):
+            file.createDimension(name, len(centres))
+            _define_axis(file, name, (name, "bnds"), centres, sliding_window_view(edges, 2))
+            file[name].axis = "X" if name == "lon" else "Y"
+        return ("lat", "lon"), {}
+    sizes = (
+        {"y": grid.shape[0], "x": grid.shape[1]} if len(grid.shape) == 2 else {"cell": grid.size}
+    )
+    for name, size in (sizes | {"vertices": grid.lon.shape[1]}).items():
+        file.createDimension(name, size)
+    cells = grid.cells()
+    corners = _anticlockwise(cells.lon, cells.lat)
+    for name, centres, bounds in zip(_AXES, cells.centres(), corners, strict=True):
+        _define_axis(file, name, (*sizes, "vertices"), np.nan_to_num(centres), bounds)
+    return tuple(sizes), {"coordinates": "lat lon"}
+
+
+def _define_axis(
+    file: netCDF4.Dataset,
+    name: str,
+    dimensions: tuple[str, ...],
+    centres: NDArray[Any],
+    bounds: NDArray[Any],
+) -> None:
+    axis = file.createVariable(name, "f8", dimensions[:-1])
+    axis.setncatts(_AXES[name] | {"bounds": f"{name}_bnds"})
+    axis[:] = centres.reshape(axis.shape)
+    ends = file.createVariable(f"{name}_bnds", "f8", dimensions)
+    ends[:] = bounds.reshape(ends.shape)
+
+
+def _anticlockwise(lon: NDArray[Any], lat: NDArray[Any]) -> list[NDArray[Any]]:
+    """The corners in the order that CF asks for. A grid may have them either way round."""
+    points = vectors(lon, lat)
+    spokes = points - points[:, :1]
+    turn = (np.cross(spokes[:, :-1], spokes[:, 1:]).sum(axis=1) * points[:, 0]).sum(axis=1)
+    return [np.where(turn[:, None] < 0, each[:, ::-1], each) for each in (lon, lat)]

@@ -1,0 +1,75 @@
+"""What the archiver's and the viewer's options ask for: a component or a guest, and a grid."""
+
+import re
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from gridlink import Grid
+from gridlink.config.document import suggestion
+from gridlink.config.quantities import shown
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError
+
+MOST_CELLS = 1 << 28
+_GLOBE = 0.0, 360.0, -90.0, 90.0
+
+
+def guest_inputs(
+    run: RunSpec, sources: Sequence[str], fields: Sequence[str], usual: int, **keys: str
+) -> dict[str, dict[str, Any]]:
+    """An input, on a grid of its own name, for each source that has any of the fields.
+
+    Without sources, every output is one. The `keys` are an input's, where empty means the default;
+    that of `every` is the least multiple of the output's period that is `usual` or more.
+    """
+    outputs = {
+        f"{producer}.{name}": output
+        for producer, component in run.components.items()
+        for name, output in component.outputs.items()
+    }
+    for source in sources:
+        if source not in outputs:
+            raise ConfigError(f"There is no output {shown(source)}. {suggestion(source, outputs)}")
+    chosen = {source: outputs[source] for source in sources or outputs}
+    known = [field for output in chosen.values() for field in output.fields]
+    for field in fields:
+        if field not in known:
+            raise ConfigError(f"There is no field {shown(field)}. {suggestion(field, known)}")
+    inputs = {}
+    for source, output in chosen.items():
+        name = source.replace(".", "_")
+        if wanted := [field for field in output.fields if field in fields or not fields]:
+            every = usual + -usual % output.every
+            inputs[name] = {"from": source, "fields": wanted, "grid": name, "every": every}
+            inputs[name] |= {key: value for key, value in keys.items() if value}
+    return inputs
+
+
+def chosen_grid(size_or_file: str, region: str = "") -> Grid | None:
+    """`360x180` over the globe or a region `WEST,EAST,SOUTH,NORTH`, or the grid in a file."""
+    size = re.fullmatch(r"(\d{1,9})x(\d{1,9})", size_or_file)
+    if not size:
+        if region:
+            raise ConfigError("--region needs the number of cells in it, as in --grid 400x300.")
+        return Grid.from_file(size_or_file) if size_or_file else None
+    columns, rows = int(size[1]), int(size[2])
+    if not 0 < columns * rows <= MOST_CELLS:
+        raise ConfigError(f"--grid {size_or_file} must have from 1 to {MOST_CELLS:,} cells.")
+    try:
+        west, east, south, north = map(float, region.split(",")) if region else _GLOBE
+    except ValueError:
+        raise ConfigError(
+            f"--region {shown(region)} is not WEST,EAST,SOUTH,NORTH in degrees, such as "
+            "-30,45,30,72."
+        ) from None
+    east += 360 if east < west else 0
+    return regular_grid(columns, rows, (west, east, south, north))
+
+
+def regular_grid(columns: int, rows: int, box: tuple[float, ...] = _GLOBE) -> Grid:
+    west, east, south, north = box
+    return Grid.rectilinear(
+        np.linspace(west, east, columns + 1), np.linspace(south, north, rows + 1)
+    )

@@ -1,0 +1,168 @@
+"""What the archiver and the viewer share: joining or attaching, and making every read in order."""
+
+import logging
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+import gridlink
+from gridlink import EndOfStream, Frame, Grid, Link, RunStopped, StepReleased
+from gridlink.client.environment import find_rank
+from gridlink.config import runfile
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.document import suggestion
+from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.errors import ConfigError, PeerLost, PeerStalled
+from gridlink.wire.folder import RunFolder
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Read:
+    link: Link
+    name: str
+    time: int
+    frame: Frame
+    grid: Grid
+    cells: NDArray[np.int64]
+
+
+OnFrame = Callable[[Read], None]
+
+
+@dataclass
+class Consumer:
+    """One rank of a component that only reads: of the run file's, or with `inputs`, of a guest."""
+
+    folder: RunFolder
+    name: str
+    rank: int | None = None
+    grid: Grid | Mapping[str, Grid] | None = None
+    inputs: Mapping[str, Mapping[str, Any]] | None = None
+    ranks: int = 1
+    """A guest's."""
+
+    @cached_property
+    def run(self) -> RunSpec:
+        return self.folder.manifest().run
+
+    @cached_property
+    def spec(self) -> ComponentSpec:
+        if self.inputs is not None:
+            return runfile.guest(self.run, self.name, self.ranks, self.inputs)
+        if self.name not in self.run.components:
+            hint = suggestion(self.name, self.run.components)
+            raise ConfigError(f'The run has no component "{self.name}". {hint}')
+        spec = self.run.components[self.name]
+        if spec.outputs or not spec.inputs:
+            raise ConfigError(f"{self.name} must have inputs and no outputs to be run this way.")
+        return spec
+
+    @cached_property
+    def couplings(self) -> dict[str, Coupling]:
+        found = couplings(self.run.components | {self.name: self.spec}).values()
+        return {each.name: each for each in found if each.consumer == self.name}
+
+    @cached_property
+    def own_rank(self) -> int:
+        if self.rank is None and self.spec.ranks == 1:
+            return 0
+        return find_rank(self.name, self.spec.ranks, self.rank)
+
+    def grids(self, default: Callable[[Sequence[Coupling]], Grid]) -> dict[str, Grid]:
+        """Each grid by its name: as given, or the run file's, or the default for its inputs."""
+        found = {}
+        for name in dict.fromkeys(each.input.grid for each in self.couplings.values()):
+            given = self.grid.get(name) if isinstance(self.grid, Mapping) else self.grid
+            if given is None and (source := self.spec.grids.get(name)):
+                given = Grid.from_file(source.file, **source.options)
+            users = [each for each in self.couplings.values() if each.input.grid == name]
+            found[name] = given or default(users)
+        return found
+
+    def share(self, grid: Grid) -> range:
+        """This rank's cells."""
+        rank, ranks = self.own_rank, self.spec.ranks
+        return range(grid.size * rank // ranks, grid.size * (rank + 1) // ranks)
+
+    @contextmanager
+    def reads(
+        self, grids: Mapping[str, Grid], *, patient: bool, leave_on: type[BaseException]
+    ) -> Iterator[Iterator[Read]]:
+        """Every read, until each stream ends or the run stops.
+
+        The brokers keep a read until the next one of its input is taken from the iterator. The
+        first of each input may have been given to this rank's last life already. A `patient`
+        consumer outwaits a lost producer. A guest leaves the run on a `leave_on` exception; any
+        other is a crash, after which the run keeps its reads for it.
+        """
+        shares = {name: self.share(grid) for name, grid in grids.items()}
+        cells = {name: np.arange(share.start, share.stop) for name, share in shares.items()}
+        where: dict[str, Any] = {"grid": dict(grids), "cells": cells, "run": self.folder.path}
+        if self.inputs is None:
+            link = gridlink.join(self.name, rank=self.own_rank, **where)
+        else:
+            link = gridlink.attach(
+                self.name, self.inputs, rank=self.own_rank, ranks=self.ranks, **where
+            )
+
+        def each_read() -> Iterator[Read]:
+            for name, t, frame in _frames(link, patient):
+                grid = self.couplings[name].input.grid
+                yield Read(link, name, t, frame, grids[grid], cells[grid])
+
+        with link:
+            try:
+                yield each_read()
+            except leave_on:
+                if self.inputs is not None:
+                    link.close()
+                raise
+
+
+def _frames(link: Link, patient: bool) -> Iterator[tuple[str, int, Frame]]:
+    inputs = link.couplings
+    try:
+        unread = {name: link.next_time(name) for name in inputs}
+        due = {
+            name: t - inputs[name].input.every if t > inputs[name].first else t
+            for name, t in unread.items()
+        }
+        interval, marked = link.spec.checkpoint_every, link.restart_time
+        while due:
+            if interval and (reached := min(due.values()) // interval * interval) > marked:
+                link.checkpoint(marked := reached)
+            # In the producers' order, so that a lagged input never waits behind a later put.
+            name = min(due, key=lambda each: due[each] - inputs[each].input.lag)
+            t = due[name]
+            due[name] += inputs[name].input.every
+            try:
+                yield name, t, _get(link, name, t, patient)
+            except EndOfStream:
+                del due[name]
+            except StepReleased:
+                if t >= unread[name]:
+                    raise
+    except RunStopped:
+        return
+
+
+def _get(link: Link, name: str, t: int, patient: bool) -> Frame:
+    told = False
+    while True:
+        try:
+            return link.get(name, t)
+        except (PeerLost, PeerStalled) as error:
+            if not patient:
+                raise
+            if not told:
+                log.warning("%s Still waiting.", error)
+            told = True
+            time.sleep(1)

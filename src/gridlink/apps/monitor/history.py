@@ -1,0 +1,81 @@
+"""Samples of a run's progress, kept in its folder for the report's timeline."""
+
+import logging
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import msgspec
+from msgspec import Struct
+
+from gridlink.apps.monitor.overview import by_component, total_timing
+from gridlink.client import control
+from gridlink.errors import GridlinkError
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.status import Status, Timing
+
+log = logging.getLogger(__name__)
+FILE = "history.jsonl"
+
+
+class Reading(Struct):
+    """One component at one moment."""
+
+    time: int | None
+    timing: Timing
+    """Summed over its ranks."""
+
+
+class Sample(Struct):
+    at: float
+    """Unix time."""
+    components: dict[str, Reading]
+    cause: str = ""
+
+
+def sample_of(status: Status, at: float) -> Sample:
+    ranks = by_component(status)
+    readings = {c.name: Reading(c.time, total_timing(ranks[c.name])) for c in status.components}
+    return Sample(at, readings, status.causes[0].text if status.causes else "")
+
+
+def record(folder: RunFolder, enough: threading.Event) -> None:
+    """Sample until `enough` is set: each second at first, and each minute in the end."""
+    began = time.monotonic()
+    while not enough.wait(min(max((time.monotonic() - began) / 100, 1.0), 60.0)):
+        try:
+            sample = sample_of(control.status(folder, timeout=2), time.time())
+            with (folder.path / FILE).open("ab") as file:
+                file.write(msgspec.json.encode(sample) + b"\n")
+        except (GridlinkError, OSError) as error:
+            log.debug("No sample for the timeline: %s", error)
+
+
+@contextmanager
+def recording(folder: RunFolder) -> Iterator[None]:
+    """Sample in the background, whenever the run's brokers answer."""
+    enough = threading.Event()
+    threading.Thread(target=record, args=(folder, enough), name="history", daemon=True).start()
+    try:
+        yield
+    finally:
+        enough.set()
+
+
+def follow(folder: RunFolder) -> None:
+    """Sample until the run stops or the user interrupts."""
+    folder.manifest()
+    with recording(folder), suppress(KeyboardInterrupt):
+        while not folder.stopped_file.exists():
+            time.sleep(0.2)
+
+
+def samples(folder: RunFolder) -> list[Sample]:
+    """In order of time. A line that a crash cut short is left out."""
+    found = []
+    with suppress(FileNotFoundError), (folder.path / FILE).open("rb") as file:
+        for line in file:
+            with suppress(msgspec.DecodeError):
+                found.append(msgspec.json.decode(line, type=Sample))
+    return sorted(found, key=lambda sample: sample.at)

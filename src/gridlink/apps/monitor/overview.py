@@ -1,0 +1,165 @@
+"""A status boiled down to what one screen shows. Its size does not grow with the ranks."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from gridlink.apps.dates import DAY, time_label, year_seconds
+from gridlink.config.spec import RunSpec
+from gridlink.wire.status import (
+    BrokerStatus,
+    ComponentStatus,
+    InputStatus,
+    RankStatus,
+    Status,
+    Timing,
+)
+
+Severity = Literal["well", "slow", "fault"]
+MOST_FINDINGS = 5
+MOST_BROKERS = 8
+
+
+class Finding(Struct):
+    severity: Severity
+    text: str
+
+
+class Shares(Struct):
+    """How wall time divides. The three add up to 1."""
+
+    computing: float
+    waiting: float
+    inside: float
+
+
+class Progress(Struct):
+    """One component."""
+
+    name: str
+    ranks: int
+    states: dict[str, int]
+    """How many ranks are in each state."""
+    time: str
+    sypd: float | None
+    """Simulated years per day of wall time, at its slowest rank."""
+    shares: Shares | None
+    role: str
+    """`guest`, `detached` or empty."""
+
+
+class Overview(Struct):
+    run: str
+    findings: list[Finding]
+    """Never empty, and the gravest first."""
+    components: list[Progress]
+    inputs: list[InputStatus]
+    broker_states: dict[str, int]
+    brokers: list[BrokerStatus]
+    """The few that most deserve a look: the unwell, the coordinator, the fullest."""
+    placed: int
+    """Ranks that have joined, and so have data with brokers."""
+    two_copies: int
+    """Those of them whose data is whole on two brokers."""
+
+
+def overview(run: RunSpec, status: Status) -> Overview:
+    ranks = by_component(status)
+    placed = [rank for rank in status.ranks if rank.state != "absent"]
+    two_copies = sum(len(rank.holders) >= 2 for rank in placed)
+    brokers = sorted(
+        status.brokers,
+        key=lambda b: (b.state == "up" and not b.disk_error, not b.coordinator, -b.memory_bytes),
+    )
+    return Overview(
+        run=status.run,
+        findings=_findings(status, len(placed) - two_copies),
+        components=[_progress(run, each, ranks[each.name]) for each in status.components],
+        inputs=status.inputs,
+        broker_states=dict(Counter(broker.state for broker in status.brokers)),
+        brokers=sorted(brokers[:MOST_BROKERS], key=lambda broker: broker.name),
+        placed=len(placed),
+        two_copies=two_copies,
+    )
+
+
+def by_component(status: Status) -> defaultdict[str, list[RankStatus]]:
+    found = defaultdict(list)
+    for rank in status.ranks:
+        found[rank.component].append(rank)
+    return found
+
+
+def wall(timing: Timing) -> float:
+    return timing.computing + timing.waiting + timing.inside
+
+
+def total_timing(ranks: Iterable[RankStatus]) -> Timing:
+    timings = [rank.timing for rank in ranks if rank.timing]
+    return Timing(
+        sum(timing.computing for timing in timings),
+        sum(timing.waiting for timing in timings),
+        sum(timing.inside for timing in timings),
+        sum(timing.model_seconds for timing in timings),
+    )
+
+
+def shares_of(timing: Timing) -> Shares | None:
+    whole = wall(timing)
+    if whole <= 0:
+        return None
+    return Shares(timing.computing / whole, timing.waiting / whole, timing.inside / whole)
+
+
+def sypd(run: RunSpec, ranks: Iterable[RankStatus]) -> float | None:
+    timings = (rank.timing for rank in ranks if rank.timing and rank.timing.model_seconds)
+    speeds = [timing.model_seconds / wall(timing) for timing in timings if wall(timing) > 0]
+    return min(speeds) * DAY / year_seconds(run) if speeds else None
+
+
+def counted(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+def _progress(run: RunSpec, component: ComponentStatus, ranks: Sequence[RankStatus]) -> Progress:
+    states: Counter[str] = Counter(rank.state for rank in ranks)
+    states["absent"] += component.ranks - len(ranks)
+    return Progress(
+        name=component.name,
+        ranks=component.ranks,
+        states=dict(+states),
+        time="" if component.time is None else time_label(run, component.time),
+        sypd=sypd(run, ranks),
+        shares=shares_of(total_timing(ranks)),
+        role="detached" if component.detached else "guest" if component.guest else "",
+    )
+
+
+def _findings(status: Status, exposed: int) -> list[Finding]:
+    """The causes of waits, then the faults that nobody waits for yet."""
+    found = [
+        Finding("slow" if cause.kind in ("computing", "behind") else "fault", cause.text)
+        for cause in status.causes[:MOST_FINDINGS]
+    ]
+    if (more := len(status.causes) - MOST_FINDINGS) > 0:
+        found.append(Finding("slow", f"And {counted(more, 'more cause')} of waits."))
+    named = {cause.component for cause in status.causes if cause.kind == "lost"}
+    named |= {component.name for component in status.components if component.detached}
+    if lost := [r for r in status.ranks if r.state == "lost" and r.component not in named]:
+        first = lost[0]
+        text = f"{first.component} rank {first.rank} has no process (last on host {first.host})"
+        found.append(Finding("fault", text + _others(lost, "rank")))
+    if failing := [broker for broker in status.brokers if broker.disk_error]:
+        text = f"Broker {failing[0].name} cannot write to its disk: {failing[0].disk_error}"
+        found.append(Finding("fault", text + _others(failing, "broker")))
+    if down := [broker for broker in status.brokers if broker.state == "down"]:
+        found.append(Finding("fault", f"Broker {down[0].name} is down{_others(down, 'broker')}"))
+    if exposed:
+        found.append(Finding("fault", f"The data of {counted(exposed, 'rank')} lacks a copy."))
+    return found or [Finding("well", "Nobody is held up.")]
+
+
+def _others(alike: Sequence[object], noun: str) -> str:
+    return f", like {counted(len(alike) - 1, f'other {noun}')}." if len(alike) > 1 else "."

@@ -1,0 +1,119 @@
+"""`gridlink status`: one screen that leads with the root cause of any wait."""
+
+import time
+from collections.abc import Iterator
+
+import msgspec
+from rich.console import Group, RenderableType
+from rich.filesize import decimal
+from rich.live import Live
+from rich.text import Text
+
+from gridlink.apps.monitor.overview import Overview, Progress, overview
+from gridlink.apps.monitor.text import console, figure, plain, table
+from gridlink.client import control
+from gridlink.errors import RunStopped, Timeout
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.status import BrokerStatus, InputStatus, Status
+
+REFRESH_SECONDS = 1.0
+_STYLES = {"well": "green", "slow": "yellow", "fault": "bold red"}
+
+
+def live_status(folder: RunFolder, timeout: float = 10) -> Status:
+    if folder.stopped_file.exists():
+        raise RunStopped(
+            f"The run in {folder.path} is stopped. `gridlink report` tells how it went, "
+            "and `gridlink up` resumes it."
+        )
+    return control.status(folder, timeout=timeout)
+
+
+def show(folder: RunFolder, as_json: bool) -> None:
+    run = folder.manifest().run
+    status = live_status(folder)
+    if as_json:
+        print(msgspec.json.encode(status).decode())
+    else:
+        console().print(screen(overview(run, status)))
+
+
+def watch(folder: RunFolder, as_json: bool) -> None:
+    """Show the status until the run stops. As JSON, that is one line each time."""
+    run = folder.manifest().run
+    if as_json:
+        for answer in _answers(folder):
+            if isinstance(answer, Status):
+                print(msgspec.json.encode(answer).decode(), flush=True)
+        return
+    out = console()
+    with Live(console=out, auto_refresh=False, vertical_overflow="crop") as live:
+        for answer in _answers(folder):
+            if isinstance(answer, Status):
+                page: RenderableType = screen(overview(run, answer))
+            else:
+                page = plain(str(answer), _STYLES["fault"])
+            if out.is_terminal:
+                live.update(page, refresh=True)
+            else:
+                out.print(page, "")
+    out.print("The run has stopped.")
+
+
+def _answers(folder: RunFolder) -> Iterator[Status | Timeout]:
+    while True:
+        try:
+            yield live_status(folder, timeout=3)
+        except Timeout as silence:
+            yield silence
+        except RunStopped:
+            return
+        time.sleep(REFRESH_SECONDS)
+
+
+def screen(view: Overview) -> Group:
+    parts: list[RenderableType] = [plain(f.text, _STYLES[f.severity]) for f in view.findings]
+    headings = ["component", "ranks", "model time", ">SYPD", ">computing", ">waiting", ">Gridlink"]
+    parts += ["", table(headings, map(_component_row, view.components))]
+    if view.inputs:
+        parts += ["", table(["input", "from", "reads behind"], map(_input_row, view.inputs))]
+    headings = ["broker", "host", "state", ">memory", ">disk"]
+    parts += ["", table(headings, map(_broker_row, view.brokers))]
+    total = f"Run {view.run}. Brokers: {_tally(view.broker_states)}."
+    copies = f"Two copies for {view.two_copies} of {view.placed} ranks that joined."
+    return Group(*parts, plain(f"{total} {copies}", "dim"))
+
+
+def _tally(states: dict[str, int]) -> str:
+    return ", ".join(f"{count} {state}" for state, count in states.items())
+
+
+def _component_row(component: Progress) -> list[str | Text]:
+    shares = msgspec.structs.astuple(component.shares) if component.shares else (None,) * 3
+    return [
+        component.name + (f" ({component.role})" if component.role else ""),
+        plain(_tally(component.states), "red" if "lost" in component.states else ""),
+        component.time or "-",
+        figure(component.sypd),
+        *("-" if share is None else f"{share:.1%}" for share in shares),
+    ]
+
+
+def _input_row(each: InputStatus) -> list[str | Text]:
+    style = "yellow" if each.behind >= each.max_behind else ""
+    return [
+        f"{each.consumer}.{each.input}",
+        f"{each.producer}.{each.output}",
+        plain(f"{each.behind} of {each.max_behind}", style),
+    ]
+
+
+def _broker_row(broker: BrokerStatus) -> list[str | Text]:
+    state = broker.state + (", coordinator" if broker.coordinator else "")
+    return [
+        broker.name,
+        broker.host,
+        plain(state, "red" if broker.state == "down" else ""),
+        decimal(broker.memory_bytes),
+        plain("failing", "red") if broker.disk_error else decimal(broker.disk_bytes),
+    ]

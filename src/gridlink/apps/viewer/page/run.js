@@ -1,0 +1,62 @@
+// The state of the run, beside the map.
+
+import { $, element, number } from "./dom.js";
+
+export function showHeadline({ severity, text }) {
+  $("headline").className = severity;
+  $("headline").textContent = text;
+}
+
+export function showRun(view) {
+  showHeadline(view.findings[0]);
+  $("waits").hidden = view.findings.length < 2;
+  $("findings").replaceChildren(...view.findings.map((f) => element("p", `finding ${f.severity}`, f.text)));
+  $("components").replaceChildren(...view.components.map(component));
+  $("lags").replaceChildren(...view.inputs.map(lag));
+  const copies = `two copies for ${view.two_copies} of ${view.placed} ranks`;
+  $("brokers").replaceChildren(
+    element("p", `quiet ${view.two_copies < view.placed ? "toned fault" : ""}`, `${tally(view.broker_states)} · ${copies}`),
+    ...view.brokers.map(broker),
+  );
+}
+
+const tally = (states) => Object.entries(states).map(([state, count]) => `${count} ${state}`).join(", ");
+
+function meter(shares) {
+  const parts = Object.entries(shares ?? {}).map(([kind, share]) => {
+    const part = element("span", kind);
+    part.style.width = `${share * 100}%`;
+    return part;
+  });
+  return element("div", "meter", ...parts);
+}
+
+function component({ name, role, sypd, states, time, shares }) {
+  const speed = element("span", "", sypd === null ? "" : `${number(sypd, 3)} SYPD`);
+  speed.title = "Simulated years per day of wall time";
+  const bar = meter(shares);
+  bar.title = Object.entries(shares ?? {}).map(([kind, share]) => `${number(share * 100, 3)}% ${kind}`).join(", ");
+  return element("div", "card",
+    element("div", "row", element("b", "grow", name, element("span", "quiet", role && ` ${role}`)), speed),
+    element("div", "row quiet", element("span", `grow ${states.lost ? "toned fault" : ""}`, tally(states)), time),
+    bar);
+}
+
+function lag({ consumer, input, producer, output, behind, max_behind: limit }) {
+  const line = element("div", "line",
+    element("span", "", `${consumer}.${input}`),
+    meter({ [behind >= limit ? "slow" : "well"]: behind / limit }),
+    element("span", behind >= limit ? "toned slow" : "quiet", `${behind} of ${limit}`));
+  line.title = `From ${producer}.${output}`;
+  return line;
+}
+
+function broker({ name, host, state, coordinator, memory_bytes: memory, disk_bytes: disk, disk_error: error }) {
+  const megabytes = (bytes) => `${(bytes / 1e6).toFixed(1)} MB`;
+  const line = element("div", "line",
+    element("span", "", name, element("span", "quiet", coordinator ? " coordinator" : "")),
+    element("span", `toned ${state === "down" || error ? "fault" : "well"}`, error ? "disk fails" : state),
+    element("span", "quiet", megabytes(memory)));
+  line.title = `On ${host}, with ${megabytes(memory)} in memory and ${megabytes(disk)} on disk. ${error}`;
+  return line;
+}

@@ -1,0 +1,88 @@
+"""The viewer's HTTP server: on loopback, with a thread for each request.
+
+The page's own files hold nothing of the run and are served to anyone. Everything else needs the
+run's token, or a key derived from it that opens this page and nothing more.
+"""
+
+import hmac
+import logging
+import mimetypes
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from importlib.resources import files
+from typing import Any
+from urllib.parse import parse_qsl, urlsplit
+
+from gridlink.apps.viewer.site import Site
+from gridlink.errors import ConfigError
+
+log = logging.getLogger(__name__)
+HOST = "127.0.0.1"
+_POLICY = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'"
+
+
+class _Server(ThreadingHTTPServer):
+    request_queue_size = 64
+
+    def __init__(self, port: int, site: Site, secrets: tuple[str, str]) -> None:
+        super().__init__((HOST, port), _Handler)
+        self.site = site
+        self.passes = [f"Bearer {secret}".encode() for secret in secrets]
+        page = files("gridlink.apps.viewer") / "page"
+        self.page = {f"/{file.name}": file.read_bytes() for file in page.iterdir()}
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        log.debug("A request failed, as when a tab closes.", exc_info=True)
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: _Server
+    timeout = 30
+
+    def do_GET(self) -> None:
+        url = urlsplit(self.path)
+        path = "/index.html" if url.path == "/" else url.path
+        shown = self.headers.get("Authorization", "").encode("latin-1")
+        if path in self.server.page:
+            self._reply(HTTPStatus.OK, self.server.page[path], mimetypes.guess_type(path)[0])
+        elif not any(hmac.compare_digest(shown, each) for each in self.server.passes):
+            self._reply(HTTPStatus.UNAUTHORIZED)
+        else:
+            try:
+                answer = self.server.site.answers[path](dict(parse_qsl(url.query)))
+            except (LookupError, ValueError, OverflowError):
+                self._reply(HTTPStatus.NOT_FOUND)
+            else:
+                self._reply(HTTPStatus.OK, answer)
+
+    def _reply(self, status: HTTPStatus, body: bytes = b"", kind: str | None = None) -> None:
+        self.send_response(status)
+        self.send_header("Content-Type", kind or "application/octet-stream")
+        self.send_header("Content-Length", str(len(body)))
+        self.send_header("Content-Security-Policy", _POLICY)
+        self.send_header("X-Content-Type-Options", "nosniff")
+        self.send_header("Cache-Control", "no-store")
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, format: str, *args: Any) -> None:
+        log.debug(format, *args)
+
+
+@contextmanager
+def serving(site: Site, token: str, port: int) -> Iterator[str]:
+    """Serve in the background. Gives the page's address, with the key in it."""
+    key = hmac.digest(token.encode(), b"gridlink view", "sha256").hex()[:32]
+    try:
+        server = _Server(port, site, (token, key))
+    except OSError as error:
+        raise ConfigError(f"The viewer cannot listen on port {port}: {error.strerror}.") from None
+    with server:
+        threading.Thread(target=server.serve_forever, name="page", daemon=True).start()
+        try:
+            yield f"http://{HOST}:{server.server_port}/#key={key}"
+        finally:
+            server.shutdown()

@@ -1,0 +1,57 @@
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gridlink.cli import consumer_options as options
+from gridlink.cli.options import Folder
+
+
+def command(
+    directory: Folder,
+    out: Annotated[
+        Path | None, typer.Option(help="Where the files go.", show_default="DIR/archive")
+    ] = None,
+    grid: Annotated[
+        str,
+        typer.Option(
+            help="A grid file, or a size such as 360x180.",
+            show_default="the run file's, or else the source's",
+        ),
+    ] = "",
+    region: options.Region = "",
+    monthly: Annotated[
+        bool, typer.Option("--monthly", help="Also write calendar-month means.")
+    ] = False,
+    rank: Annotated[
+        int | None,
+        typer.Option(min=0, help="This process's rank.", show_default="from MPI or Slurm"),
+    ] = None,
+    component: options.Component = "",
+    sources: options.Sources = None,
+    fields: options.Fields = "",
+    every: Annotated[str, options.guest("The period of the files.", "1d")] = "",
+    reduce: Annotated[str, options.guest("mean, instant, sum, min or max.", "mean")] = "",
+    lag: Annotated[str, options.guest("One put's period, for fluxes stamped early.", "0")] = "",
+    ranks: Annotated[int, options.guest("How many processes share the work.", "1")] = 0,
+    name: options.Name = "",
+) -> None:
+    """Write a run's fields as CF NetCDF: by default, daily means of them all."""
+    from gridlink.apps.archive.archiver import archive
+    from gridlink.apps.choices import chosen_grid, guest_inputs
+    from gridlink.apps.consumer import Consumer
+    from gridlink.apps.dates import DAY
+    from gridlink.wire.folder import RunFolder
+
+    keys = {"every": every, "reduce": reduce, "lag": lag}
+    others = {"from": sources, "fields": fields, "ranks": ranks, "name": name}
+    options.refuse_for_component(component, **keys, **others)
+    folder = RunFolder(directory)
+    inputs = None
+    if not component:
+        keys["reduce"] = reduce or "mean"
+        run = folder.manifest().run
+        inputs = guest_inputs(run, sources or [], options.names(fields), DAY, **keys)
+    name = component or name or "guest_archiver"
+    consumer = Consumer(folder, name, rank, chosen_grid(grid, region), inputs, ranks or 1)
+    archive(consumer, out or folder.path / "archive", monthly)

@@ -1,0 +1,27 @@
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gridlink.cli.options import Folder
+
+
+def command(
+    directory: Folder,
+    plot: Annotated[
+        Path | None, typer.Option(metavar="FILE.svg", help="Draw the timeline in this file.")
+    ] = None,
+    follow: Annotated[
+        bool,
+        typer.Option("--follow", help="First sample the timeline until the run stops, or Ctrl-C."),
+    ] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="For programs.")] = False,
+) -> None:
+    """Tell where a live or stopped run's time went, and how to balance its ranks."""
+    from gridlink.apps.monitor import history, report
+    from gridlink.wire.folder import RunFolder
+
+    folder = RunFolder(directory)
+    if follow:
+        history.follow(folder)
+    report.show(folder, as_json, plot)

@@ -1,0 +1,55 @@
+import signal
+from typing import Annotated
+
+import typer
+
+from gridlink.cli import consumer_options as options
+from gridlink.cli.options import Folder
+
+
+def command(
+    directory: Folder,
+    port: Annotated[
+        int, typer.Option(min=0, max=65535, help="On 127.0.0.1.", show_default="any free one")
+    ] = 0,
+    grid: Annotated[
+        str,
+        typer.Option(
+            help="The map's size, or the file of a rectilinear grid.",
+            show_default="the run file's, or else 360x180",
+        ),
+    ] = "",
+    region: options.Region = "",
+    history: Annotated[
+        int, typer.Option(min=1, help="MiB of past snapshots to keep for the time slider.")
+    ] = 512,
+    stay: Annotated[
+        bool, typer.Option("--stay", help="Keep serving the page after the run has ended.")
+    ] = False,
+    component: options.Component = "",
+    sources: options.Sources = None,
+    fields: options.Fields = "",
+    every: Annotated[str, options.guest("The period of the snapshots.", "1h")] = "",
+    name: options.Name = "",
+) -> None:
+    """Serve a page with live maps of a run's fields, and the state of the run."""
+    from gridlink.apps.choices import chosen_grid, guest_inputs
+    from gridlink.apps.consumer import Consumer
+    from gridlink.apps.viewer.viewer import view
+    from gridlink.wire.folder import RunFolder
+
+    options.refuse_for_component(
+        component, **{"from": sources, "fields": fields, "every": every, "name": name}
+    )
+    folder = RunFolder(directory)
+    inputs = None
+    if not component:
+        run = folder.manifest().run
+        inputs = guest_inputs(run, sources or [], options.names(fields), 3600, every=every)
+        # A guest that is ended, or whose terminal closes, must leave rather than hold the run.
+        for ending in (signal.SIGTERM, signal.SIGHUP):
+            if signal.getsignal(ending) is signal.SIG_DFL:
+                signal.signal(ending, signal.default_int_handler)
+    name = component or name or "guest_viewer"
+    consumer = Consumer(folder, name, grid=chosen_grid(grid, region), inputs=inputs)
+    view(consumer, port, history=history << 20, stay=stay)

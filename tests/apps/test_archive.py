@@ -1,0 +1,239 @@
+import errno
+import os
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+import xarray
+
+import gridlink
+from gridlink.apps.archive.archiver import archive
+from gridlink.apps.consumer import Consumer
+from gridlink.wire.folder import Manifest, RunFolder
+from tests.apps import ocean
+from tests.apps.ocean import DAY, OCEAN, PERIOD
+from tests.harness import cli, gridlink_command, results, wait_until
+
+
+def with_archiver(ranks, keys="", component_keys=""):
+    return f"""{OCEAN}
+[components.archiver]
+ranks = {ranks}
+{component_keys}
+
+[components.archiver.inputs.sea]
+from = "ocean.surface"
+every = "1d"
+reduce = "mean"
+{keys}
+"""
+
+
+def start_archiver(run, *options, rank=0):
+    return run.start(gridlink_command("archive", "--component", "archiver", *options), rank=rank)
+
+
+def dataset(folder):
+    files = sorted(folder.glob("*.nc"))
+    parts = [xarray.load_dataset(file) for file in files]
+    return xarray.combine_by_coords(parts, data_vars="minimal", compat="equals", join="exact")
+
+
+def contents(folder):
+    return {file.relative_to(folder): file.read_bytes() for file in folder.glob("**/*_2030*.nc")}
+
+
+def assert_daily_means(found, days, coarser=1):
+    for name, tolerance in (("sst", 1e-14), ("salt", 2e-7)):
+        expected = [ocean.mean(name, ocean.puts_of_days(day, day + 1), coarser) for day in days]
+        np.testing.assert_allclose(found[name], expected, rtol=tolerance)
+
+
+def tool(name, *arguments):
+    if not shutil.which(name):
+        pytest.skip(f"{name} is not installed")
+    done = subprocess.run([name, *map(str, arguments)], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done
+
+
+@pytest.fixture
+def three_days(start_run):
+    run = start_run(with_archiver(3))
+    ranks = [start_archiver(run, rank=rank) for rank in range(3)]
+    assert results([run.spawn(ocean.run_ocean, 3), *ranks])[1:] == ["", "", ""]
+    return run.dir / "archive"
+
+
+def test_three_ranks_write_one_dataset_of_the_daily_means(three_days):
+    names = [file.name for file in sorted(three_days.glob("*.nc"))]
+    assert names == ["sea_2030-01-30.nc", "sea_2030-01-31.nc", "sea_2030-02-01.nc"]
+    found = dataset(three_days)
+    assert_daily_means(found, range(3))
+    assert str(found.time.values[0]) == "2030-01-30 12:00:00"
+    assert list(map(str, found.time_bnds.values[1])) == [
+        "2030-01-31 00:00:00",
+        "2030-02-01 00:00:00",
+    ]
+    assert found.time.values[0].calendar == "noleap"
+    assert (found.sst.units, found.sst.cell_methods) == ("K", "time: mean area: mean")
+    assert (found.sst.dtype, found.salt.dtype) == ("f8", "f4")
+    np.testing.assert_array_equal(found.lat_bnds[:, 0], ocean.LAT[:-1])
+
+    done = tool("cdo", "-s", "outputf,%.12g", "-selname,sst", "-mergetime", three_days / "*.nc")
+    values = np.array(done.stdout.split(), float)
+    np.testing.assert_allclose(np.where(values > 1e36, np.nan, values), found.sst.values.ravel())
+
+
+def test_the_files_pass_a_cf_checker(request):
+    tool("compliance-checker", "--version")
+    file = request.getfixturevalue("three_days") / "sea_2030-01-30.nc"
+    assert "All tests passed" in tool("compliance-checker", "--test=cf:1.8", file).stdout
+
+
+def archive_and_die_at_a_sync(rank, fatal):
+    """Kill this rank at its n-th sync: among them is every point between a get and the next."""
+    sync, count = os.fsync, iter(range(10**9))
+
+    def mortal(descriptor):
+        if next(count) == fatal:
+            os.kill(os.getpid(), signal.SIGKILL)
+        sync(descriptor)
+
+    def arm(_):
+        os.fsync = mortal
+
+    folder = RunFolder(os.environ["GRIDLINK_RUN"])
+    consumer = Consumer(folder, "archiver", rank, gridlink.Grid.rectilinear(LON2, LAT2))
+    archive(consumer, folder.path / "archive", monthly=True, on_frame=arm)
+
+
+LON2, LAT2 = ocean.LON[::2], ocean.LAT[::2]
+
+
+def test_the_archive_and_its_months_are_the_same_after_ten_kills(start_run):
+    days, options = 31, ("--grid", "6x3", "--monthly")
+    calm = start_run(with_archiver(1))
+    results([calm.spawn(ocean.run_ocean, days), start_archiver(calm, *options)])
+    expected = contents(calm.dir / "archive")
+    assert_daily_means(dataset(calm.dir / "archive"), range(days), coarser=2)
+    february = dataset(calm.dir / "archive" / "monthly")
+    assert list(map(str, february.time_bnds.values.ravel())) == [
+        "2030-02-01 00:00:00",
+        "2030-03-01 00:00:00",
+    ]
+    whole = ocean.mean("sst", ocean.puts_of_days(2, 30), coarser=2)
+    np.testing.assert_allclose(february.sst[0], whole, rtol=1e-14)
+
+    run = start_run(with_archiver(2, component_keys='checkpoint_every = "5d"'))
+    others = [run.spawn(ocean.run_ocean, days), start_archiver(run, *options, rank=0)]
+    for fatal in range(0, 20, 2):
+        assert run.spawn(archive_and_die_at_a_sync, 1, fatal).wait() == -signal.SIGKILL
+        assert contents(run.dir / "archive").items() <= expected.items()
+    results([start_archiver(run, *options, rank=1), *others])
+    assert contents(run.dir / "archive") == expected
+
+
+def test_a_guest_attaches_to_a_live_run_and_leaves_it(start_run):
+    run = start_run(OCEAN)
+    out = run.path / "mine"
+    with run.join("ocean", grid=ocean.grid()) as link:
+        ocean.put_days(link, 0, 2)
+        guest = run.start(gridlink_command("archive", "--out", out, "--fields", "sst,salt"))
+        wait_until(lambda: any(c.guest and c.joined for c in run.status().components))
+        ocean.put_days(link, 2, 8)
+        wait_until((out / "ocean_surface_2030-02-06.nc").exists)
+        guest.signal(signal.SIGINT)
+        guest.wait()
+        ocean.put_days(link, 8, 20)
+    found = dataset(out)
+    assert len(found.time) >= 4
+    assert_daily_means(found, range(8 - len(found.time), 8))
+
+
+def archive_onto_a_disk_that_is_full_while(flag):
+    sync = os.fsync
+
+    def failing(descriptor):
+        if flag.exists():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        sync(descriptor)
+
+    def arm(_):
+        os.fsync = failing
+
+    folder = RunFolder(os.environ["GRIDLINK_RUN"])
+    archive(Consumer(folder, "archiver"), folder.path / "archive", on_frame=arm)
+
+
+def test_a_full_disk_holds_the_run_and_says_so(start_run):
+    run = start_run(with_archiver(1, "max_behind = 1"))
+    flag = run.path / "full"
+    flag.touch()
+    ranks = [run.spawn(archive_onto_a_disk_that_is_full_while, flag), run.spawn(ocean.run_ocean, 5)]
+    wait_until(lambda: "No space left on device" in ranks[0].output)
+    wait_until(lambda: [c.component for c in run.status().causes] == ["archiver"])
+    assert "archiver" in cli("status", "--dir", run.dir).stdout.splitlines()[0]
+    assert not contents(run.dir / "archive")
+    flag.unlink()
+    results(ranks)
+    assert_daily_means(dataset(run.dir / "archive"), range(5))
+
+
+def test_fluxes_stamped_early_are_filed_under_the_day_that_they_cover(start_run):
+    run = start_run(with_archiver(1, 'lag = "6h"'))
+    results([run.spawn(ocean.run_ocean, 1), start_archiver(run)])
+    found = xarray.load_dataset(run.dir / "archive" / "sea_2030-01-30.nc", decode_times=False)
+    assert found.time_bnds.values.tolist() == [[0, DAY]]
+    np.testing.assert_allclose(found.sst[0], ocean.mean("sst", range(0, DAY, PERIOD)), rtol=1e-14)
+
+
+def test_snapshots_on_the_sources_own_polygons_keep_their_units_as_text(start_run):
+    units = '<b>"K"</b>/../x'
+    text = with_archiver(2).replace('"K"', repr(units)).replace('reduce = "mean"', "")
+    run = start_run(text.replace('every = "1d"', ""))
+    lon, lat = np.meshgrid(np.linspace(0, 60, 13), np.linspace(-15, 15, 7))
+    clockwise = [
+        np.stack([c[:-1, :-1], c[1:, :-1], c[1:, 1:], c[:-1, 1:]], axis=-1) for c in (lon, lat)
+    ]
+    ranks = [start_archiver(run, rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=gridlink.Grid.polygons(*clockwise, ocean.SEA)) as link:
+        ocean.put_days(link, 0, 1)
+    results(ranks)
+    file = run.dir / "archive" / "sea_2030-01-30T060000.nc"
+    found = xarray.load_dataset(file)
+    np.testing.assert_array_equal(found.sst[0], ocean.fields(PERIOD)["sst"].filled(np.nan))
+    assert (found.sst.units, found.sst.cell_methods) == (units, "time: point area: mean")
+    np.testing.assert_array_equal(found.lon_bnds, clockwise[0][..., ::-1])
+    assert "curvilinear" in tool("cdo", "-s", "griddes", file).stdout
+
+
+def test_another_runs_files_are_never_mixed_in(start_run, tmp_path):
+    run = start_run(with_archiver(1))
+    (tmp_path / "sea_2030-01-30.nc").write_text("of another run")
+    archiver = start_archiver(run, "--grid", "6x3", "--out", tmp_path)
+    assert archiver.wait() == 1
+    assert "from another run" in archiver.output
+    assert (tmp_path / "sea_2030-01-30.nc").read_text() == "of another run"
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--from", "ocean.surfac"], 'Did you mean "ocean.surface"'),
+        (["--fields", "ssst"], 'Did you mean "sst"'),
+        (["--component", "ocean"], "must have inputs and no outputs"),
+        (["--grid", "0x3"], "must have from 1"),
+        (["--grid", "4x3", "--region", "europe"], "WEST,EAST,SOUTH,NORTH"),
+        (["--grid", "4x3", "--reduce", "max", "--monthly"], "monthly means are made of means"),
+        (["--grid", "4x3", "--name", "../up"], "letters"),
+    ],
+)
+def test_wrong_options_are_refused_before_attaching(start_run, options, message):
+    run = start_run(OCEAN, up=False)
+    run.folder.create(Manifest(run=run.spec))
+    done = cli("archive", "--dir", run.dir, *options)
+    assert done.returncode == 1
+    assert message in done.stderr
