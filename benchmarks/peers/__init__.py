@@ -1,0 +1,1 @@
+"""The couplers that Gridlink is compared with."""

@@ -1,0 +1,110 @@
+"""The exchange that Gridlink and its peers are timed on, and the named cases of it."""
+
+import argparse
+import dataclasses
+from dataclasses import dataclass, field
+from typing import Any, Self
+
+from gridlink.apps.demo.decomposition import Split, blocks
+from gridlink.apps.demo.lattice import Lattice
+from gridlink.apps.demo.world import LatticeDomain, dense_split
+
+SIDES = ("ocean", "atmosphere")
+WARM_UP = 5
+"""Exchanges before those that count. The first of them includes the set-up."""
+
+_GRIDLINK_ONLY = {"dtype", "land", "invalid", "behind", "durability", "delivery", "no_wait", "out"}
+
+CASES: dict[str, dict[str, Any]] = {
+    "blocks": {},
+    "strips": {"layout": "strips", "atmosphere_ranks": 360},
+    "dense": {"layout": "dense"},
+    "fat": {"ocean_ranks": 12, "atmosphere_ranks": 16},
+    "small": {"ocean_ranks": 16, "atmosphere_ranks": 16, "ocean_grid": "360x180"},
+    "land": {"land": True},
+    "invalid": {"invalid": True},
+    "float32": {"dtype": "float32"},
+    "unnested": {"atmosphere_grid": "384x190"},
+    "heavy": {"heavy": True},
+    "one-field": {"fields": 1},
+    "many-fields": {"fields": 200},
+    "lagging": {"behind": 8},
+    "disk": {"durability": "disk"},
+}
+
+
+def _option(default: Any, text: str, *choices: str) -> Any:
+    return field(default=default, metadata={"help": text, "choices": choices or None})
+
+
+@dataclass(frozen=True)
+class Workload:
+    ocean_ranks: int = _option(384, "ranks of the ocean")
+    atmosphere_ranks: int = _option(512, "ranks of the atmosphere")
+    ocean_grid: str = _option("1440x720", "columns x rows")
+    atmosphere_grid: str = _option("360x180", "columns x rows")
+    layout: str = _option(
+        "blocks", "strips: rows against columns; dense: round robin", "blocks", "strips", "dense"
+    )
+    heavy: bool = _option(False, "one rank in a hundred has ten times the cells")
+    fields: int = _option(20, "fields each way")
+    steps: int = _option(100, "timed exchanges")
+    dtype: str = _option("float64", "of all fields", "float64", "float32")
+    land: bool = _option(False, "mask three tenths of the ocean")
+    invalid: bool = _option(False, "mark another tenth of the cells invalid at each step")
+    behind: int = _option(0, "put this many steps first, and time catching up, for each read")
+    durability: str = _option("auto", "as in the run file", "auto", "memory", "disk")
+    delivery: str = _option("auto", "as in the run file", "auto", "direct", "bundled")
+    no_wait: bool = _option(False, "put(wait=False), with the receipt awaited after the get")
+    out: bool = _option(False, "get(out=) into the same arrays each time")
+    ranks_per_machine: int = _option(16, "on each simulated machine")
+
+    @classmethod
+    def add_options(cls, parser: argparse.ArgumentParser) -> None:
+        parser.add_argument("case", nargs="?", default="blocks", choices=CASES, metavar="CASE")
+        parser.epilog = f"CASE sets some of the options: {', '.join(CASES)}. The default is blocks."
+        for option in dataclasses.fields(cls):
+            flag, kind = "--" + option.name.replace("_", "-"), type(option.default)
+            if kind is bool:
+                parser.add_argument(
+                    flag, action="store_true", default=None, help=option.metadata["help"]
+                )
+            else:
+                parser.add_argument(flag, type=kind, **option.metadata)
+
+    @classmethod
+    def chosen(cls, options: argparse.Namespace) -> Self:
+        given = {option.name: getattr(options, option.name) for option in dataclasses.fields(cls)}
+        return cls(**CASES[options.case] | {k: v for k, v in given.items() if v is not None})
+
+    def changes(self) -> dict[str, Any]:
+        """The settings that are not the default."""
+        usual = dataclasses.asdict(Workload())
+        return {k: v for k, v in dataclasses.asdict(self).items() if v != usual[k]}
+
+    def require_plain(self, parser: argparse.ArgumentParser, *but: str) -> None:
+        """Refuse the settings that only Gridlink's own benchmark honours."""
+        if special := sorted(set(self.changes()) & _GRIDLINK_ONLY - set(but)):
+            parser.error(f"only benchmarks.exchange takes {', '.join(special)}")
+
+    @property
+    def ranks(self) -> tuple[int, int]:
+        return self.ocean_ranks, self.atmosphere_ranks
+
+    def scales(self, side: int) -> dict[str, float]:
+        return {f"f{k}": 2.0 + k + side / 2 for k in range(self.fields)}
+
+    def domains(self) -> list[LatticeDomain]:
+        ocean, air = (
+            Lattice(*map(int, reversed(text.split("x"))))
+            for text in (self.ocean_grid, self.atmosphere_grid)
+        )
+        return [LatticeDomain(ocean, self.land), LatticeDomain(air)]
+
+    def split(self, side: int, domains: list[LatticeDomain]) -> Split:
+        ranks = self.ranks[side]
+        if self.layout == "dense":
+            return dense_split(domains[side], ranks, domains[1], self.atmosphere_ranks)
+        loads = [10 if self.heavy and rank % 100 == 5 else 1 for rank in range(ranks)]
+        bands = (ranks, 1)[side] if self.layout == "strips" else None
+        return blocks(domains[side].lattice, loads, bands)

@@ -1,0 +1,38 @@
+"""Gridlink's own archiver and viewer as components of the demo, with all that they see checked."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from gridlink.apps.archive.archiver import archive
+from gridlink.apps.consumer import Consumer, Read
+from gridlink.apps.demo.answers import Answer
+from gridlink.apps.demo.audit import check_read
+from gridlink.apps.demo.ledger import Records
+from gridlink.apps.demo.wiring import FEEDS
+from gridlink.apps.demo.world import World
+from gridlink.apps.viewer.viewer import view
+from gridlink.wire.folder import RunFolder
+
+
+def run_consumer(world: World, component: str, rank: int, record: Records, directory: Path) -> None:
+    folder, check = RunFolder(directory), _checker(world, component, record)
+    if component == "archiver":
+        grids = {name: world.domains[name].grid for name in FEEDS[component]}
+        consumer = Consumer(folder, component, rank=rank, grid=grids)
+        archive(consumer, directory / "archive", on_frame=check)
+    else:
+        consumer = Consumer(folder, component, rank=rank, grid=world.domains[component].grid)
+        view(consumer, port=0, on_frame=check)
+
+
+def _checker(world: World, component: str, record: Records) -> Callable[[Read], None]:
+    answers: dict[str, Answer] = {}
+
+    def check(read: Read) -> None:
+        if read.name not in answers:
+            feed = FEEDS[component][read.name]
+            domain = world.domains[feed.producer if component == "archiver" else component]
+            answers[read.name] = world.answer(feed, domain, read.cells)
+        check_read(record, component, read.name, read.time, read.frame, answers[read.name])
+
+    return check

@@ -1,0 +1,43 @@
+"""Ways to split a grid over ranks. Each gives a function from a rank to its cells."""
+
+import math
+from collections.abc import Callable, Sequence
+from itertools import accumulate
+
+import numpy as np
+
+from gridlink.apps.demo.synthetic import Indices
+
+Split = Callable[[int], Indices]
+
+
+def blocks(shape: tuple[int, ...], loads: Sequence[int], bands: int | None = None) -> Split:
+    """Bands of rows, each cut into rectangles whose sizes follow the ranks' loads."""
+    ranks = len(loads)
+    before = [0, *accumulate(loads)]
+    if len(shape) == 1:
+        (size,) = shape
+        return lambda rank: np.arange(*(size * n // before[-1] for n in before[rank : rank + 2]))
+    rows, columns = math.prod(shape[:-1]), shape[-1]
+    count = bands or _squarest(ranks)
+
+    def cells(rank: int) -> Indices:
+        band = ((rank + 1) * count - 1) // ranks
+        low, high = before[band * ranks // count], before[(band + 1) * ranks // count]
+        j = np.arange(rows * low // before[-1], rows * high // before[-1])
+        i = np.arange(*(columns * (n - low) // (high - low) for n in before[rank : rank + 2]))
+        return j[:, None] * columns + i
+
+    return cells
+
+
+def _squarest(ranks: int) -> int:
+    """A number of bands that divides the ranks, unless only thin strips would."""
+    root = math.isqrt(ranks)
+    divisor = max(n for n in range(1, root + 1) if ranks % n == 0)
+    return divisor if 2 * divisor > root else root
+
+
+def dealt(order: Indices, ranks: int) -> Split:
+    """The cells in `order`, dealt out like cards."""
+    return lambda rank: np.sort(order[rank::ranks])

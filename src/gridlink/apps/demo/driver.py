@@ -1,0 +1,158 @@
+"""Running the demo's programs: all on this host, or one machine's share of them."""
+
+import logging
+import os
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from gridlink.apps.demo.ledger import Ledger, Records
+from gridlink.apps.demo.scenario import CONSUMERS, MODELS, Scenario
+from gridlink.apps.demo.wiring import run_file
+from gridlink.apps.demo.world import World
+from gridlink.apps.monitor.history import recording
+from gridlink.config import runfile
+from gridlink.errors import ConfigError, GridlinkError
+from gridlink.launch import local
+from gridlink.launch.logs import tail
+from gridlink.wire.folder import RunFolder
+
+log = logging.getLogger(__name__)
+
+RUN_FILE = "demo.toml"
+_RESTARTS = 3
+_POLL_SECONDS = 0.1
+_MEMORY_SECONDS = 2.0
+
+
+def prepare(scenario: Scenario, directory: Path) -> None:
+    """Write what the programs and the brokers need to know."""
+    if (directory / "results").exists() or RunFolder(directory).manifest_file.exists():
+        raise ConfigError(f"{directory} already holds a run. Delete it, or give another --dir.")
+    if scenario.ocean_file or scenario.atmosphere_file:
+        World(scenario)  # A bad grid file is refused before anything starts.
+    directory.mkdir(parents=True, exist_ok=True)
+    scenario.save(directory)
+    (directory / RUN_FILE).write_text(run_file(scenario))
+
+
+def run_here(directory: Path, watch: "Callable[[Job], None]") -> None:
+    """Run a prepared demo on this host, with a broker for each simulated machine."""
+    job = Job(directory)
+    run = runfile.load(directory / RUN_FILE)
+    try:
+        local.up(run, job.folder, brokers=job.scenario.machines, simulate_machines=True)
+        with recording(job.folder):
+            job.run(watch)
+    finally:
+        local.down(job.folder)
+
+
+def run_share(directory: Path, machine: int, start_at: float | None) -> None:
+    """Run one machine's ranks of a prepared demo, beside the broker that already runs here."""
+    job = Job(directory, machine)
+    if start_at is not None:
+        job.ledger.set_start(start_at)
+    job.run(lambda _: None)
+    if wrong := sum(int(records["wrong"].sum()) for records in job.records.values()):
+        raise GridlinkError(f"This machine's ranks read {wrong:,} wrong values.")
+
+
+class Job:
+    """The programs of all machines, or of one. The brokers are somebody else's."""
+
+    def __init__(self, directory: Path, machine: int | None = None) -> None:
+        self.scenario = Scenario.load(directory)
+        if machine is not None and machine >= self.scenario.machines:
+            raise ConfigError(f"This demo's machines are 0 to {self.scenario.machines - 1}.")
+        self.folder = RunFolder(directory)
+        self.ledger = Ledger(directory)
+        self.records: dict[str, Records] = {}
+        self.programs: dict[str, subprocess.Popen[bytes]] = {}
+        self._machine = machine
+        for component in MODELS + CONSUMERS:
+            if ranks := self.scenario.share(component, machine):
+                self.ledger.create(self.scenario, component, ranks)
+                self.records[component] = self.ledger.open(component, ranks)
+        self._restarts = dict.fromkeys(self.records, 0)
+        self._broker_memory = 0
+        self._measured = 0.0
+
+    def run(self, watch: "Callable[[Job], None]") -> None:
+        """Call `watch` often until all programs have ended."""
+        try:
+            for component in self.records:
+                self._start(component)
+            while self.programs:
+                time.sleep(_POLL_SECONDS)
+                self._reap()
+                if self.exchanges and not self.ledger.has_start():
+                    self.ledger.set_start(time.time() + 0.5)
+                self._measure_brokers()
+                watch(self)
+        finally:
+            for program in self.programs.values():
+                program.kill()
+                program.wait()
+            self.ledger.note_broker_memory(self._machine, self._broker_memory)
+
+    @property
+    def exchanges(self) -> int:
+        """How many exchanges the slowest model rank has completed."""
+        ended = (records["ended"] for name, records in self.records.items() if name in MODELS)
+        return min((int(np.count_nonzero(times, axis=1).min()) for times in ended), default=0)
+
+    def _start(self, component: str) -> None:
+        command = [
+            sys.executable,
+            "-P",
+            "-m",
+            "gridlink.apps.demo",
+            str(self.folder.path),
+            component,
+        ]
+        if self._machine is not None:
+            command.append(str(self._machine))
+        file = self.folder.log_file(component)
+        file.parent.mkdir(exist_ok=True)
+        with file.open("ab") as output:
+            self.programs[component] = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                env=os.environ | local.ONE_THREAD,
+                process_group=0,
+            )
+
+    def _reap(self) -> None:
+        for component, program in list(self.programs.items()):
+            if program.poll() is None:
+                continue
+            del self.programs[component]
+            if program.returncode == 0:
+                continue
+            can_restart = component in CONSUMERS or self.scenario.checkpoint_steps
+            if not can_restart or self._restarts[component] == _RESTARTS:
+                file = self.folder.log_file(component)
+                raise GridlinkError(f"The {component} failed. {file} ends with:\n{tail(file)}")
+            self._restarts[component] += 1
+            log.warning("the %s crashed; starting it again", component)
+            self._start(component)
+
+    def _measure_brokers(self) -> None:
+        if time.monotonic() < self._measured + _MEMORY_SECONDS:
+            return
+        self._measured = time.monotonic()
+        for card in self.folder.cards():
+            if card.host == socket.gethostname():
+                with suppress(psutil.NoSuchProcess):
+                    resident = psutil.Process(card.pid).memory_info().rss
+                    self._broker_memory = max(self._broker_memory, resident)

@@ -1,0 +1,74 @@
+"""Evenly spaced global grids, and the textbook regridding between them that checks Gridlink's."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from gridlink.apps.demo.synthetic import Flags, Floats, Indices
+
+_OVERLAPS_AT_ONCE = 1 << 18
+
+
+class Lattice(NamedTuple):
+    rows: int
+    columns: int
+
+    def edges(self) -> tuple[Floats, Floats]:
+        """Longitudes and latitudes, in degrees."""
+        return np.linspace(0, 360, self.columns + 1), np.linspace(-90, 90, self.rows + 1)
+
+    def centres(self, cells: Indices) -> tuple[Floats, Floats]:
+        """Longitudes and latitudes, in radians."""
+        row, column = np.divmod(cells, self.columns)
+        return (column + 0.5) * (2 * np.pi / self.columns), ((row + 0.5) / self.rows - 0.5) * np.pi
+
+    def sea(self) -> Flags:
+        """Made-up continents that cover three tenths of the cells."""
+        lon, _ = self.centres(np.arange(self.columns))
+        _, lat = self.centres(np.arange(self.rows)[:, None] * self.columns)
+        height = np.cos(lat) * (
+            np.sin(3 * lon + 1) * np.cos(2 * lat - 0.5)
+            + 0.5 * np.sin(5 * lon) * np.sin(4 * lat + 1)
+            + 0.2 * np.cos(11 * lon) * np.cos(9 * lat)
+            + 0.08 * np.sin(29 * lon) * np.sin(23 * lat)
+        )
+        sea: Flags = (height < 0.29) & (lat > -1.25 + 0.08 * np.sin(2 * lon))
+        return sea
+
+
+def shares(targets: int, sources: int, latitude: bool) -> tuple[Indices, Floats]:
+    """Along one axis: the sources under each target, and the share of it that each covers.
+
+    Edges are counted in whole 1 / (targets * sources) of the axis, so edges that coincide do so
+    exactly. Short lists are padded with a share of 0.
+    """
+    start = np.arange(targets)[:, None] * sources
+    stop = start + sources
+    first = start // targets
+    under = first + np.arange(np.max((stop - 1) // targets - first) + 1)
+    low, high = np.clip(under * targets, start, stop), np.clip((under + 1) * targets, start, stop)
+
+    def size(a: Indices, b: Indices) -> Floats:
+        half = np.pi / (2 * targets * sources)
+        return np.sin((a + b) * half) * np.sin((b - a) * half) if latitude else (b - a) * 1.0
+
+    return np.minimum(under, sources - 1), size(low, high) / size(start, stop)
+
+
+def regrid(
+    source: Lattice, sample: Callable[[Indices], tuple[Floats, Flags]], to: Lattice, cells: Indices
+) -> tuple[Floats, Floats]:
+    """The area means over `cells` of the valid values that `sample` gives, and the valid shares."""
+    rows, row_share = shares(to.rows, source.rows, latitude=True)
+    columns, column_share = shares(to.columns, source.columns, latitude=False)
+    batches = 1 + cells.size * rows.shape[1] * columns.shape[1] // _OVERLAPS_AT_ONCE
+    sums, fractions = [], []
+    for batch in np.array_split(cells, batches):
+        j, i = np.divmod(batch, to.columns)
+        values, valid = sample(rows[j][:, :, None] * source.columns + columns[i][:, None, :])
+        weight = row_share[j][:, :, None] * column_share[i][:, None, :] * valid
+        sums.append((values * weight).sum(axis=(-2, -1)))
+        fractions.append(weight.sum(axis=(-2, -1)))
+    fraction = np.concatenate(fractions)
+    return np.concatenate(sums, axis=-1) / np.where(fraction > 0, fraction, 1), fraction

@@ -1,0 +1,86 @@
+"""What each rank measured and checked, in mapped files that outlive it."""
+
+import time
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.apps.demo.scenario import Scenario
+from gridlink.wire.folder import write_whole
+
+Records = NDArray[Any]
+UNREAD = -1
+
+
+def _record(steps: int) -> np.dtype[Any]:
+    each_step = (steps + 1,)
+    return np.dtype(
+        [
+            ("rank", "i8"),
+            ("joined", "f8"),  # the wall clock at its first join
+            ("started", "f8"),  # and when it began to compute
+            ("private_before", "i8"),  # bytes of private memory before join
+            ("private", "i8"),  # and after its last step
+            ("wrong", "i8"),  # values, in all its lives
+            ("overruns", "i8"),  # steps whose filling and checking outlasted the compute time
+            ("ended", "f8", each_step),  # the wall clock when the step's last get returned
+            ("exchange", "f8", each_step),  # seconds from the step's first call until then
+            ("values", "i8", (steps + 1, 2)),  # checked in each input's read, or UNREAD
+            ("sent", "f8", each_step),  # the state's integral between ocean and atmosphere
+            ("received", "f8", each_step),
+        ]
+    )
+
+
+def _blank(scenario: Scenario, ranks: range) -> Records:
+    records = np.zeros(len(ranks), _record(scenario.steps))
+    records["rank"] = ranks
+    records["values"] = UNREAD
+    return records
+
+
+class Ledger:
+    def __init__(self, directory: Path) -> None:
+        self.path = directory / "results"
+        self._start_file = self.path / "start"
+
+    def create(self, scenario: Scenario, component: str, ranks: range) -> None:
+        """Make the records of some ranks, unless an earlier life has."""
+        file = self._file(component, ranks)
+        if not file.exists():
+            self.path.mkdir(exist_ok=True)
+            np.save(file, _blank(scenario, ranks))
+
+    def open(self, component: str, ranks: range) -> Records:
+        return np.asarray(np.load(self._file(component, ranks), mmap_mode="r+"))
+
+    def gather(self, scenario: Scenario, component: str) -> Records:
+        """The records of all the component's ranks. Those that left none are blank."""
+        records = _blank(scenario, range(scenario.ranks[component]))
+        for file in self.path.glob(f"{component}-*.npy"):
+            some = np.load(file)
+            records[some["rank"]] = some
+        return records
+
+    def _file(self, component: str, ranks: range) -> Path:
+        return self.path / f"{component}-{ranks.start:05}.npy"
+
+    def note_broker_memory(self, machine: int | None, resident: int) -> None:
+        write_whole(self.path / f"broker-memory-{machine or 0:05}", str(resident).encode())
+
+    def broker_memory(self) -> int:
+        return max((int(f.read_text()) for f in self.path.glob("broker-memory-*")), default=0)
+
+    def set_start(self, when: float) -> None:
+        """Fix the wall-clock time at which all models begin to compute."""
+        write_whole(self._start_file, repr(when).encode())
+
+    def has_start(self) -> bool:
+        return self._start_file.exists()
+
+    def await_start(self) -> None:
+        while not self.has_start():
+            time.sleep(0.25)
+        time.sleep(max(0, float(self._start_file.read_text()) - time.time()))

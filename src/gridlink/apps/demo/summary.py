@@ -1,0 +1,137 @@
+"""A finished run's figures and verdict, from the ledger."""
+
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+
+from gridlink.apps.demo.archive_check import check_archive
+from gridlink.apps.demo.ledger import UNREAD, Ledger, Records
+from gridlink.apps.demo.scenario import DAY, MODELS, STEP, Scenario
+from gridlink.apps.demo.synthetic import Floats
+from gridlink.apps.demo.wiring import FEEDS
+from gridlink.apps.demo.world import World
+from gridlink.errors import GridlinkError
+
+_CONSERVATION = 1e-12
+
+
+class Summary(Struct, kw_only=True):
+    scenario: Scenario
+    faults: list[str]
+    """Why the run failed, if it did."""
+    checked_values: int
+    wrong_values: int
+    archive_files: int
+    archive_files_due: int
+    conservation_error: float
+    wall_seconds: float
+    free_seconds: float
+    overhead_percent: float
+    overruns: int
+    exchange_p50_ms: float
+    exchange_p99_ms: float
+    exchange_ms: list[float]
+    """Of each step after the first."""
+    daily_mean_step_ms: float | None
+    setup_seconds: float
+    rank_private_mb: float
+    rank_growth_mb: float
+    broker_resident_mb: float
+
+    def text(self) -> str:
+        each = 1e3 * (self.wall_seconds - self.free_seconds) / self.scenario.steps
+        daily = self.daily_mean_step_ms
+        rows = {
+            "Checked": f"{self.checked_values:,} values, {self.wrong_values:,} wrong; "
+            f"integrals conserved to {self.conservation_error:.0e}",
+            "Archive": f"{self.archive_files} of {self.archive_files_due} daily files read back",
+            "Overhead": f"{self.overhead_percent:.2f}%, or {each:.1f} ms on a step of "
+            f"{self.scenario.step_seconds:g} s ({self.wall_seconds:.2f} s; "
+            f"{self.free_seconds:.2f} s with a free coupler)",
+            "Exchange": f"p50 {self.exchange_p50_ms:.1f} ms, p99 {self.exchange_p99_ms:.1f} ms"
+            + (f", {daily:.1f} ms at the daily means" if daily else ""),
+            "Set-up": f"{self.setup_seconds:.2f} s from the first join to the last first frame",
+            "Memory": f"at most {self.rank_private_mb:.1f} MB private in a rank, and "
+            f"{self.rank_growth_mb:.1f} MB more than before join; "
+            f"{self.broker_resident_mb:.0f} MB resident in a broker",
+        }
+        if self.overruns:
+            rows["Note"] = (
+                f"the models' own work outlasted a rank's step {self.overruns:,} times, which "
+                "counts as overhead; a longer --step-seconds avoids that"
+            )
+        return "\n".join(f"{label:<10}{text}" for label, text in rows.items())
+
+
+def summarize(directory: Path, whole_archive: bool = True) -> Summary:
+    """Without `whole_archive`, the archive's files may have stayed on other machines."""
+    scenario, ledger = Scenario.load(directory), Ledger(directory)
+    records = {component: ledger.gather(scenario, component) for component in FEEDS}
+    for component, found in records.items():
+        _require_all_reads(scenario, component, found)
+    models = np.concatenate([records[name] for name in MODELS])
+    archive = check_archive(World(scenario), directory / "archive")
+
+    wrong = {component: int(found["wrong"].sum()) for component, found in records.items()}
+    faults = [f"the {name} read {count:,} wrong values" for name, count in wrong.items() if count]
+    if archive.wrong:
+        faults.append(f"the archive holds {archive.wrong:,} wrong values")
+    if whole_archive and archive.found < archive.due:
+        faults.append(f"the archive lacks {archive.due - archive.found} daily files")
+    drift = _conservation_error(records["ocean"], records["atmosphere"])
+    if not drift <= _CONSERVATION:
+        faults.append(f"a global integral changed by {drift:.1e} of itself")
+
+    wall = float(models["ended"][:, -1].max() - models["started"].min())
+    free = scenario.steps * scenario.step_seconds
+    exchange = 1e3 * exchange_seconds(scenario, models)
+    day = DAY // STEP
+    at_means = [exchange[step : step + 2].max() for step in range(day, scenario.steps + 1, day)]
+    read = sum(int(found["values"].clip(0).sum()) for found in records.values())
+    return Summary(
+        scenario=scenario,
+        faults=faults,
+        checked_values=read + archive.values,
+        wrong_values=sum(wrong.values()) + archive.wrong,
+        archive_files=archive.found,
+        archive_files_due=archive.due,
+        conservation_error=drift,
+        wall_seconds=wall,
+        free_seconds=free,
+        overhead_percent=100 * (wall - free) / free,
+        overruns=int(models["overruns"].sum()),
+        exchange_p50_ms=float(np.median(exchange[1:])),
+        exchange_p99_ms=float(np.percentile(exchange[1:], 99)),
+        exchange_ms=exchange[1:].round(2).tolist(),
+        daily_mean_step_ms=float(max(at_means)) if at_means else None,
+        setup_seconds=float(models["ended"][:, 0].max() - models["joined"].min()),
+        rank_private_mb=int(models["private"].max()) / 1e6,
+        rank_growth_mb=int((models["private"] - models["private_before"]).max()) / 1e6,
+        broker_resident_mb=ledger.broker_memory() / 1e6,
+    )
+
+
+def exchange_seconds(scenario: Scenario, models: Records) -> Floats:
+    """Each step's longest round trip among the ranks that a free coupler would not keep waiting."""
+    slowest = [scenario.compute_seconds(rank) == scenario.step_seconds for rank in models["rank"]]
+    longest: Floats = models["exchange"][slowest].max(axis=0)
+    return longest
+
+
+def _require_all_reads(scenario: Scenario, component: str, records: Records) -> None:
+    for place, (name, feed) in enumerate(FEEDS[component].items()):
+        times = feed.reads(scenario.steps)
+        unread = records["values"][:, [t // STEP for t in times], place] == UNREAD
+        if unread.any():
+            rank, read = np.argwhere(unread)[0]
+            raise GridlinkError(
+                f'The run is incomplete: the results show no get("{name}", t={times[read]}) '
+                f"by {component} rank {rank}."
+            )
+
+
+def _conservation_error(ocean: Records, air: Records) -> float:
+    sent = np.stack([side["sent"].T.copy().sum(axis=1) for side in (ocean, air)])
+    received = np.stack([side["received"].T.copy().sum(axis=1) for side in (air, ocean)])
+    return float(np.max(np.abs(received - sent) / np.maximum(sent, np.finfo(float).tiny)))

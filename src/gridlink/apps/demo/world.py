@@ -1,0 +1,165 @@
+"""The grids of a demo run, how they are split, and what is true on them."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Mapping
+from functools import cached_property
+
+import numpy as np
+
+from gridlink import Grid
+from gridlink.apps.demo import decomposition, synthetic
+from gridlink.apps.demo.answers import Answer, BoundedAnswer, ExactAnswer
+from gridlink.apps.demo.decomposition import Split
+from gridlink.apps.demo.lattice import Lattice, regrid
+from gridlink.apps.demo.scenario import Scenario
+from gridlink.apps.demo.synthetic import Flags, Floats, Indices
+from gridlink.apps.demo.wiring import Feed
+
+_ICE_EDGE = np.radians(58)
+_VIEW = Lattice(90, 180)
+
+Validity = Callable[[Indices], Flags]
+
+
+class Domain(ABC):
+    """A grid and the synthetic patterns on it."""
+
+    def __init__(self, grid: Grid, exists: Flags) -> None:
+        self.grid = grid
+        self._exists = exists.ravel()
+
+    @abstractmethod
+    def centres(self, cells: Indices) -> tuple[Floats, Floats]:
+        """Longitudes and latitudes, in radians."""
+
+    @abstractmethod
+    def area(self, cells: Indices) -> Floats:
+        """What each cell adds to a global integral."""
+
+    def exists(self, cells: Indices) -> Flags:
+        return self._exists[cells]
+
+    def patterns(self, cells: Indices) -> Floats:
+        return synthetic.patterns(*self.centres(cells), cells)
+
+    def copy(self, scales: Mapping[str, float], cells: Indices, valid: Validity) -> ExactAnswer:
+        """The answer on these cells for fields that come from this same grid."""
+        fraction = (self.exists(cells) & valid(cells)).astype(np.float64)
+        return ExactAnswer(scales, self.patterns(cells), fraction)
+
+    def answer(
+        self, scales: Mapping[str, float], cells: Indices, source: "Domain", valid: Validity
+    ) -> Answer:
+        """The answer on these cells for fields from `source`, of which `valid` cells count."""
+        if source is self:
+            return self.copy(scales, cells, valid)
+        if isinstance(self, LatticeDomain) and isinstance(source, LatticeDomain):
+            return self.regridded(scales, cells, source, valid)
+        return BoundedAnswer(scales, source.extremes, ~self.exists(cells))
+
+    @cached_property
+    def extremes(self) -> Floats:
+        patterns = self.patterns(np.flatnonzero(self._exists))
+        return np.stack([patterns.min(axis=1), patterns.max(axis=1)], axis=1)
+
+
+class LatticeDomain(Domain):
+    def __init__(self, lattice: Lattice, land: bool = False) -> None:
+        exists = lattice.sea() if land else np.ones(lattice, bool)
+        super().__init__(Grid.rectilinear(*lattice.edges(), mask=exists), exists)
+        self.lattice = lattice
+
+    def centres(self, cells: Indices) -> tuple[Floats, Floats]:
+        return self.lattice.centres(cells)
+
+    def area(self, cells: Indices) -> Floats:
+        rows, columns = self.lattice
+        height: Floats = 2 * np.cos(self.centres(cells)[1]) * np.sin(np.pi / (2 * rows))
+        return height * (2 * np.pi / columns)
+
+    def regridded(
+        self, scales: Mapping[str, float], cells: Indices, source: "LatticeDomain", valid: Validity
+    ) -> ExactAnswer:
+        def sample(under: Indices) -> tuple[Floats, Flags]:
+            return source.patterns(under), source.exists(under) & valid(under)
+
+        patterns, fraction = regrid(source.lattice, sample, self.lattice, cells.ravel())
+        return ExactAnswer(
+            scales,
+            patterns.reshape(len(patterns), *cells.shape),
+            fraction.reshape(cells.shape) * self.exists(cells),
+        )
+
+
+class FileDomain(Domain):
+    def __init__(self, path: str) -> None:
+        grid = Grid.from_file(path)
+        super().__init__(grid, grid.mask)
+        cells = grid.cells()
+        self._lon, self._lat = np.nan_to_num(np.radians(cells.centres()))
+        self._area: Floats = grid.area.ravel() * ~cells.repeats()
+
+    def centres(self, cells: Indices) -> tuple[Floats, Floats]:
+        return self._lon[cells], self._lat[cells]
+
+    def area(self, cells: Indices) -> Floats:
+        return self._area[cells]
+
+
+class World:
+    """A program builds this once, and its ranks share it."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        ocean = _domain(scenario.ocean_file, Lattice(*scenario.ocean_shape), land=True)
+        air = _domain(scenario.atmosphere_file, Lattice(*scenario.atmosphere_shape), land=False)
+        self.domains = {
+            "ocean": ocean,
+            "atmosphere": air,
+            "ice": ocean,
+            "viewer": LatticeDomain(_VIEW),
+        }
+        if scenario.ocean_file or scenario.atmosphere_file:
+            _ = ocean.extremes, air.extremes
+
+    def split(self, model: str) -> Split:
+        ranks = self.scenario.ranks
+        if self.scenario.layout == "dense" and model != "ice":
+            air = self.domains["atmosphere"]
+            return dense_split(self.domains[model], ranks[model], air, ranks["atmosphere"])
+        return decomposition.blocks(self.domains[model].grid.shape, [1] * ranks[model])
+
+    def valid(self, model: str, cells: Indices) -> Flags:
+        """The ice model marks its fields invalid wherever there is no ice."""
+        if model != "ice":
+            return everywhere(cells)
+        icy: Flags = np.abs(self.domains[model].centres(cells)[1]) > _ICE_EDGE
+        return icy
+
+    def answer(self, feed: Feed, domain: Domain, cells: Indices) -> Answer:
+        source = self.domains[feed.producer]
+        return domain.answer(feed.scales, cells, source, lambda c: self.valid(feed.producer, c))
+
+
+def everywhere(cells: Indices) -> Flags:
+    return np.ones(cells.shape, bool)
+
+
+def dense_split(domain: Domain, ranks: int, air: Domain, air_ranks: int) -> Split:
+    """The atmosphere's cells go round robin. So do the sea cells under each of its ranks.
+
+    Every pair of ranks then talks, given as many sea cells under each atmosphere rank as the
+    ocean has ranks. Grids from files go round robin too, which makes most pairs talk.
+    """
+    cells = np.arange(domain.grid.size)
+    if domain is air or not (isinstance(air, LatticeDomain) and isinstance(domain, LatticeDomain)):
+        return decomposition.dealt(cells, ranks)
+    row, column = np.divmod(cells, domain.lattice.columns)
+    above = row * air.lattice.rows // domain.lattice.rows * air.lattice.columns
+    above += column * air.lattice.columns // domain.lattice.columns
+    partner = np.where(domain.exists(cells), above % air_ranks, air_ranks)
+    return decomposition.dealt(np.argsort(partner, kind="stable"), ranks)
+
+
+def _domain(file: str, lattice: Lattice, land: bool) -> Domain:
+    return FileDomain(file) if file else LatticeDomain(lattice, land)

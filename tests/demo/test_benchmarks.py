@@ -1,0 +1,52 @@
+"""The benchmarks run and find no wrong value. Their speed is not judged here."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from benchmarks.result import Result
+from benchmarks.workload import WARM_UP, Workload
+from tests.harness import PATIENCE, REPOSITORY
+
+TINY = (
+    "--ocean-ranks 3 --atmosphere-ranks 4 --ocean-grid 50x28 --atmosphere-grid 12x9 "
+    "--ranks-per-machine 2 --fields 3 --steps 2 --json"
+)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "exchange --land --invalid --dtype float32 --delivery direct",
+        "exchange --layout dense --delivery bundled --no-wait --out",
+        "exchange --behind 3",
+        "floor",
+        "floor --layout dense --delivery bundled",
+    ],
+)
+def test_a_tiny_case_is_measured_with_no_wrong_value(command):
+    done = subprocess.run(
+        [sys.executable, "-m", *f"benchmarks.{command} {TINY}".split()],
+        cwd=REPOSITORY,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE,
+    )
+    assert done.returncode == 0, done.stderr
+    result = json.loads(done.stdout)
+    assert result["wrong_values"] == 0
+    assert result["p99_ms"] >= result["p50_ms"] > 0
+
+
+def test_an_exchange_lasts_from_the_first_start_to_the_last_end():
+    spans = np.zeros((2, WARM_UP + 1, 2))
+    spans[:, -1] = [[10.000, 10.002], [10.001, 10.005]]
+    assert Result.of("test", Workload(), spans, 0).p50_ms == 5
+
+
+def test_a_wrong_value_fails_a_benchmark():
+    with pytest.raises(SystemExit, match="1 values were wrong"):
+        Result.of("test", Workload(), np.zeros((1, WARM_UP + 1, 2)), 1).show(as_json=True)
