@@ -1,0 +1,45 @@
+"""The choice between direct packets and bundles, for one coupling at one consumer shard.
+
+Lanes cost each rank a few system calls apiece, but ranks work side by side. Bundles cost two more
+hops, and all of a shard's bytes pass through one broker.
+"""
+
+from typing import NamedTuple
+
+from gridlink.config.coupling import Coupling
+
+MOST_LANES = 32
+
+# In seconds.
+LANE = 30e-6
+"""To send or receive one packet."""
+HOPS = 300e-6
+"""From the producer's broker to the consumer's, and on to the rank."""
+DELIVERY = 30e-6
+"""For a broker to hand one rank its delivery."""
+BYTE = 0.2e-9
+"""For a broker to read or write one byte."""
+
+
+class Traffic(NamedTuple):
+    ranks: int
+    """Consumer ranks that need anything."""
+    lanes_in: int
+    """The most lanes of any of them."""
+    lanes_out: float
+    """An estimate of a producer rank's lanes to all consumer shards together."""
+    bytes: int
+    """Of the source cells that are used."""
+
+
+def may_be_direct(coupling: Coupling) -> bool:
+    return not coupling.reduced and coupling.input.delivery != "bundled"
+
+
+def is_direct(coupling: Coupling, traffic: Traffic) -> bool:
+    if coupling.input.delivery == "direct":
+        return True
+    if max(traffic.lanes_in, traffic.lanes_out) > MOST_LANES:
+        return False
+    direct = LANE * (traffic.lanes_in + traffic.lanes_out)
+    return direct < HOPS + DELIVERY * traffic.ranks + BYTE * 3 * traffic.bytes

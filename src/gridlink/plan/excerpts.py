@@ -1,0 +1,133 @@
+"""How a consumer shard learns of the source cells that it may need, and of little else."""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec import Struct
+
+from gridlink.config.coupling import Coupling
+from gridlink.grids import cover, polygons
+from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.cells import Cells
+from gridlink.plan.footprint import COARSE, Footprint, expand, two_owners
+from gridlink.plan.registration import Registration, Share, squeeze
+from gridlink.regrid.recipe import Index
+from gridlink.regrid.weights import reach
+
+BUDGET_RANK = 0
+"""The consumer rank that learns what the producers sent in all."""
+
+_FINEST = 360
+_BIN_ACROSS = math.hypot(180 / COARSE, 180 / COARSE) + 0.01
+
+
+class Query(Struct, frozen=True, eq=False):
+    """Asks for the cells that touch a cover, or are listed. With neither, it asks for all."""
+
+    rows: int = 0
+    cover: bytes = b""
+    cells: Ints | None = None
+
+
+class Excerpt(Struct, frozen=True, eq=False):
+    """Owned, unmasked cells of one producer shard, and where each lies in a piece."""
+
+    cells: Cells
+    rank: Index
+    row: Index
+    sizes: dict[int, int]
+    """The rows of each rank's piece."""
+    fault: str = ""
+
+
+def target_shares(coupling: Coupling, targets: Mapping[int, Registration]) -> dict[int, Share]:
+    return {rank: targets[rank].grids[coupling.input.grid] for rank in sorted(targets)}
+
+
+def query(
+    coupling: Coupling, targets: Mapping[int, Registration], producers: Mapping[str, Footprint]
+) -> dict[str, Query]:
+    """What to ask of each producer shard that has anything to offer."""
+    read = coupling.input
+    patches = {shard: each.grids[coupling.output.grid] for shard, each in producers.items()}
+    patches = {shard: patch for shard, patch in patches.items() if patch.owned.count}
+    if read.budget and BUDGET_RANK in targets:
+        return dict.fromkeys(patches, Query())
+    shares = list(target_shares(coupling, targets).values())
+    cells = Cells.merge([share.cells for share in shares]).unmasked()
+    if not patches or not len(cells):
+        return {}
+    if read.weights:
+        from gridlink.regrid import mapfile
+
+        return dict.fromkeys(patches, Query(cells=mapfile.needed(read.weights, cells)))
+
+    offered = {shard: expand(patch.cover) for shard, patch in patches.items()}
+    across = max(patch.diameter for patch in patches.values()), cells.diameter()
+    distance = max(reach(field.method, *across) for field in read.fields.values())
+    sources = np.logical_or.reduce(list(offered.values()))
+    if read.fill == "nearest":
+        farthest = _distances(cells.cover(COARSE), sources).max()
+        distance = max(distance, farthest + _BIN_ACROSS + across[0])
+    rows = COARSE
+    while rows < _FINEST and 180 / rows > max(*across, distance) and read.strays == "drop":
+        rows *= 2
+    bins = cells.cover(rows, min(distance, 180))
+    if read.strays == "nearest":
+        bins |= _catchment(sources, cells, shares[0].whole_grid(), across[0])
+    coarse = bins.reshape(COARSE, rows // COARSE, 2 * COARSE, -1).any(axis=(1, 3))
+    asked = Query(rows, squeeze(bins))
+    return {shard: asked for shard, theirs in offered.items() if (theirs & coarse).any()}
+
+
+def _distances(bins: Bools, others: Bools) -> Floats:
+    """In degrees, from the middle of each true bin to that of the nearest true one of `others`."""
+
+    def middles(chosen: Bools) -> Floats:
+        lat, lon = (np.array(np.nonzero(chosen)) + 0.5) * (180 / COARSE)
+        return polygons.vectors(lon, lat - 90)
+
+    there = middles(others).T
+    nearest = [(part @ there).max(axis=1) for part in np.array_split(middles(bins), 16)]
+    return np.asarray(np.degrees(np.arccos(np.clip(np.concatenate(nearest), -1, 1))))
+
+
+def _catchment(sources: Bools, own: Cells, whole: Cells, source_diameter: float) -> Bools:
+    """The bins of source cells whose nearest target cell may be one of `own`."""
+    slack = 2 * _BIN_ACROSS + whole.diameter() + 2 * source_diameter
+    nearest = _distances(sources, cover.paint(whole.boxes(), COARSE))
+    bins = np.zeros_like(sources)
+    bins[sources] = _distances(sources, own.cover(COARSE)) <= nearest + slack
+    return bins
+
+
+def excerpt(coupling: Coupling, query: Query, ranks: Mapping[int, Registration]) -> Excerpt:
+    """A producer shard's answer."""
+    grid = coupling.output.grid
+    shares = {rank: ranks[rank].grids[grid] for rank in sorted(ranks)}
+    owned = [share.cells.take(np.sort(share.piece_places)) for share in shares.values()]
+    sizes = {rank: len(cells) for rank, cells in zip(shares, owned, strict=True)}
+    rank = np.repeat(np.array(list(sizes), np.int32), list(sizes.values()))
+    row = np.concatenate([np.argsort(s.piece_places, kind="stable") for s in shares.values()])
+    cells, order, fault = merge_owned(owned, rank, grid)
+    if query.cells is not None:
+        wanted = np.isin(cells.index, query.cells)
+    elif query.rows:
+        wanted = cells.touching(expand(query.cover, query.rows))
+    else:
+        wanted = cells.mask
+    kept = order[wanted]
+    return Excerpt(cells.take(wanted), rank[kept], row[kept].astype(np.int32), sizes, fault)
+
+
+def merge_owned(parts: list[Cells], rank: Index, grid: str) -> tuple[Cells, Ints, str]:
+    """The union, each of its cells' places among the parts end to end, and any double owner."""
+    index = np.concatenate([part.index for part in parts])
+    order = np.argsort(index, kind="stable")
+    again = np.diff(index[order], prepend=-1) == 0
+    fault = ""
+    if again.any():
+        pair = order[again.argmax() - 1 :][:2]
+        fault = two_owners(int(index[pair[0]]), grid, *rank[pair].tolist())
+    return Cells.merge(parts), order[~again], fault

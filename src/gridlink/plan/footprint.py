@@ -1,0 +1,158 @@
+"""A summary of one component's ranks in one shard, small enough for every broker to hold all."""
+
+import zlib
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import ComponentSpec
+from gridlink.grids.arrays import Bools
+from gridlink.grids.cells import Cells
+from gridlink.plan.pieces import piece_size
+from gridlink.plan.registration import Registration, Share, Tally, grid_label, squeeze
+
+COARSE = 45
+"""The rows of a footprint's cover: bins of 4°."""
+
+
+class Patch(Struct, frozen=True, array_like=True):
+    """A shard's part of one grid."""
+
+    digests: tuple[str, ...]
+    """At most two of those that its ranks gave."""
+    cover: bytes
+    diameter: float
+    owned: Tally
+    expected: Tally | None
+    partial: bool
+
+
+class Footprint(Struct, frozen=True):
+    grids: dict[str, Patch]
+    piece_bytes: dict[str, int]
+    """For each output, one step of all these ranks with every cell valid."""
+
+
+def expand(cover: bytes, rows: int = COARSE) -> Bools:
+    bits = np.frombuffer(zlib.decompress(cover), np.uint8)
+    return np.unpackbits(bits, count=2 * rows * rows).view(bool).reshape(rows, 2 * rows)
+
+
+def footprint(spec: ComponentSpec, ranks: Mapping[int, Registration]) -> Footprint:
+    registrations = [ranks[rank] for rank in sorted(ranks)]
+    names = registrations[0].grids if registrations else ()
+    return Footprint(
+        {name: _patch([each.grids[name] for each in registrations]) for name in names},
+        {
+            name: sum(piece_size(output, each) for each in registrations)
+            for name, output in spec.outputs.items()
+        },
+    )
+
+
+def _patch(shares: list[Share]) -> Patch:
+    digests = sorted({share.digest for share in shares})
+    cells = Cells.merge([share.cells for share in shares if share.digest == digests[0]])
+    return Patch(
+        tuple(digests[:2]),
+        squeeze(cells.cover(COARSE)),
+        cells.diameter(),
+        sum((Tally.of(share.piece_index) for share in shares), Tally()),
+        next((share.expected for share in shares if share.expected is not None), None),
+        any(share.partial for share in shares),
+    )
+
+
+def is_sound(spec: ComponentSpec, footprints: Sequence[Footprint]) -> bool:
+    """Do all ranks have the same grids, and does each cell that is put have one owner?
+
+    Where ranks know only their own cells, nobody knows which cells ought to have an owner, and a
+    cell with two is found by the planner.
+    """
+    written = {output.grid for output in spec.outputs.values()}
+    for name in {name for each in footprints for name in each.grids}:
+        patches = [each.grids[name] for each in footprints if each.grids]
+        if len({digest for patch in patches for digest in patch.digests}) > 1:
+            return False
+        if name in written and not any(patch.partial for patch in patches):
+            owned = sum((patch.owned for patch in patches), Tally())
+            if all(patch.expected != owned for patch in patches):
+                return False
+    return True
+
+
+def find_fault(name: str, spec: ComponentSpec, ranks: Mapping[int, Registration]) -> str:
+    """Why `is_sound` was false, given every rank of the component."""
+    written = {output.grid for output in spec.outputs.values()}
+    for grid in ranks[min(ranks)].grids:
+        shares = {rank: ranks[rank].grids[grid] for rank in sorted(ranks)}
+        fault = _other_grid(shares, grid)
+        if not fault and grid in written:
+            fault = _owned_twice(shares, grid) or _unowned(shares, grid)
+        if fault:
+            return f"{name}: {fault}"
+    return f"{name}: its ranks do not own each unmasked cell exactly once."
+
+
+def _other_grid(shares: Mapping[int, Share], grid: str) -> str:
+    (first, model), *others = shares.items()
+    for rank, share in others:
+        if share.digest != model.digest:
+            return (
+                f"{grid_label(grid)} differs between rank {first} (shape {model.cells.shape}) and "
+                f"rank {rank} (shape {share.cells.shape}). Every rank must give the same "
+                "coordinates and mask, to the last bit."
+            )
+    return ""
+
+
+def _owned_twice(shares: Mapping[int, Share], grid: str) -> str:
+    index = np.sort(np.concatenate([share.piece_index for share in shares.values()]))
+    twice = index[1:][index[1:] == index[:-1]]
+    if not len(twice):
+        return ""
+    owners = [rank for rank, share in shares.items() if twice[0] in share.piece_index]
+    return two_owners(int(twice[0]), grid, *owners[:2])
+
+
+def two_owners(cell: int, grid: str, *ranks: int) -> str:
+    return (
+        f"cell {cell} of {grid_label(grid)} belongs to both rank {min(ranks)} and rank "
+        f"{max(ranks)}. Give each unmasked cell to one rank, and mark copies with halo=."
+    )
+
+
+def _unowned(shares: Mapping[int, Share], grid: str) -> str:
+    every = list(shares.values())
+    cell = every[0].first
+    if cell is None:
+        return ""
+    for share in every:
+        if share.expected is not None:
+            owned = np.concatenate([each.piece_index for each in every])
+            unowned = np.setdiff1d(share.all_unmasked(), owned, assume_unique=True)
+            if not len(unowned):
+                return ""
+            cell = int(unowned[0])
+    return (
+        f"cell {cell} of {grid_label(grid)} belongs to no rank. Give every unmasked cell to one "
+        "rank, outside its halo, or mask it."
+    )
+
+
+def may_need(coupling: Coupling, producer: Footprint, consumer: Footprint) -> bool:
+    """May these consumer ranks need a cell of these producer ranks? Never wrongly False."""
+    read = coupling.input
+    if not producer.grids or not consumer.grids:
+        return False
+    if (
+        read.weights
+        or read.budget
+        or "nearest" in (read.fill, read.strays)
+        or any(field.method != "conservative" for field in read.fields.values())
+    ):
+        return True  # How far these reach is known only from all the producer's footprints.
+    source, target = producer.grids[coupling.output.grid], consumer.grids[read.grid]
+    return bool((expand(source.cover) & expand(target.cover)).any())

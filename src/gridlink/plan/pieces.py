@@ -1,0 +1,123 @@
+"""Pieces: one rank's owned, unmasked cells of one step, and their totals over a window."""
+
+from collections.abc import Mapping, Sequence
+from difflib import get_close_matches
+from operator import itemgetter
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import FieldSpec, OutputSpec
+from gridlink.errors import UsageError
+from gridlink.plan.registration import Registration
+from gridlink.plan.strands import piece_order, planes_of, strands, width_of
+from gridlink.regrid import _apply, _fold, blocks
+from gridlink.regrid.blocks import BYTE, Buffer
+from gridlink.regrid.recipe import Arithmetic, Pick, Recipe
+
+_OPERATIONS = {"instant": 0, "mean": 0, "sum": 0, "min": 1, "max": 2}
+
+
+def field_shape(field: FieldSpec, cells: tuple[int, ...]) -> tuple[int, ...]:
+    return (field.levels, *cells) if field.levels else cells
+
+
+def _widths(output: OutputSpec) -> list[int]:
+    fields = (output.fields[name] for name in piece_order(output))
+    return [width_of(field) for field in fields for _ in range(planes_of(field))]
+
+
+def piece_size(output: OutputSpec, registration: Registration) -> int:
+    """With every cell valid."""
+    return blocks.size_of(_widths(output), len(registration.grids[output.grid].piece_places))
+
+
+class PieceWriter:
+    """Turns a put's arrays into a piece. The same valid values always give the same bytes."""
+
+    def __init__(self, output: OutputSpec, registration: Registration) -> None:
+        share = registration.grids[output.grid]
+        widths = _widths(output)
+        self.capacity = blocks.size_of(widths, len(share.piece_places), mask_width=1)
+        self._cells = share.places.shape
+        self._names = piece_order(output)
+        self._specs = [output.fields[name] for name in self._names]
+        self._values_of = itemgetter(*self._names, self._names[0])  # Always a tuple.
+        self._program = Recipe.moving(np.flatnonzero(share.owned)).compile(
+            [share.places.size], [Pick(k, w, w) for k, w in enumerate(widths)], Arithmetic()
+        )
+        shapes = tuple((planes_of(spec), field_shape(spec, self._cells)) for spec in self._specs)
+        self._form = np.ndarray, np.ma.MaskedArray, np.ma.nomask, shapes, share.owned.tobytes()
+
+    def write(self, fields: Mapping[str, ArrayLike], out: Buffer) -> int:
+        """Returns the number of bytes used."""
+        try:
+            *arrays, _ = self._values_of(fields)
+        except (KeyError, TypeError, IndexError):
+            raise self._wrong_names(fields) from None
+        if len(fields) != len(arrays):
+            raise self._wrong_names(fields)
+        size = _apply.write(self._program, self._form, arrays, out)
+        if size < 0:
+            for k in range(~size, len(arrays)):
+                arrays[k] = self._convert(self._names[k], self._specs[k], arrays[k])
+            size = _apply.write(self._program, self._form, arrays, out)
+            assert size > 0
+        return size
+
+    def _convert(self, name: str, spec: FieldSpec, given: ArrayLike) -> NDArray[Any]:
+        """The field as a contiguous array of the output's dtype, as the kernel needs it."""
+        try:
+            array = (
+                np.ma.asanyarray(given) if isinstance(given, list | tuple) else np.asanyarray(given)
+            )
+        except ValueError as error:
+            raise UsageError(f'field "{name}" is not an array: {error}') from None
+        if array.dtype.kind not in "fiub":
+            raise UsageError(f'field "{name}" holds {array.dtype}, but must hold real numbers.')
+        if array.shape != field_shape(spec, self._cells):
+            raise UsageError(self._wrong_shape(name, spec, array.shape))
+        with np.errstate(over="ignore", invalid="ignore"):  # Invalid cells may hold anything.
+            values = np.require(array, spec.dtype, ["C", "A", "E"])
+        mask = np.ma.getmask(array)
+        if mask is np.ma.nomask:
+            return values
+        return np.ma.MaskedArray(values, np.ascontiguousarray(mask))
+
+    def _wrong_shape(self, name: str, spec: FieldSpec, shape: tuple[int, ...]) -> str:
+        wanted = field_shape(spec, self._cells)
+        levels = f", so with {spec.levels} levels it must have {wanted}" if spec.levels else ""
+        remedy = "Transpose" if sorted(shape) == sorted(wanted) else "Change"
+        return (
+            f'field "{name}" has shape {shape}, but this rank joined with cells of shape '
+            f"{self._cells}{levels}. {remedy} the field, or the cells given to join()."
+        )
+
+    def _wrong_names(self, fields: object) -> UsageError:
+        listed = ", ".join(f'"{name}"' for name in self._names)
+        if not isinstance(fields, Mapping):
+            kind = type(fields).__name__
+            return UsageError(f"the fields must be a mapping from {listed} to arrays, not {kind}.")
+        for name in fields:
+            if name not in self._names:
+                close = get_close_matches(str(name), self._names, 1)
+                hint = f'Did you mean "{close[0]}"?' if close else f"Its fields are {listed}."
+                return UsageError(f'this output has no field "{name}". {hint}')
+        missing = next(name for name in self._names if name not in fields)
+        return UsageError(f'field "{missing}" is missing. A put takes all of {listed}.')
+
+
+def fold(coupling: Coupling, total: Buffer | None, pieces: Sequence[Buffer]) -> Buffer:
+    """A new total that also holds these pieces, which come next in one rank's window."""
+    if not pieces and total is not None:
+        return total.copy()
+    sources = b"".join(strand.sources for strand in strands(coupling) if not strand.budget)
+    operation = _OPERATIONS[coupling.input.reduce]
+    return np.frombuffer(_fold.fold(sources, operation, total, list(pieces)), BYTE)
+
+
+def weigh(sources: bytes, piece: Buffer) -> Buffer:
+    """Planes of a piece times their fraction fields, which become their counts."""
+    return np.frombuffer(_fold.fold(sources, _OPERATIONS["instant"], None, [piece]), BYTE)

@@ -1,0 +1,198 @@
+"""Planning, as one task for each coupling and consumer shard: `query`, `excerpt`, then `build`."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import Method
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Floats, Ints, distinct, starts_of
+from gridlink.grids.cells import Cells
+from gridlink.plan import delivery
+from gridlink.plan.excerpts import BUDGET_RANK, Excerpt, Query, excerpt, query, target_shares
+from gridlink.plan.registration import Registration, Share
+from gridlink.plan.routing import Inbox, Router
+from gridlink.plan.schedule import Finish, Intake, Part, Route, Table
+from gridlink.plan.sources import Sources
+from gridlink.plan.strands import Strand, strands
+from gridlink.plan.weighting import Weighting, areas, weighting
+from gridlink.regrid.recipe import Index, Recipe
+from gridlink.regrid.rows import Rows
+
+__all__ = ["Excerpt", "Query", "build", "excerpt", "query"]
+
+
+class _Demand(NamedTuple):
+    """One strand's router, and the cells that each consumer rank wants of it."""
+
+    strand: Strand
+    router: Router
+    cells: dict[int, Ints]
+
+
+def build(
+    coupling: Coupling, targets: Mapping[int, Registration], excerpts: Mapping[str, Excerpt]
+) -> Intake:
+    shares = target_shares(coupling, targets)
+    target = Cells.merge([share.cells for share in shares.values()])
+    if not any(len(each.cells) for each in excerpts.values()):
+        parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
+        return Intake(False, {}, parts, int(target.mask.sum()))
+    sources = Sources(coupling, excerpts)
+    demands = _demands(coupling, sources, target, shares)
+
+    direct = delivery.may_be_direct(coupling)
+    direct = direct and delivery.is_direct(coupling, _traffic(demands, sources))
+    by_strand, borders = zip(*(_inboxes(each, sources, direct) for each in demands), strict=True)
+    inboxes = {rank: [each[rank] for each in by_strand] for rank in shares}
+    routers = [demand.router for demand in demands]
+
+    tables = _tables(routers, inboxes, sources.shard_of_piece)
+    parts = {}
+    for rank, mine in inboxes.items():
+        lanes = _tables(routers, {rank: mine}, np.arange(len(sources.ranks))) if direct else {}
+        parts[rank] = Part(
+            {sources.ranks[piece]: lane for piece, lane in lanes.items()},
+            [inbox.finish for inbox in mine],
+            _budget_areas(coupling, shares[rank]),
+        )
+    bare = np.logical_or.reduce([d.router.counts == 0 for d in demands if not d.strand.budget])
+    return Intake(
+        direct,
+        {sources.shards[shard]: table for shard, table in tables.items()},
+        parts,
+        uncovered=int((bare & target.mask).sum()),
+        border=sum(borders),
+    )
+
+
+def _demands(
+    coupling: Coupling, sources: Sources, target: Cells, shares: dict[int, Share]
+) -> list[_Demand]:
+    cells = {
+        rank: np.searchsorted(target.index, share.cells.index)[share.places.ravel()]
+        for rank, share in shares.items()
+    }
+    known: dict[Method, Weighting] = {}
+    demands = []
+    for strand in strands(coupling):
+        if strand.budget:
+            totals = _totals(coupling, sources, BUDGET_RANK in shares)
+            wanted = {rank: np.arange(len(totals.rows) * (rank == BUDGET_RANK)) for rank in shares}
+            demands.append(_Demand(strand, Router(strand, sources, target, totals), wanted))
+            continue
+        if strand.method not in known:
+            try:
+                known[strand.method] = weighting(
+                    coupling, strand.method, sources.cells, target, shares[min(shares)]
+                )
+            except ConfigError as error:
+                raise ConfigError(f"input {coupling.key}: {error}") from None
+        demands.append(
+            _Demand(strand, Router(strand, sources, target, known[strand.method]), cells)
+        )
+    return demands
+
+
+def _totals(coupling: Coupling, sources: Sources, wanted: bool) -> Weighting:
+    """One row for each piece, whose weights are its cells' areas."""
+    counted = sources.cells.counted() if wanted else sources.cells.take(slice(0))
+    piece = sources.piece[sources.number(counted.index)]
+    order = np.argsort(piece, kind="stable")
+    counts = np.bincount(piece)
+    rows = Rows(
+        starts_of(counts[counts > 0]), counted.index[order], areas(coupling, counted)[order]
+    )
+    return Weighting(rows, rows.sums())
+
+
+def _budget_areas(coupling: Coupling, share: Share) -> Floats | None:
+    if not coupling.input.budget:
+        return None
+    counted = areas(coupling, share.cells) * ~share.cells.repeats()
+    return np.where(share.owned, counted[share.places.ravel()], 0)
+
+
+def _traffic(demands: list[_Demand], sources: Sources) -> delivery.Traffic:
+    """A producer's other consumer shards are unknown here, and are taken to be like this one."""
+    pieces = len(sources.ranks)
+    talks = np.zeros((len(demands[0].cells), pieces), bool)
+    used, size = np.zeros(len(sources), bool), 0
+    for strand, router, cells in demands:
+        for row, mine in zip(talks, cells.values(), strict=True):
+            numbers = router.cells_used(mine)
+            row[sources.piece[numbers]] = used[numbers] = True
+        size += strand.row_bytes * int(used.sum())
+    shares = np.bincount(sources.piece[used], minlength=pieces) / np.maximum(sources.sizes, 1)
+    lanes_out = max(talks.sum(axis=0).max(), talks.sum() / max(shares.sum(), 1e-9))
+    return delivery.Traffic(
+        int(talks.any(axis=1).sum()), int(talks.sum(axis=1).max()), float(lanes_out), size
+    )
+
+
+def _inboxes(demand: _Demand, sources: Sources, direct: bool) -> tuple[dict[int, Inbox], int]:
+    """Each rank's inbox, and the border cells of all. A bundle's choices hold for all its ranks."""
+    _, router, cells = demand
+    senders = np.arange(len(sources.ranks)) if direct else sources.shard_of_piece
+    inboxes: dict[int, Inbox] = {}
+    border = 0
+    finished = np.zeros(len(router.counts), bool)
+    for group in [[rank] for rank in cells] if direct else [list(cells)]:
+        wanted = distinct(np.concatenate([cells[rank] for rank in group]))
+        finished[wanted], count = router.choose(wanted, senders)
+        border += count
+        inboxes |= {rank: router.inbox(cells[rank], finished[cells[rank]]) for rank in group}
+    return inboxes, border
+
+
+def _tables(
+    routers: list[Router], inboxes: dict[int, list[Inbox]], sender_of_piece: Ints
+) -> dict[int, Table]:
+    """The table of each sender that has rows in these inboxes."""
+    edges = np.arange(sender_of_piece[-1] + 2)
+    cuts = {
+        rank: np.array(
+            [
+                np.searchsorted(sender_of_piece[router.pieces(inbox.keys)], edges)
+                for router, inbox in zip(routers, mine, strict=True)
+            ]
+        )
+        for rank, mine in inboxes.items()
+    }
+    wanted: dict[int, dict[int, list[Ints]]] = {}
+    for rank, cut in cuts.items():
+        for sender in np.flatnonzero(np.diff(cut).any(axis=0)).tolist():
+            wanted.setdefault(sender, {})[rank] = [
+                inbox.keys[ends[sender] : ends[sender + 1]]
+                for inbox, ends in zip(inboxes[rank], cut, strict=True)
+            ]
+    return {sender: _table(routers, wanted[sender]) for sender in sorted(wanted)}
+
+
+def _table(routers: list[Router], wanted: dict[int, list[Ints]]) -> Table:
+    routes: list[Route] = []
+    rows: dict[int, list[Index]] = {rank: [] for rank in wanted}
+    needs: dict[int, set[int]] = {rank: set() for rank in wanted}
+    for k, router in enumerate(routers):
+        keys = distinct(np.concatenate([mine[k] for mine in wanted.values()]))
+        routes.append(route := router.route(keys))
+        for rank, mine in wanted.items():
+            rows[rank].append(np.searchsorted(keys, mine[k]).astype(np.int32))
+            own = route if len(mine[k]) == len(keys) else route.take(rows[rank][k])
+            needs[rank].update(own.producers)
+    return Table({rank: sorted(producers) for rank, producers in needs.items()}, routes, rows)
+
+
+def _empty_part(coupling: Coupling, share: Share) -> Part:
+    """For a rank whose cells no source reaches."""
+    finishes = []
+    for strand in strands(coupling):
+        count = 0 if strand.budget else share.places.size
+        recipe = structs.replace(
+            Recipe.moving([]), starts=np.zeros(count + 1, np.int32), moved=np.zeros(count, bool)
+        )
+        finishes.append(Finish(0, recipe, np.zeros(count)))
+    return Part({}, finishes, _budget_areas(coupling, share))

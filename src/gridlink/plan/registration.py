@@ -1,0 +1,175 @@
+"""What one rank tells its holders when it joins: its cells on each grid, and their geometry."""
+
+import zlib
+from collections.abc import Iterator, Mapping
+from functools import cached_property
+
+import numpy as np
+from msgspec import Struct, structs
+from numpy.typing import ArrayLike
+
+from gridlink.config.spec import MAIN_GRID, ComponentSpec
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Bools, Ints
+from gridlink.grids.cells import Cells
+from gridlink.grids.grid import Grid
+from gridlink.regrid.blocks import BYTE
+from gridlink.regrid.recipe import Index
+
+MOST_POLYGONS_FOR_STRAYS = 300_000
+_CHUNK = 1 << 14
+
+
+class Tally(Struct, frozen=True, array_like=True):
+    """A count and a hash of some global indices. The tallies of disjoint sets add up."""
+
+    count: int = 0
+    hash: int = 0
+
+    @classmethod
+    def of(cls, index: Ints) -> "Tally":
+        mixed = index.astype(np.uint64) + np.uint64(1)
+        for factor in (0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9):
+            mixed *= np.uint64(factor)
+            mixed ^= mixed >> np.uint64(29)
+        return cls(len(index), int(mixed.sum()))
+
+    def __add__(self, other: "Tally") -> "Tally":
+        return Tally(self.count + other.count, (self.hash + other.hash) % 2**64)
+
+
+class Share(Struct, frozen=True, eq=False, dict=True, kw_only=True):
+    """One rank's share of one grid. A *position* counts through its `cells` array, flattened."""
+
+    digest: str
+    """The grid's."""
+    cells: Cells
+    places: Index
+    """For each position, its place in `cells`. Shaped like the rank's fields."""
+    halo: Bools | None = None
+    """For each position."""
+    partial: bool = False
+    """The rank knows only its own cells of this grid."""
+    first: int | None = None
+    """The grid's first unmasked cell, if it has one and an output uses it."""
+    expected: Tally | None = None
+    """Of all unmasked cells. Only the owner of the first pays for this pass over the grid."""
+    mask_bits: bytes = b""
+    """The whole grid's mask, compressed: with `expected`, or for `strays` if rectilinear."""
+    polygons: Cells | None = None
+    """For `strays` on any other grid: all its unmasked cells."""
+
+    @cached_property
+    def owned(self) -> Bools:
+        """For each position: does it go into this rank's pieces?"""
+        exists: Bools = self.cells.mask[self.places.ravel()]
+        return exists if self.halo is None else exists & ~self.halo
+
+    @cached_property
+    def piece_places(self) -> Index:
+        """For each row of a piece, its place in `cells`."""
+        return self.places.ravel()[self.owned]
+
+    @property
+    def piece_index(self) -> Ints:
+        """For each row of a piece, its global index."""
+        return self.cells.index[self.piece_places]
+
+    def all_unmasked(self) -> Ints:
+        return np.flatnonzero(np.unpackbits(np.frombuffer(zlib.decompress(self.mask_bits), BYTE)))
+
+    def whole_grid(self) -> Cells:
+        """All unmasked cells, for a grid that takes strays."""
+        if self.polygons is not None:
+            return self.polygons
+        index = self.all_unmasked()
+        mask = np.ones(len(index), bool)
+        return structs.replace(self.cells, index=index, mask=mask, model_area=None, angle=None)
+
+
+class Registration(Struct, frozen=True, eq=False):
+    grids: dict[str, Share]
+
+
+def register(
+    spec: ComponentSpec,
+    grids: Mapping[str, Grid],
+    cells: Mapping[str, ArrayLike | None],
+    halo: Mapping[str, ArrayLike | None],
+) -> Registration:
+    shares = {}
+    written = {output.grid for output in spec.outputs.values()}
+    for name in sorted(written | {read.grid for read in spec.inputs.values()}):
+        if name not in grids:
+            raise ConfigError(
+                f"{grid_label(name)} was not given. Pass it to join(), or name it in the run file."
+            )
+        share = _share(grids[name], cells.get(name), halo.get(name))
+        if name in written:
+            share = _as_source(share, grids[name])
+        if any(read.grid == name and read.strays != "drop" for read in spec.inputs.values()):
+            share = _taking_strays(share, grids[name])
+        shares[name] = share
+    return Registration(shares)
+
+
+def squeeze(flags: Bools) -> bytes:
+    return zlib.compress(np.packbits(flags).data, 1)
+
+
+def grid_label(name: str) -> str:
+    return "the grid" if name == MAIN_GRID else f'grid "{name}"'
+
+
+def _share(grid: Grid, cells: ArrayLike | None, halo: ArrayLike | None) -> Share:
+    if cells is None and grid.held is not None:
+        raise ConfigError("this grid holds only some of its cells, so join() needs cells= too.")
+    index = np.atleast_1d(np.asarray(grid.index if cells is None else cells))
+    own = grid.cells(index)
+    flags = None
+    if halo is not None:
+        flags = np.asarray(halo)
+        if flags.shape != index.shape or (flags.size and flags.dtype.kind not in "biu"):
+            raise ConfigError(
+                f"halo is {flags.dtype} of shape {flags.shape}, but must be booleans shaped like "
+                f"the cells, {index.shape}: true where this rank reads a cell but does not own it."
+            )
+        flags = flags.astype(bool).ravel() if flags.any() else None
+    places = np.searchsorted(own.index, index).astype(np.int32)
+    return Share(
+        digest=grid.digest, cells=own, places=places, halo=flags, partial=grid.held is not None
+    )
+
+
+def _as_source(share: Share, grid: Grid) -> Share:
+    times = np.bincount(share.piece_places, minlength=1)
+    if times.max() > 1:
+        raise ConfigError(
+            f"cell {share.cells.index[times.argmax()]} is {times.max()} times among this rank's "
+            "cells. Each unmasked cell has one owner: mark the other copies with halo=."
+        )
+    if share.partial:
+        return share
+    first = next((int(part.index[part.mask][0]) for part in _parts(grid) if part.mask.any()), None)
+    if first is None:
+        return structs.replace(share, expected=Tally())
+    if first not in share.piece_index:
+        return structs.replace(share, first=first)
+    expected = sum((Tally.of(part.index[part.mask]) for part in _parts(grid)), Tally())
+    return structs.replace(share, first=first, expected=expected, mask_bits=squeeze(grid.mask))
+
+
+def _parts(grid: Grid) -> Iterator[Cells]:
+    for start in range(0, grid.size, _CHUNK):
+        yield grid.cells(np.arange(start, min(start + _CHUNK, grid.size)))
+
+
+def _taking_strays(share: Share, grid: Grid) -> Share:
+    if grid.is_rectilinear:
+        return structs.replace(share, mask_bits=squeeze(grid.mask))
+    if share.partial or np.count_nonzero(grid.mask) > MOST_POLYGONS_FOR_STRAYS:
+        raise ConfigError(
+            'strays = "nearest" needs every rank to give the whole grid, which must be rectilinear '
+            f"or have at most {MOST_POLYGONS_FOR_STRAYS:,} unmasked cells. Use a map file instead."
+        )
+    return structs.replace(share, polygons=grid.cells().unmasked())

@@ -1,0 +1,157 @@
+"""For one strand: which cells are finished at which end, and so which rows travel.
+
+Each target cell is summed in one place, in the order of its row of weights. A *sender* (a producer
+rank, or for bundles its whole shard) finishes the cells that lie wholly in it, if that makes fewer
+rows than their sources would. The sources of all other cells travel raw.
+
+A *key* names a row on the wire. Keys sort by piece, then raw cells by number, then finished cells.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, spread, starts_of
+from gridlink.grids.cells import Cells
+from gridlink.plan.schedule import Finish, Route
+from gridlink.plan.sources import Sources
+from gridlink.plan.strands import Strand
+from gridlink.plan.weighting import Weighting
+from gridlink.regrid.recipe import Recipe
+from gridlink.regrid.stages import Stages, Stencil, Turns
+
+
+class Inbox(NamedTuple):
+    keys: Ints
+    """Ascending."""
+    finish: Finish
+
+
+class Router:
+    """Routes one strand's weights. Target cells go by their places in the shard's set of them."""
+
+    def __init__(self, strand: Strand, sources: Sources, target: Cells, weighting: Weighting):
+        rows, self._cover = weighting
+        self._strand, self._sources, self._target, self._rows = strand, sources, target, rows
+        self._span = len(sources) + len(rows) + 1
+        self.counts = np.diff(rows.starts)
+
+        # A cell with one source takes its value as it is: no rounding, and no arithmetic.
+        weights = rows.weights.copy()
+        alone = np.flatnonzero(self.counts == 1)
+        if not strand.arithmetic.by_cell:
+            weights[rows.starts[alone]] = 1
+        moved = np.zeros(len(rows), bool)
+        if not (strand.weighted or strand.budget) and (
+            strand.arithmetic.steps == 1 or strand.arithmetic.extreme
+        ):
+            moved[alone] = weights[rows.starts[alone]] == 1
+        numbers = sources.number(rows.sources).astype(np.int32)
+        self._recipe = Recipe(rows.starts.astype(np.int32), numbers, weights, moved)
+
+        # The first and last piece of each cell. Shards are ranges of pieces, so these decide both.
+        self._low, self._high = np.zeros((2, len(rows)), np.int64)
+        pieces, filled = sources.piece[numbers], self.counts > 0
+        self._low[filled] = np.minimum.reduceat(pieces, rows.starts[:-1][filled])
+        self._high[filled] = np.maximum.reduceat(pieces, rows.starts[:-1][filled])
+
+    def cells_used(self, cells: Ints) -> Ints:
+        """The numbers of the sources of these cells."""
+        return self._distinct(self._recipe.sources[self._recipe.entries(cells)].astype(np.int64))
+
+    def choose(self, cells: Ints, sender_of_piece: Ints) -> tuple[Bools, int]:
+        """Which of these distinct cells their senders finish, and the number of border cells."""
+        sender = sender_of_piece[self._low[cells]]
+        whole = (sender == sender_of_piece[self._high[cells]]) & (self.counts[cells] > 0)
+        border = self.cells_used(cells[~whole])
+        if self._strand.staged or self._strand.budget:
+            return whole & self._strand.budget, len(border)
+        inner = self.cells_used(cells[whole])
+        inner = inner[~locate(border, inner)[1]]
+        senders = len(sender_of_piece)
+        raw = np.bincount(sender_of_piece[self._sources.piece[inner]], minlength=senders)
+        pays = np.bincount(sender[whole], minlength=senders) < raw
+        return whole & pays[sender], len(border)
+
+    def inbox(self, cells: Ints, finished: Bools) -> Inbox:
+        """For a rank with these cells at its positions, of which these come finished."""
+        if self._strand.staged:
+            return self._staged_inbox(cells)
+        own = self._recipe.take(cells[~finished])
+        raw = self._raw_keys(own.sources.astype(np.int64))
+        done = self._low[cells[finished]] * self._span + len(self._sources) + cells[finished]
+        keys = distinct(np.append(raw, done))
+        both = own.reading(np.searchsorted(keys, raw))
+        if len(done):
+            both = both.followed_by(Recipe.moving(np.searchsorted(keys, done)))
+            both = both.take(_interleaved(finished))
+        return Inbox(keys, Finish(len(keys), both, self._cover[cells]))
+
+    def route(self, keys: Ints) -> Route:
+        """How the rows with these keys are made from the pieces."""
+        sources = self._sources
+        item = keys % self._span
+        finished = item >= len(sources)
+        done = self._recipe.take(item[finished] - len(sources))
+        both = Recipe.moving(item[~finished]).followed_by(done)
+        whole = Route(sources.ranks, sources.sizes, both.reading(sources.row[both.sources]))
+        return whole.take(_interleaved(finished))
+
+    def pieces(self, keys: Ints) -> Ints:
+        """The piece of each row; for a cell finished from several, the first."""
+        return keys // self._span
+
+    def _raw_keys(self, numbers: Ints) -> Ints:
+        return self._sources.piece[numbers] * self._span + numbers
+
+    def _distinct(self, numbers: Ints) -> Ints:
+        if 8 * len(numbers) < len(self._sources):
+            return distinct(numbers)
+        seen = np.zeros(len(self._sources), bool)
+        seen[numbers] = True
+        return np.flatnonzero(seen)
+
+    def _staged_inbox(self, cells: Ints) -> Inbox:
+        own, entries = self._recipe.take(cells), self._recipe.entries(cells)
+        numbers, stencil, turns = self.cells_used(cells), None, None
+        if self._rows.offsets is not None:
+            numbers, stencil = self._stencil(numbers, self._rows.offsets[entries])
+        rows = np.searchsorted(numbers, own.sources).astype(np.int32)
+        if self._strand.vector:
+            source = _axes(self._sources.cells, self._sources.place[numbers])
+            target = np.repeat(_axes(self._target, cells), self.counts[cells], axis=0)
+            turns = Turns.between(source, target, rows)
+        recipe = own.reading(np.arange(len(rows)))
+        finish = Finish(len(numbers), recipe, self._cover[cells], Stages(rows, stencil, turns))
+        return Inbox(self._raw_keys(numbers), finish)
+
+    def _stencil(self, used: Ints, offsets: Floats) -> tuple[Ints, Stencil]:
+        """The used cells with their neighbours, and how slopes are taken among them."""
+        slopes, sources = self._rows.slopes, self._sources
+        assert slopes is not None
+        place, sloped = locate(slopes.cells, sources.cells.index[sources.place[used]])
+        used_here, place = used[sloped], place[sloped]
+        lengths = slopes.starts[place + 1] - slopes.starts[place]
+        cell, step = spread(lengths)
+        links = slopes.starts[place][cell] + step
+        neighbours = sources.number(slopes.neighbours[links])
+        numbers = self._distinct(np.append(used, neighbours))
+        rows = np.searchsorted(numbers, used_here)
+        counts = np.zeros(len(numbers), np.int64)
+        corners = np.zeros((len(numbers), *slopes.corners.shape[1:]))
+        counts[rows], corners[rows] = lengths, slopes.corners[place]
+        starts, near = starts_of(counts), np.searchsorted(numbers, neighbours)
+        return numbers, Stencil(
+            starts.astype(np.int32), near.astype(np.int32), slopes.gradient[links], corners, offsets
+        )
+
+
+def _interleaved(second: Bools) -> Ints:
+    """For rows that were split in two lists, now end to end: where each one went."""
+    later = np.cumsum(second)
+    return np.where(second, len(second) - second.sum() + later - 1, np.arange(len(second)) - later)
+
+
+def _axes(cells: Cells, places: Ints) -> Floats:
+    ascending = distinct(places)
+    return cells.take(ascending).axes()[np.searchsorted(ascending, places)]

@@ -1,0 +1,91 @@
+"""The schedule of one coupling for one consumer shard. No process holds more of it than that.
+
+A *row* on the wire is either a raw source cell or a target cell that the producer's side finished.
+A consumer rank's *inbox* is its rows in order of producer shard and rank: the same rows, whether
+they come as one packet from each lane or as one delivery from its broker.
+"""
+
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from gridlink.grids.arrays import Floats, starts_of
+from gridlink.regrid.recipe import Index, Recipe
+from gridlink.regrid.stages import Stages
+
+
+class Route(Struct, frozen=True, eq=False):
+    """How one strand's rows are made from the pieces of some producer ranks."""
+
+    producers: list[int]
+    sizes: list[int]
+    """The rows of each one's piece."""
+    recipe: Recipe
+
+    def take(self, rows: NDArray[Any]) -> "Route":
+        """The route of just these rows, which reads only the pieces that they need."""
+        recipe = self.recipe.take(rows)
+        sizes = np.array(self.sizes, np.int64)
+        starts = starts_of(sizes)
+        piece = np.searchsorted(starts, recipe.sources, "right") - 1
+        used = np.bincount(piece, minlength=len(sizes)) > 0
+        skipped = np.cumsum(sizes * ~used)
+        return Route(
+            [self.producers[k] for k in np.flatnonzero(used)],
+            sizes[used].tolist(),
+            recipe.reading(recipe.sources - skipped[piece]),
+        )
+
+
+class Table(Struct, frozen=True, eq=False):
+    """What one producer shard, or in a lane one rank, sends. Each row is in it once."""
+
+    needs: dict[int, list[int]]
+    """For each consumer rank that needs anything, the producer ranks."""
+    routes: list[Route]
+    """For each strand."""
+    rows: dict[int, list[Index]]
+    """For each consumer rank and strand, its rows of the route."""
+
+
+class Finish(Struct, frozen=True, eq=False):
+    """How a consumer rank makes one strand's fields from its inbox."""
+
+    size: int
+    """The rows of the inbox."""
+    recipe: Recipe
+    """One row for each of the rank's positions."""
+    cover: Floats
+    """For each position, its fraction when every source is valid."""
+    stages: Stages | None = None
+
+
+class Part(Struct, frozen=True, eq=False):
+    """One consumer rank's part of the schedule."""
+
+    lanes: dict[int, Table]
+    """By producer rank. Empty unless packets go directly."""
+    finishes: list[Finish]
+    """For each strand."""
+    areas: Floats | None = None
+    """For a budget: each position's area, or 0 if this rank does not own it."""
+
+
+class Intake(Struct, frozen=True, eq=False, dict=True):
+    direct: bool
+    tables: dict[str, Table]
+    """By producer shard."""
+    parts: dict[int, Part]
+    """By consumer rank."""
+    uncovered: int
+    """Unmasked target cells that no source covers and nothing fills: missing at every step."""
+    border: int = 0
+    """Source cells that travel because a target cell spans several senders."""
+
+    @cached_property
+    def programs(self) -> dict[Any, Any]:
+        """Where the trays of successive reads keep what they have compiled."""
+        return {}

@@ -1,0 +1,49 @@
+"""The excerpts of all producer shards, as one set of cells."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from gridlink.config.coupling import Coupling
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Ints, starts_of
+from gridlink.plan.excerpts import Excerpt, merge_owned
+
+
+class Sources:
+    """Source cells, *numbered* in order of shard, rank and row of the piece.
+
+    That is the order in which they travel, so that neighbours in a piece are copied together.
+    """
+
+    def __init__(self, coupling: Coupling, excerpts: Mapping[str, Excerpt]) -> None:
+        self.shards = sorted(excerpts)
+        parts = [excerpts[shard] for shard in self.shards]
+        rank = np.concatenate([part.rank for part in parts])
+        self.cells, kept, fault = merge_owned([p.cells for p in parts], rank, coupling.output.grid)
+        if fault := next((part.fault for part in parts if part.fault), fault):
+            raise ConfigError(f"{coupling.producer}: {fault}")
+
+        self.ranks = [rank for part in parts for rank in sorted(part.sizes)]
+        """The producer ranks. A *piece* here is a place in this list."""
+        self.sizes = [part.sizes[rank] for part in parts for rank in sorted(part.sizes)]
+        self.shard_of_piece = np.repeat(np.arange(len(parts)), [len(part.sizes) for part in parts])
+
+        piece_of_rank = np.zeros(max(self.ranks) + 1, np.int64)
+        piece_of_rank[self.ranks] = np.arange(len(self.ranks))
+        piece = piece_of_rank[rank[kept]]
+        row = starts_of(np.array(self.sizes))[piece] + np.concatenate([p.row for p in parts])[kept]
+        self.place = np.argsort(row, kind="stable")
+        """For each number, the cell's place in `cells`."""
+        self.piece: Ints = piece[self.place]
+        self.row: Ints = row[self.place]
+        """For each number, its row in all the pieces laid end to end."""
+        self._number = np.empty_like(self.place)
+        self._number[self.place] = np.arange(len(self.place))
+
+    def __len__(self) -> int:
+        return len(self.place)
+
+    def number(self, index: Ints) -> Ints:
+        """The numbers of the cells with these global indices."""
+        return self._number[np.searchsorted(self.cells.index, index)]

@@ -1,0 +1,85 @@
+"""A schedule in figures, and the most that a shard may have to keep."""
+
+import math
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import OutputSpec
+from gridlink.plan.schedule import Intake
+from gridlink.plan.strands import planes_of, strands, width_of
+
+
+class Summary(Struct, frozen=True):
+    """Of one read of one coupling."""
+
+    pairs: int
+    """Of a producer rank and a consumer rank that needs it."""
+    messages: int
+    """Direct packets, and bundles between shards."""
+    bytes: int
+    """Of the values in those messages."""
+    border: int
+    uncovered: int
+    direct: int
+    """Consumer shards that take packets directly."""
+    bundled: int
+
+
+def summarize(coupling: Coupling, intakes: Iterable[Intake]) -> Summary:
+    """Sums the intakes of a coupling's consumer shards, one at a time."""
+    widths = [strand.row_bytes for strand in strands(coupling)]
+    totals = [0] * len(Summary.__struct_fields__)
+    for intake in intakes:
+        sent = list(intake.tables.values())
+        pairs = sum(len(producers) for table in sent for producers in table.needs.values())
+        if intake.direct:
+            sent = [lane for part in intake.parts.values() for lane in part.lanes.values()]
+        size = sum(len(table.routes[k].recipe) * w for table in sent for k, w in enumerate(widths))
+        own = (
+            pairs,
+            len(sent),
+            size,
+            intake.border,
+            intake.uncovered,
+            intake.direct,
+            not intake.direct,
+        )
+        totals = [total + figure for total, figure in zip(totals, own, strict=True)]
+    return Summary(*totals)
+
+
+def reads_kept(coupling: Coupling) -> int:
+    """The most reads that are held at once before a put waits."""
+    read = coupling.input
+    if coupling.checkpoint_every:
+        return math.ceil((coupling.overdue_from(0) + read.lag) / read.every)
+    return read.max_behind + 1  # The last one read is kept until the next is asked for.
+
+
+def worst_storage(
+    outputs: Mapping[str, OutputSpec], piece_bytes: Mapping[str, int], readers: Iterable[Coupling]
+) -> int:
+    """The most bytes that one holder keeps for one component's ranks in one shard.
+
+    `piece_bytes` is from their footprint, and `readers` are the couplings that it feeds. The
+    worst case is that every reader is as far behind as it may be, and that every field has
+    invalid cells of its own.
+    """
+    readers, total = list(readers), 0
+    for name, output in outputs.items():
+        planes = sum(map(planes_of, output.fields.values()))
+        row = sum(planes_of(field) * width_of(field) for field in output.fields.values())
+        rows = math.ceil(piece_bytes[name] / row)
+        pieces = 1  # The one being put.
+        for coupling in readers:
+            if coupling.input.output != name:
+                continue
+            if coupling.reduced:
+                folded = sum(len(each.packing) for each in strands(coupling) if not each.budget)
+                total += (reads_kept(coupling) + 1) * rows * folded * 16
+            else:
+                pieces += reads_kept(coupling)
+        total += pieces * rows * (row + planes)
+    return total

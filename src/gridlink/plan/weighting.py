@@ -1,0 +1,103 @@
+"""The weights that an input's settings ask for, for one shard's target cells."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import Method
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
+from gridlink.grids.cells import Cells
+from gridlink.plan.registration import Share
+from gridlink.plan.strands import CONSERVING
+from gridlink.regrid.nearest import closest
+from gridlink.regrid.rows import Rows
+from gridlink.regrid.weights import weights
+
+_WHOLE = 5e-14
+"""A cell whose covered share is this close to 1 is covered exactly."""
+_STRAY = 1e-10
+"""A smaller uncovered share of a source cell is round-off."""
+
+
+class Weighting(NamedTuple):
+    rows: Rows
+    cover: Floats
+    """For each target cell, the share that sources cover. A filled cell has none."""
+
+
+def weighting(
+    coupling: Coupling, method: Method, source: Cells, target: Cells, share: Share
+) -> Weighting:
+    """`share` is that of any one of the target ranks."""
+    read = coupling.input
+    if read.weights:
+        from gridlink.regrid import mapfile
+
+        rows = mapfile.read_rows(read.weights, source, target)
+    else:
+        rows = weights(method, source, target)
+    if method in CONSERVING and read.strays == "nearest":
+        rows = _with_strays(rows, source.counted(), target, share.whole_grid())
+    if method in CONSERVING and read.areas == "model":
+        rows = _in_model_areas(rows, source, target)
+    cover = rows.sums()
+    cover[np.abs(cover - 1) < _WHOLE] = 1
+    if read.fill == "nearest" and len(source):
+        bare = np.flatnonzero((np.diff(rows.starts) == 0) & target.mask)
+        rows = _with_entries(rows, bare, closest(target.take(bare), source)[0], np.ones(len(bare)))
+    return Weighting(rows, cover)
+
+
+def areas(coupling: Coupling, cells: Cells) -> Floats:
+    """The areas by which this input conserves."""
+    if coupling.input.areas == "model" and cells.model_area is not None:
+        return cells.model_area
+    return cells.area()
+
+
+def _in_model_areas(rows: Rows, source: Cells, target: Cells) -> Rows:
+    """Scaled so that what is conserved is value times the model's own area, on either side."""
+    if source.model_area is None and target.model_area is None:
+        raise ConfigError(
+            'areas = "model", but neither grid has areas of its own. Give model_area= to a grid.'
+        )
+    scaled = rows.weights
+    if source.model_area is not None:
+        scaled = scaled * (source.model_area / source.area())[locate(source.index, rows.sources)[0]]
+    if target.model_area is not None:
+        row = rows.targets()
+        scaled = scaled * (target.area()[row] / target.model_area[row])
+    return structs.replace(rows, weights=scaled)
+
+
+def _with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells) -> Rows:
+    """Adds the source area that no unmasked target covers to the nearest one that exists."""
+    if not len(source) or not target.mask.any():
+        return rows
+    near = whole.take(whole.touching(source.cover(180)))
+    loose = 1 - weights("conservative", near, source).sums()
+    strays = source.take(loose > _STRAY)
+    lost = loose[loose > _STRAY] * strays.area()
+    # Copies of a repeated target cell share its place, so all get what the first one gets.
+    own = np.flatnonzero(target.mask)
+    first_copy = closest(target.take(own), whole)[0]
+    goal = closest(strays, whole)[0]
+    by_goal = np.argsort(goal, kind="stable")
+    begin, end = (np.searchsorted(goal[by_goal], first_copy, side) for side in ("left", "right"))
+    cell, step = spread(end - begin)
+    stray, row = by_goal[begin[cell] + step], own[cell]
+    return _with_entries(rows, row, strays.index[stray], lost[stray] / target.area()[row])
+
+
+def _with_entries(rows: Rows, row: Ints, source: Ints, weight: Floats) -> Rows:
+    """Further first-order entries. One for a pair that has an entry already comes after it."""
+    row, source = np.append(rows.targets(), row), np.append(rows.sources, source)
+    order = np.lexsort((source, row))
+    offsets = rows.offsets
+    if offsets is not None:
+        offsets = np.concatenate([offsets, np.zeros((len(weight), 2))])[order]
+    starts = starts_of(np.bincount(row, minlength=len(rows)))
+    return Rows(starts, source[order], np.append(rows.weights, weight)[order], offsets, rows.slopes)

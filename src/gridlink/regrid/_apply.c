@@ -1,0 +1,199 @@
+/* Runs programs on blocks: to write a piece, to pack or unpack, and to finish a frame. */
+#include "program.h"
+
+static const char CAPSULE[] = "gridlink.regrid._apply.Program";
+
+static void free_program(PyObject *capsule) {
+    Program *program = PyCapsule_GetPointer(capsule, CAPSULE);
+    release(program->memory);
+    free(program);
+}
+
+static int as_program(PyObject *capsule, Program **program) {
+    return (*program = PyCapsule_GetPointer(capsule, CAPSULE)) != NULL;
+}
+
+static PyObject *py_compile(PyObject *module, PyObject *args) {
+    Program *program = calloc(1, sizeof(Program));
+    if (!program) return PyErr_NoMemory();
+    Py_buffer arrays[ARRAYS];
+    PyObject *capsule = NULL;
+    if (PyArg_ParseTuple(args, "y*y*y*y*y*y*y*y*iippp", arrays + SIZES, arrays + PICKS,
+                         arrays + MOVE_TO, arrays + MOVE_FROM, arrays + SUM_TO, arrays + SUM_START,
+                         arrays + SUM_FROM, arrays + WEIGHTS, &program->rows, &program->steps,
+                         &program->by_cell, &program->total, &program->extreme)) {
+        if (compile_program(program, arrays)) capsule = PyCapsule_New(program, CAPSULE, free_program);
+        for (int k = 0; k < ARRAYS; k++) PyBuffer_Release(arrays + k);
+    }
+    if (!capsule) {
+        release(program->memory);
+        free(program);
+    }
+    return capsule;
+}
+
+/* One run of a program on checked blocks. */
+typedef struct {
+    Loan *loans;
+    Program *program;
+    Block *blocks, result;
+    uint32_t *first; /* the first plane of each of the result's masks */
+    double *divisors;
+    void *scratch;
+} Job;
+
+static bool describe_result(Job *job, uint32_t mask_width) {
+    const Program *program = job->program;
+    job->result.head = (Header){.planes = program->planes, .rows = program->rows,
+                                .steps = program->steps, .mask_width = mask_width};
+    if (!(job->result.planes = borrow(&job->loans, program->planes * sizeof(Plane))) ||
+        !(job->scratch = borrow(&job->loans, program->blocks * BATCH * sizeof(char *))))
+        return false;
+    for (size_t p = 0; p < program->planes; p++)
+        job->result.planes[p] = (Plane){.width = program->picks[p].width_out};
+    return true;
+}
+
+static bool open_job(Job *job, PyObject *sources) {
+    const Program *program = job->program;
+    size_t blocks = program->blocks;
+    if ((size_t)PyList_GET_SIZE(sources) != blocks) return refuse("a route lacks one of its blocks");
+    uint32_t *keys = borrow(&job->loans, program->planes * (blocks + 1) * sizeof(uint32_t));
+    if (!keys || !describe_result(job, 8) ||
+        !(job->blocks = borrow(&job->loans, blocks * sizeof(Block))))
+        return false;
+    for (size_t b = 0; b < blocks; b++) {
+        Block *block = job->blocks + b;
+        if (!open_block(&job->loans, PyList_GET_ITEM(sources, b), block)) return false;
+        if (block->head.rows != (uint32_t)program->sizes[b] ||
+            block->head.steps != (uint32_t)program->steps)
+            return refuse("a block has other cells or another window than its route");
+        for (size_t p = 0; p < program->planes; p++) {
+            Pick pick = program->picks[p];
+            if ((uint32_t)pick.source >= block->head.planes ||
+                block->planes[pick.source].width != (uint32_t)pick.width_in)
+                return refuse("a block has other fields than its route");
+            keys[p * blocks + b] = block->planes[pick.source].mask;
+        }
+    }
+    job->first = keys + program->planes * blocks;
+    share_masks(&job->result, keys, blocks, job->first);
+    job->divisors = borrow(&job->loans, job->result.head.masks * program->sums * sizeof(double));
+    return job->divisors != NULL;
+}
+
+static void run_job(Job *job) {
+    const Program *program = job->program;
+    const char **masks = job->scratch;
+    for (uint32_t m = 0; m < job->result.head.masks; m++) {
+        int32_t source = program->picks[job->first[m]].source;
+        for (size_t b = 0; b < program->blocks; b++)
+            masks[b] = mask_of(job->blocks + b, job->blocks[b].planes[source].mask);
+        run_mask(program, job->blocks, masks, (double *)mask_of(&job->result, m + 1),
+                 job->divisors + m * program->sums);
+    }
+    run_values(program, job->blocks, &job->result, job->divisors, job->scratch);
+}
+
+/* Giving up the GIL for a few microseconds can cost a whole switch interval to win it back. */
+static PyThreadState *let_go(const Program *program) {
+    size_t work = ((size_t)program->rows + program->sum_start[program->sums]) * program->planes;
+    return work > 1 << 17 ? PyEval_SaveThread() : NULL;
+}
+
+static void take_back(PyThreadState *state) {
+    if (state) PyEval_RestoreThread(state);
+}
+
+static PyObject *py_combine(PyObject *module, PyObject *args) {
+    Job job = {0};
+    PyObject *sources, *bytes = NULL;
+    if (PyArg_ParseTuple(args, "O&O!", as_program, &job.program, &PyList_Type, &sources) &&
+        open_job(&job, sources) && (bytes = new_block(&job.loans, &job.result))) {
+        PyThreadState *state = let_go(job.program);
+        run_job(&job);
+        take_back(state);
+    }
+    release(job.loans);
+    return bytes;
+}
+
+/* Lays the result's planes, each aligned to its width, end to end through the given arrays. */
+static bool place_planes(Job *job, PyObject *arrays) {
+    Block *result = &job->result;
+    if (!(result->values = borrow(&job->loans, result->head.planes * sizeof(char *)))) return false;
+    uintptr_t next = 0, end = 0;
+    for (Py_ssize_t p = 0, used = 0; p < result->head.planes; p++) {
+        size_t width = result->planes[p].width, bytes = result->head.rows * width;
+        if (next == end && used < PyList_GET_SIZE(arrays)) {
+            Py_buffer *view = borrow_view(&job->loans, PyList_GET_ITEM(arrays, used++), PyBUF_WRITABLE);
+            if (!view) return false;
+            next = (uintptr_t)view->buf;
+            end = next + view->len;
+        }
+        next += bytes ? -next % width : 0;
+        if (next + bytes > end) return refuse("a frame is too small for its fields");
+        result->values[p] = (char *)next;
+        next += bytes;
+    }
+    return true;
+}
+
+VECTORISED static void flag_missing(const Job *job, uint8_t *restrict missing) {
+    const Block *result = &job->result;
+    size_t rows = result->head.rows;
+    for (size_t p = 0; p < result->head.planes; p++, missing += rows) {
+        const double *counts = (double *)mask_of(result, result->planes[p].mask);
+        if (!counts) {
+            memcpy(missing, job->program->blank, rows);
+            continue;
+        }
+        for (size_t row = 0; row < rows; row++) missing[row] = counts[row] == 0;
+        double *wide = (double *)result->values[p];
+        float *narrow = (float *)result->values[p];
+        if (result->planes[p].width == 8)
+            for (size_t row = 0; row < rows; row++) wide[row] = missing[row] ? NAN : wide[row];
+        else
+            for (size_t row = 0; row < rows; row++) narrow[row] = missing[row] ? NAN : narrow[row];
+    }
+}
+
+static PyObject *finish(Job *job, PyObject *sources, PyObject *arrays, PyObject *flags) {
+    Py_buffer *missing = borrow_view(&job->loans, flags, PyBUF_WRITABLE);
+    if (!missing || !open_job(job, sources) || !place_planes(job, arrays)) return NULL;
+    Header head = job->result.head;
+    if ((size_t)missing->len != (size_t)head.planes * head.rows)
+        return refuse("a frame's flags do not match its fields"), NULL;
+    PyObject *counts = PyBytes_FromStringAndSize(NULL, (size_t)head.masks * head.rows * 8);
+    if (!counts) return NULL;
+    job->result.masks = PyBytes_AS_STRING(counts);
+    PyThreadState *state = let_go(job->program);
+    run_job(job);
+    flag_missing(job, missing->buf);
+    take_back(state);
+    return Py_BuildValue("y#N", job->result.planes, (Py_ssize_t)(head.planes * sizeof(Plane)), counts);
+}
+
+static PyObject *py_finish(PyObject *module, PyObject *args) {
+    Job job = {0};
+    PyObject *sources, *arrays, *flags, *masks = NULL;
+    if (PyArg_ParseTuple(args, "O&O!O!O", as_program, &job.program, &PyList_Type, &sources,
+                         &PyList_Type, &arrays, &flags))
+        masks = finish(&job, sources, arrays, flags);
+    release(job.loans);
+    return masks;
+}
+
+#include "piece.h"
+
+static PyMethodDef methods[] = {
+    {"compile", py_compile, METH_VARARGS, NULL},
+    {"combine", py_combine, METH_VARARGS, NULL},
+    {"finish", py_finish, METH_VARARGS, NULL},
+    {"write", py_write, METH_VARARGS, NULL},
+    {NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_apply", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__apply(void) { return PyModule_Create(&definition); }

@@ -1,0 +1,27 @@
+from typing import Any
+
+from numpy.typing import NDArray
+
+_Array = NDArray[Any]
+
+def compile(
+    sizes: _Array,
+    picks: _Array,
+    move_to: _Array,
+    move_from: _Array,
+    sum_to: _Array,
+    sum_start: _Array,
+    sum_from: _Array,
+    weights: _Array,
+    rows: int,
+    steps: int,
+    by_cell: bool,
+    total: bool,
+    extreme: bool,
+    /,
+) -> object: ...
+def combine(program: object, blocks: list[_Array], /) -> bytes: ...
+def finish(
+    program: object, blocks: list[_Array], values: list[_Array], missing: _Array, /
+) -> tuple[bytes, bytes]: ...
+def write(program: object, form: tuple[Any, ...], fields: list[Any], out: _Array, /) -> int: ...

@@ -1,0 +1,179 @@
+/* The block: the one layout of pieces, fold totals, packets, bundles and deliveries.
+ *
+ *     header | one Plane for each plane | the planes' values | the masks
+ *
+ * A plane is one level of one field. A mask says, for each row, in how many of the block's
+ * `steps` puts the row was valid. Planes that are invalid in the same rows share a mask, and a
+ * plane that is valid throughout has none. Invalid values are stored as zero, so that sums need
+ * no branch. Every section is padded with zeros to a multiple of eight bytes.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <string.h>
+
+#define INLINE static inline __attribute__((always_inline))
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define VECTORISED __attribute__((target_clones("avx2", "default")))
+#else
+#define VECTORISED
+#endif
+
+enum { BLOCK_MAGIC = 0x314b4c47, MAX_PLANES = 1 << 20 };
+
+typedef struct {
+    uint64_t size;
+    uint32_t magic, planes, rows, steps, masks;
+    uint32_t mask_width; /* 1 for the bytes of a piece, 8 for float64 */
+} Header;
+
+typedef struct {
+    uint32_t width; /* 4 for float32, 8 for float64 */
+    uint32_t mask;  /* counted from 1; 0 if every row is valid */
+} Plane;
+
+typedef struct {
+    Header head;
+    Plane *planes;
+    char **values;
+    char *masks;
+} Block;
+
+/* What one call borrows, all given back by `release`. */
+typedef struct Loan {
+    struct Loan *next;
+    Py_buffer view;
+    _Alignas(16) char memory[];
+} Loan;
+
+static inline void *borrow(Loan **loans, size_t bytes) {
+    Loan *loan = malloc(sizeof(Loan) + bytes);
+    if (!loan) return PyErr_NoMemory();
+    loan->next = *loans;
+    loan->view.obj = NULL;
+    *loans = loan;
+    return loan->memory;
+}
+
+static inline Py_buffer *borrow_view(Loan **loans, PyObject *object, int flags) {
+    if (!borrow(loans, 0) || PyObject_GetBuffer(object, &(*loans)->view, flags)) return NULL;
+    return &(*loans)->view;
+}
+
+static inline void release(Loan *loans) {
+    for (Loan *next; loans; loans = next) {
+        next = loans->next;
+        PyBuffer_Release(&loans->view);
+        free(loans);
+    }
+}
+
+static inline bool refuse(const char *why) {
+    PyErr_SetString(PyExc_ValueError, why);
+    return false;
+}
+
+INLINE size_t padded(size_t bytes) { return (bytes + 7) & ~(size_t)7; }
+
+INLINE double load(const char *values, size_t row, int width) {
+    return width == 8 ? ((const double *)values)[row] : ((const float *)values)[row];
+}
+
+INLINE void store(char *values, size_t row, int width, double value) {
+    if (width == 8) ((double *)values)[row] = value;
+    else ((float *)values)[row] = (float)value;
+}
+
+INLINE char *mask_of(const Block *block, uint32_t mask) {
+    size_t stride = padded((size_t)block->head.rows * block->head.mask_width);
+    return mask ? block->masks + (mask - 1) * stride : NULL;
+}
+
+/* In how many of the block's puts a row was valid. */
+INLINE double count_at(const Block *block, const char *mask, size_t row) {
+    if (!mask) return block->head.steps;
+    return block->head.mask_width == 1 ? ((const uint8_t *)mask)[row] : load(mask, row, 8);
+}
+
+static inline size_t block_size(const Header *head, const Plane *planes) {
+    size_t size = sizeof(Header) + head->planes * sizeof(Plane);
+    for (size_t p = 0; p < head->planes; p++) size += padded((size_t)head->rows * planes[p].width);
+    return size + head->masks * padded((size_t)head->rows * head->mask_width);
+}
+
+/* Points the block's values and masks into its bytes, once `head` and `planes` are set. */
+static inline bool locate(Loan **loans, Block *block, char *bytes) {
+    if (!(block->values = borrow(loans, block->head.planes * sizeof(char *)))) return false;
+    char *next = bytes + sizeof(Header) + block->head.planes * sizeof(Plane);
+    for (size_t p = 0; p < block->head.planes; p++) {
+        block->values[p] = next;
+        next += padded((size_t)block->head.rows * block->planes[p].width);
+    }
+    block->masks = next;
+    return true;
+}
+
+/* Checks a buffer from outside. Its description is copied, as its memory may be shared. */
+static inline bool open_block(Loan **loans, PyObject *object, Block *block) {
+    Py_buffer *view = borrow_view(loans, object, PyBUF_SIMPLE);
+    if (!view) return false;
+    size_t length = view->len;
+    if (length < sizeof(Header) || (uintptr_t)view->buf % 8)
+        return refuse("a block is cut short or not aligned");
+    Header head = block->head = *(Header *)view->buf;
+    if (head.magic != BLOCK_MAGIC || head.planes > MAX_PLANES || head.masks > head.planes ||
+        (head.mask_width != 1 && head.mask_width != 8) ||
+        length < sizeof(Header) + head.planes * sizeof(Plane))
+        return refuse("a block has a damaged header");
+    if (!(block->planes = borrow(loans, head.planes * sizeof(Plane)))) return false;
+    memcpy(block->planes, (char *)view->buf + sizeof(Header), head.planes * sizeof(Plane));
+    for (Plane *plane = block->planes; plane < block->planes + head.planes; plane++)
+        if ((plane->width != 4 && plane->width != 8) || plane->mask > head.masks)
+            return refuse("a block has a damaged list of planes");
+    if (head.size != length || length != block_size(&head, block->planes))
+        return refuse("a block's length is not what its header says");
+    return locate(loans, block, view->buf);
+}
+
+/* Writes the description and the padding of a block whose values and masks are written apart. */
+static inline void seal_block(Block *block, char *bytes) {
+    Header *head = &block->head;
+    head->magic = BLOCK_MAGIC;
+    head->size = block_size(head, block->planes);
+    memcpy(bytes, head, sizeof(Header));
+    memcpy(bytes + sizeof(Header), block->planes, head->planes * sizeof(Plane));
+    for (size_t p = 0; p < head->planes; p++)
+        if (block->planes[p].width == 4 && head->rows % 2) store(block->values[p], head->rows, 4, 0);
+    size_t used = (size_t)head->rows * head->mask_width;
+    for (uint32_t mask = 1; mask <= head->masks; mask++)
+        memset(mask_of(block, mask) + used, 0, padded(used) - used);
+}
+
+/* A `bytes` for the block that `head` and `planes` describe, with values and masks unwritten. */
+static inline PyObject *new_block(Loan **loans, Block *block) {
+    PyObject *bytes = PyBytes_FromStringAndSize(NULL, block_size(&block->head, block->planes));
+    if (!bytes || !locate(loans, block, PyBytes_AS_STRING(bytes))) {
+        Py_XDECREF(bytes);
+        return NULL;
+    }
+    seal_block(block, PyBytes_AS_STRING(bytes));
+    return bytes;
+}
+
+/* Gives planes with equal keys one mask, and those whose key is all zeros none. Each key has
+ * `length` numbers. Masks are numbered in order of first use; `first` gets each one's plane. */
+static inline void share_masks(Block *block, const uint32_t *keys, size_t length, uint32_t *first) {
+    block->head.masks = 0;
+    for (size_t p = 0; p < block->head.planes; p++) {
+        const uint32_t *key = keys + p * length;
+        uint32_t any = 0, mask = block->head.masks;
+        for (size_t k = 0; k < length; k++) any |= key[k];
+        while (any && mask && memcmp(key, keys + first[mask - 1] * length, length * 4)) mask--;
+        if (any && !mask) {
+            first[block->head.masks] = p;
+            mask = ++block->head.masks;
+        }
+        block->planes[p].mask = any ? mask : 0;
+    }
+}

@@ -1,0 +1,86 @@
+"""The Python side of `block.h`: the layout of pieces, fold totals, packets and deliveries."""
+
+import struct
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.grids.arrays import Floats
+
+Buffer = NDArray[np.uint8]
+
+BYTE = np.dtype(np.uint8)
+_HEADER = struct.Struct("=Q6I")
+_MAGIC = 0x314B4C47
+
+
+class Planes(NamedTuple):
+    """A block of float64 planes, as arrays."""
+
+    values: Floats
+    """(planes, rows)"""
+    counts: Floats | None
+    """(planes, rows): in how many puts each value was valid. None if in all of them."""
+    steps: int
+
+
+def padded(size: int) -> int:
+    return size + -size % 8
+
+
+def size_of(widths: Iterable[int], rows: int, mask_width: int = 0) -> int:
+    """The bytes of a block with planes of these widths, each with a mask of `mask_width`."""
+    return _HEADER.size + sum(8 + padded(rows * w) + padded(rows * mask_width) for w in widths)
+
+
+def join(blocks: Sequence[bytes]) -> Buffer:
+    return np.frombuffer(b"".join(blocks), BYTE)
+
+
+def split(buffer: Buffer, count: int) -> list[Buffer]:
+    """The `count` blocks that lie end to end in a buffer. The kernels check each one."""
+    blocks = []
+    for _ in range(count - 1):
+        size = int.from_bytes(buffer[:8].data, "little")
+        blocks.append(buffer[:size])
+        buffer = buffer[size:]
+    return [*blocks, buffer] if count else []
+
+
+def read(block: bytes) -> Planes:
+    """The arrays of a float64 block that a kernel has just made."""
+    _, _, planes, rows, steps, masks, _ = _HEADER.unpack_from(block)
+    body = np.frombuffer(block, np.float64, offset=_HEADER.size + 8 * planes)
+    body = body.reshape(planes + masks, rows)
+    if not masks:
+        return Planes(body, None, steps)
+    described = block[_HEADER.size : _HEADER.size + 8 * planes]
+    return Planes(body[:planes], counts_of(mask_numbers(described), body[planes:], steps), steps)
+
+
+def write(planes: Planes) -> Buffer:
+    count, rows = planes.values.shape
+    described = np.full((count, 2), (8, 0), np.uint32)
+    body = [planes.values]
+    if planes.counts is not None:
+        fresh = np.append(True, (planes.counts[1:] != planes.counts[:-1]).any(axis=1))
+        described[:, 1] = np.cumsum(fresh)
+        body.append(planes.counts[fresh])
+    size = _HEADER.size + described.nbytes + sum(part.nbytes for part in body)
+    header = _HEADER.pack(size, _MAGIC, count, rows, planes.steps, described[-1, 1], 8)
+    parts = (np.ascontiguousarray(part).reshape(-1).view(BYTE) for part in (described, *body))
+    return np.concatenate([np.frombuffer(header, BYTE), *parts])
+
+
+def mask_numbers(described: bytes) -> NDArray[np.uint32]:
+    """Each plane's mask, counted from 1, from a block's list of planes."""
+    return np.frombuffer(described, np.uint32)[1::2]
+
+
+def counts_of(numbers: NDArray[np.uint32], masks: Floats, steps: int) -> Floats:
+    """The counts of the planes whose masks have these numbers."""
+    counts = np.full((len(numbers), masks.shape[1]), float(steps))
+    counts[numbers > 0] = masks[numbers[numbers > 0] - 1]
+    return counts

@@ -1,0 +1,96 @@
+"""How the rows of one block are made from the rows of others: the input of the C kernel."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import ArrayLike, NDArray
+
+from gridlink.grids.arrays import Bools, Floats, spread, starts_of
+from gridlink.regrid import _apply
+
+Index = NDArray[np.int32]
+Program = object
+"""A compiled recipe, which only the kernel can look into."""
+
+
+class Arithmetic(NamedTuple):
+    """What a sum is divided by. With none of the flags: the valid part of its cell and window."""
+
+    steps: int = 1
+    by_cell: bool = False
+    total: bool = False
+    extreme: bool = False
+
+
+class Pick(NamedTuple):
+    """One plane of the result: the plane it comes from, and the bytes of a value in each."""
+
+    source: int
+    width_in: int
+    width_out: int
+
+
+class Recipe(Struct, frozen=True, eq=False):
+    """Row i is made of the entries from starts[i] to starts[i + 1]; with none, it is missing."""
+
+    starts: Index
+    sources: Index
+    """Rows of the source blocks, laid end to end."""
+    weights: Floats
+    moved: Bools
+    """For each row: is it its one source as it stands, rather than a weighted sum?"""
+
+    @classmethod
+    def moving(cls, sources: ArrayLike) -> "Recipe":
+        index = np.asarray(sources, np.int32)
+        count = len(index)
+        return cls(
+            np.arange(count + 1, dtype=np.int32), index, np.ones(count), np.ones(count, bool)
+        )
+
+    def __len__(self) -> int:
+        return len(self.moved)
+
+    def entries(self, rows: NDArray[Any]) -> NDArray[Any]:
+        """The entries of these rows, in order."""
+        first = self.starts[rows]
+        row, step = spread(self.starts[rows + 1] - first)
+        return np.asarray(first[row] + step)
+
+    def take(self, rows: NDArray[Any]) -> "Recipe":
+        entries = self.entries(rows)
+        starts = starts_of(self.starts[rows + 1] - self.starts[rows]).astype(np.int32)
+        return Recipe(starts, self.sources[entries], self.weights[entries], self.moved[rows])
+
+    def reading(self, sources: NDArray[Any]) -> "Recipe":
+        return Recipe(self.starts, sources.astype(np.int32), self.weights, self.moved)
+
+    def followed_by(self, other: "Recipe") -> "Recipe":
+        return Recipe(
+            np.concatenate([self.starts, other.starts[1:] + self.starts[-1]]),
+            np.concatenate([self.sources, other.sources]),
+            np.concatenate([self.weights, other.weights]),
+            np.concatenate([self.moved, other.moved]),
+        )
+
+    def compile(
+        self, sizes: Sequence[int], picks: Sequence[Pick], arithmetic: Arithmetic
+    ) -> Program:
+        """A checked program that reads blocks with `sizes` rows."""
+        counts = np.diff(self.starts)
+        summed = ~self.moved & (counts > 0)
+        in_sums = np.repeat(summed, counts)
+        return _apply.compile(
+            np.array(sizes, np.int32),
+            np.array(picks, np.int32),
+            np.flatnonzero(self.moved).astype(np.int32),
+            self.sources[~in_sums],
+            np.flatnonzero(summed).astype(np.int32),
+            starts_of(counts[summed]).astype(np.int32),
+            self.sources[in_sums],
+            self.weights[in_sums],
+            len(self),
+            *arithmetic,
+        )

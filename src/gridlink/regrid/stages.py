@@ -1,0 +1,93 @@
+"""What comes between a consumer's inbox and its sums, for vectors and for second order.
+
+Both give each entry of a row its own value, so the sums that follow are the ordinary ones.
+"""
+
+import numpy as np
+from msgspec import Struct
+
+from gridlink.grids.arrays import Floats
+from gridlink.regrid import _slopes
+from gridlink.regrid.blocks import Planes
+from gridlink.regrid.recipe import Index
+
+
+class Stencil(Struct, frozen=True, eq=False):
+    """`Slopes`, with rows of the inbox for cells. A row that is only a neighbour has none."""
+
+    starts: Index
+    neighbours: Index
+    gradient: Floats
+    corners: Floats
+    offsets: Floats
+    """For each entry."""
+
+
+class Turns(Struct, frozen=True, eq=False):
+    """The directions of a vector's components, as unit vectors in space."""
+
+    source: Floats
+    """(2, 3, rows of the inbox)"""
+    target: Floats
+    """(2, 3, entries)"""
+    rotation: Floats
+    """(2, 2, entries): from the source's components to the target's."""
+
+    @classmethod
+    def between(cls, source: Floats, target: Floats, sources: Index) -> "Turns":
+        """From `Cells.axes` for each row of the inbox and for each entry's target."""
+        origin = source[sources]
+        rotation = sum(target[:, :, None, k] * origin[:, None, :, k] for k in range(3))
+        assert isinstance(rotation, np.ndarray)
+        rotation[(origin == target).all(axis=(1, 2))] = np.eye(2)
+        return cls(*(np.moveaxis(array, 0, -1).copy() for array in (source, target, rotation)))
+
+
+class Stages(Struct, frozen=True, eq=False):
+    sources: Index
+    """For each entry, its row of the inbox."""
+    stencil: Stencil | None
+    turns: Turns | None
+
+    def apply(self, inbox: Planes) -> Planes:
+        """The values and counts of the entries."""
+        if self.turns is not None:
+            return self._turn(self.turns, _valid_together(inbox))
+        values = inbox.values.take(self.sources, axis=1)
+        self._add_slopes(inbox, values)
+        return Planes(values, self._counts(inbox), inbox.steps)
+
+    def _counts(self, inbox: Planes) -> Floats | None:
+        return None if inbox.counts is None else inbox.counts.take(self.sources, axis=1)
+
+    def _add_slopes(self, inbox: Planes, values: Floats) -> None:
+        if (s := self.stencil) is not None:
+            _slopes.add(
+                inbox.values, inbox.counts, s.starts, s.neighbours, s.gradient, s.corners,
+                self.sources, s.offsets, values, inbox.steps,
+            )  # fmt: skip
+
+    @np.errstate(invalid="ignore", over="ignore")  # An unmasked NaN or infinity is data.
+    def _turn(self, turns: Turns, inbox: Planes) -> Planes:
+        u, v = np.split(inbox.values.take(self.sources, axis=1), 2)
+        turned = turns.rotation[:, 0, None] * u + turns.rotation[:, 1, None] * v
+        if self.stencil is not None:
+            # Slopes are taken in space, where a smooth flow is smooth across the poles too.
+            u, v = np.split(inbox.values, 2)
+            counts = None if inbox.counts is None else inbox.counts[: len(u)]
+            for axis in range(3):
+                change = np.zeros(turned.shape[1:])
+                along = turns.source[0, axis] * u + turns.source[1, axis] * v
+                self._add_slopes(Planes(along, counts, inbox.steps), change)
+                turned += turns.target[:, axis, None] * change
+        return Planes(np.concatenate(turned), self._counts(inbox), inbox.steps)
+
+
+@np.errstate(invalid="ignore", divide="ignore")
+def _valid_together(inbox: Planes) -> Planes:
+    """A vector is valid only as often as both its components are."""
+    if inbox.counts is None:
+        return inbox
+    counts = np.tile(np.minimum(*np.split(inbox.counts, 2)), (2, 1))
+    scaled = np.where(counts == 0, 0, inbox.values / inbox.counts * counts)
+    return Planes(np.where(counts == inbox.counts, inbox.values, scaled), counts, inbox.steps)

@@ -1,0 +1,142 @@
+"""The data plane driven in one process, with everything encoded as it would be between them."""
+
+import numpy as np
+
+from gridlink.client.frame import Finisher
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
+from gridlink.plan import planner
+from gridlink.plan.codec import decode, encode
+from gridlink.plan.footprint import footprint, is_sound, may_need
+from gridlink.plan.packing import Packer, Tray
+from gridlink.plan.pieces import PieceWriter, fold
+from gridlink.plan.registration import register
+
+
+def carried(struct):
+    return decode(encode(struct), type(struct))
+
+
+def couple(fields=None, reads=None, steps=1, **settings):
+    """A coupling of an output put every second to an input read every `steps`."""
+    fields = fields or {"f": FieldSpec()}
+    reads = reads or {name: ReadField(source=name) for name in fields}
+    spec = InputSpec(producer="a", output="out", fields=reads, every=steps, **settings)
+    return Coupling("b", "in", spec, OutputSpec(every=1, fields=fields))
+
+
+def dealt(grid, ranks, seed=None):
+    """Runs of cells, or with a seed, cells scattered very unevenly."""
+    if seed is None:
+        return np.array_split(np.arange(grid.size), ranks)
+    random = np.random.default_rng(seed)
+    return np.split(
+        random.permutation(grid.size), np.sort(random.integers(0, grid.size, ranks - 1))
+    )
+
+
+class Side:
+    """One component's ranks, `per_shard` to a shard. `grid` may be a list with one for each."""
+
+    def __init__(self, spec, grid, cells, per_shard, halos=None):
+        self.cells = [np.arange(grid.size)] if cells is None else cells
+        grids = grid if isinstance(grid, list) else [grid] * len(self.cells)
+        halos = halos or [None] * len(self.cells)
+        self.size = grids[0].size
+        self.ranks = {
+            rank: carried(register(spec, {"": grids[rank]}, {"": mine}, {"": halos[rank]}))
+            for rank, mine in enumerate(self.cells)
+        }
+        self.shards = {}
+        for rank, registration in self.ranks.items():
+            self.shards.setdefault(f"s{rank // per_shard}", {})[rank] = registration
+        self.footprints = {k: carried(footprint(spec, v)) for k, v in self.shards.items()}
+        self.sound = is_sound(spec, list(self.footprints.values()))
+
+
+class Exchange:
+    def __init__(
+        self, coupling, source, target, sources=None, targets=None, shards=(2, 2), halos=None
+    ):
+        self.coupling = coupling
+        producer = ComponentSpec(ranks=1, outputs={"out": coupling.output})
+        consumer = ComponentSpec(ranks=1, inputs={"in": coupling.input})
+        self.a = Side(producer, source, sources, shards[0], halos)
+        self.b = Side(consumer, target, targets, shards[1])
+        assert self.a.sound and self.b.sound
+        self.intakes = {shard: self._plan(shard) for shard in self.b.shards}
+        self.writers = [PieceWriter(coupling.output, each) for each in self.a.ranks.values()]
+        self.finishers = {
+            rank: Finisher(coupling, carried(part), self.b.ranks[rank])
+            for intake in self.intakes.values()
+            for rank, part in intake.parts.items()
+        }
+
+    def _plan(self, shard):
+        coupling, targets = self.coupling, self.b.shards[shard]
+        near = {
+            name: theirs
+            for name, theirs in self.a.footprints.items()
+            if may_need(coupling, theirs, self.b.footprints[shard])
+        }
+        excerpts = {
+            name: carried(planner.excerpt(coupling, carried(query), self.a.shards[name]))
+            for name, query in planner.query(coupling, targets, near).items()
+        }
+        return carried(planner.build(coupling, targets, excerpts))
+
+    def piece(self, rank, fields):
+        """`fields` cover the whole grid, flat."""
+        out = np.full(self.writers[rank].capacity, 0xAB, np.uint8)
+        mine = {name: values[..., self.a.cells[rank]] for name, values in fields.items()}
+        return out[: self.writers[rank].write(mine, out)]
+
+    def pieces(self, puts):
+        pieces = {rank: [self.piece(rank, fields) for fields in puts] for rank in self.a.ranks}
+        if self.coupling.reduced:
+            return {rank: fold(self.coupling, None, window) for rank, window in pieces.items()}
+        return {rank: window[-1] for rank, window in pieces.items()}
+
+    def frames(self, *puts, path="best"):
+        """By `path`: "best" (lanes if any), "bundled" (all ranks at once) or "alone"."""
+        coupling, pieces, frames = self.coupling, self.pieces(puts), {}
+        t = coupling.first
+        for intake in self.intakes.values():
+            if path == "best" and intake.direct:
+                for rank, part in intake.parts.items():
+                    packets = [
+                        Packer(coupling, v).pack({k: pieces[k]}) for k, v in part.lanes.items()
+                    ]
+                    frames[rank] = self.finishers[rank].finish_packets(t, packets)
+                continue
+            tray = Tray(coupling, intake)
+            for shard, table in intake.tables.items():
+                for ranks in [[rank] for rank in table.needs] if path == "alone" else [None]:
+                    needed = {
+                        k: pieces[k] for rank in ranks or table.needs for k in table.needs[rank]
+                    }
+                    tray.add(shard, ranks, Packer(coupling, table).pack(needed, ranks))
+            for rank in intake.parts:
+                frames[rank] = self.finishers[rank].finish(t, tray.take(rank))
+        return frames
+
+    def read(self, *puts, path="best"):
+        """For each field: its masked values and its fractions on the whole target grid, flat."""
+        frames, found = self.frames(*puts, path=path), {}
+        for name, read in self.coupling.input.fields.items():
+            spec = self.coupling.output.fields[read.source]
+            shape = (spec.levels, self.b.size) if spec.levels else (self.b.size,)
+            values, fractions = np.ma.masked_all(shape, spec.dtype), np.zeros(shape)
+            for rank, frame in frames.items():
+                assert frame[name].dtype == spec.dtype
+                values[..., self.b.cells[rank]] = frame[name]
+                fractions[..., self.b.cells[rank]] = frame.fraction(name)
+            found[name] = values, fractions
+        return found
+
+
+def bits(read):
+    return {
+        name: (values.filled(0).tobytes(), values.mask.tobytes(), fractions.tobytes())
+        for name, (values, fractions) in read.items()
+    }

@@ -1,0 +1,166 @@
+"""Random grids, masks, splits and settings, against a dense reference that shares no code."""
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec import structs
+
+from gridlink.config.spec import FieldSpec, ReadField
+from gridlink.grids.grid import Grid
+from tests.plan.exchange import Exchange, bits, couple, dealt
+
+FIELDS = {
+    "plain": FieldSpec(),
+    "holes": FieldSpec(),
+    "single": FieldSpec(dtype="float32"),
+    "deep": FieldSpec(levels=3),
+    "unread": FieldSpec(dtype="float32", levels=2),
+}
+READS = {f"my_{name}": ReadField(source=name) for name in FIELDS if name != "unread"}
+
+
+def random_grid(random, whole):
+    """Edges on whole degrees, so that the two grids share some and slivers cannot arise."""
+
+    def edges(low, high, most):
+        inner = random.choice(np.arange(low + 1, high), random.integers(0, most), replace=False)
+        return np.sort([low, *inner, high]).astype(float)
+
+    west = random.integers(-360, 360)
+    lon = edges(west, west + (360 if whole else random.integers(30, 300)), 24)
+    lat = (
+        edges(-90, 90, 14) if whole else edges(random.integers(-90, 0), random.integers(20, 90), 14)
+    )
+    lat = lat[:: random.choice([1, -1])]
+    mask = random.random((len(lat) - 1, len(lon) - 1)) < random.choice([0.6, 1])
+    return Grid.rectilinear(lon, lat, mask)
+
+
+def overlaps(source, target):
+    """The area of every target cell's overlap with every source cell, masks applied."""
+
+    def shared(a, b):
+        low = np.maximum.outer(np.minimum(a[:-1], a[1:]), np.minimum(b[:-1], b[1:]))
+        high = np.minimum.outer(np.maximum(a[:-1], a[1:]), np.maximum(b[:-1], b[1:]))
+        return low, np.maximum(low, high)
+
+    turns = [shared(target.lon, source.lon + 360 * turn) for turn in range(-3, 4)]
+    along = np.radians(sum(high - low for low, high in turns))
+    south, north = np.radians(shared(target.lat, source.lat))
+    area = np.kron(2 * np.cos((north + south) / 2) * np.sin((north - south) / 2), along)
+    return area * target.mask.reshape(-1, 1) * source.mask.ravel()
+
+
+def random_put(random, grid):
+    put = {}
+    for name, spec in FIELDS.items():
+        shape = (spec.levels, grid.size) if spec.levels else (grid.size,)
+        values = random.uniform(1, 2, shape).astype(spec.dtype)
+        invalid = random.random(shape) < (0 if name == "plain" else random.choice([0, 0.02, 0.5]))
+        values[invalid | ~grid.mask.ravel()] = np.nan
+        put[name] = values if name == "plain" else np.ma.MaskedArray(values, invalid)
+    return put
+
+
+def expected(read, source, target, window):
+    """Values and fractions from one field's puts, by the interface's formulas."""
+    window = np.ma.stack(window).astype(float)
+    window = np.ma.masked_where(np.broadcast_to(~source.mask.ravel(), window.shape), window)
+    weights = overlaps(source, target).T / target.area.ravel()
+    fraction = window.count(axis=0) @ weights / len(window)
+    if read.reduce in ("min", "max"):
+        extreme = getattr(window, read.reduce)(axis=0)
+        amount, share = extreme.filled(0) @ weights, ~np.ma.getmaskarray(extreme) @ weights
+    else:
+        amount, share = window.filled(0).mean(axis=0) @ weights, fraction
+    if read.normalize == "covered":
+        amount = amount / np.where(share > 0, share, 1)
+    amount *= len(window) if read.reduce == "sum" else 1
+    return np.ma.MaskedArray(amount, fraction == 0), fraction
+
+
+@st.composite
+def cases(draw, whole=None):
+    random = np.random.default_rng(draw(st.integers(0, 2**32)))
+    reduce = draw(st.sampled_from(["instant", "instant", "mean", "sum", "min", "max"]))
+    steps = 1 if reduce == "instant" else draw(st.integers(1, 4))
+    normalize = draw(st.sampled_from(["covered", "cell"]))
+    source, target = (random_grid(random, whole or draw(st.booleans())) for _ in range(2))
+    coupling = couple(FIELDS, READS, steps, reduce=reduce, normalize=normalize)
+    return coupling, source, target, [random_put(random, source) for _ in range(steps)]
+
+
+@st.composite
+def splits(draw):
+    ranks, seeds = st.integers(1, 7), st.none() | st.integers(0, 999)
+    delivery = draw(st.sampled_from(["auto", "direct", "bundled"]))
+    sides = [(draw(ranks), draw(seeds)) for _ in range(2)]
+    shards = draw(ranks), draw(ranks)
+
+    def split(coupling, source, target):
+        coupling = structs.replace(
+            coupling, input=structs.replace(coupling.input, delivery=delivery)
+        )
+        cells = dealt(source, *sides[0]), dealt(target, *sides[1])
+        return Exchange(coupling, source, target, *cells, shards)
+
+    return split
+
+
+@settings(deadline=None, max_examples=120)
+@given(cases(), splits())
+def test_every_cell_matches_the_dense_reference(case, split):
+    coupling, source, target, puts = case
+    exchange = split(coupling, source, target)
+    for name, (values, fractions) in exchange.read(*puts).items():
+        window = [put[READS[name].source] for put in puts]
+        wanted, shares = expected(coupling.input, source, target, window)
+        assert np.array_equal(values.mask, wanted.mask)
+        tolerance = 2e-7 if values.dtype == np.float32 else 1e-12
+        np.testing.assert_allclose(values.filled(0), wanted.filled(0), rtol=tolerance)
+        np.testing.assert_allclose(fractions, shares, rtol=1e-12)
+    bare = target.mask.ravel() & ~overlaps(source, target).any(axis=1)
+    assert sum(intake.uncovered for intake in exchange.intakes.values()) == bare.sum()
+
+
+@settings(deadline=None, max_examples=80)
+@given(cases(), splits())
+def test_bits_depend_on_neither_decomposition_nor_sharding_nor_path(case, split):
+    coupling, source, target, puts = case
+    serial = bits(Exchange(coupling, source, target).read(*puts))
+    exchange = split(coupling, source, target)
+    for path in ("best", "bundled", "alone"):
+        assert bits(exchange.read(*puts, path=path)) == serial
+
+
+@settings(deadline=None, max_examples=40)
+@given(cases(whole=True), splits())
+def test_the_global_integral_is_conserved(case, split):
+    coupling, source, target, puts = case
+    read = coupling.input
+    if read.reduce in ("min", "max"):
+        coupling = structs.replace(coupling, input=structs.replace(read, reduce="mean"))
+    target = Grid.rectilinear(target.lon, target.lat)
+    values, fractions = split(coupling, source, target).read(*puts)["my_holes"]
+    shares = fractions if read.normalize == "covered" else 1
+    received = (values.filled(0) * shares * target.area.ravel()).sum()
+    sent = sum(
+        (put["holes"].filled(0) * source.area.ravel())[source.mask.ravel()].sum() for put in puts
+    )
+    np.testing.assert_allclose(
+        received, sent / (1 if read.reduce == "sum" else len(puts)), rtol=1e-13
+    )
+
+
+@settings(deadline=None, max_examples=40)
+@given(cases(), splits())
+def test_a_rank_needs_exactly_the_producers_under_its_cells(case, split):
+    coupling, source, target, _ = case
+    exchange, touches = split(coupling, source, target), overlaps(source, target) > 0
+    for intake in exchange.intakes.values():
+        for rank, part in intake.parts.items():
+            under = touches[exchange.b.cells[rank]].any(axis=0)
+            wanted = [k for k, cells in enumerate(exchange.a.cells) if under[cells].any()]
+            needs = [k for table in intake.tables.values() for k in table.needs.get(rank, [])]
+            assert sorted(needs) == wanted
+            assert sorted(part.lanes) == (wanted if intake.direct else [])
