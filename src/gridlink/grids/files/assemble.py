@@ -9,7 +9,7 @@ from gridlink.grids.arrays import Bools, Floats
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline
-from gridlink.grids.files.units import on_sphere
+from gridlink.grids.files.units import all_on_sphere, on_sphere
 from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import MAX_CORNERS
 
@@ -43,6 +43,8 @@ def _corners(file: File, outline: Outline, mask: Bools) -> LonLat:
     """Corners with each unused slot filled by its neighbour, and with zeros for lost cells."""
     assert outline.corners is not None
     lon, lat = outline.corners
+    if lon.shape[1] >= 3 and all_on_sphere(lon, lat):
+        return lon, lat
     usable = on_sphere(lon, lat)
     if (wrong := ~usable & ~np.isnan(lon + lat) & mask[:, None]).any():
         cell, slot = np.argwhere(wrong)[0]
@@ -76,7 +78,11 @@ def _centres(centres: LonLat | None, mask: Bools) -> LonLat | None:
     if centres is None:
         return None
     lon, lat = centres[0].ravel(), centres[1].ravel()
+    if not (lon.any() or lat.any()):
+        return None
+    if all_on_sphere(lon, lat):
+        return lon, lat
     usable = on_sphere(lon, lat)
-    if not usable[mask].all() or not (lon.any() or lat.any()):
+    if not usable[mask].all():
         return None
     return np.where(usable, lon, 0), np.where(usable, lat.clip(-90, 90), 0)

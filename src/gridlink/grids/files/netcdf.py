@@ -122,19 +122,19 @@ class File:
         fill = self.attribute(name, "_FillValue")
         if fill is None and stored.itemsize > 1:
             fill = netCDF4.default_fillvals[stored.dtype.str[1:]]
-        missing = ~np.isfinite(stored)
-        for mark in (*_as_numbers(fill), *_as_numbers(self.attribute(name, "missing_value"))):
-            missing |= stored == (stored.dtype.type(mark) if stored.dtype.kind == "f" else mark)
+        marks = np.append(_as_numbers(fill), _as_numbers(self.attribute(name, "missing_value")))
+        missing = _is_marked(stored, marks)
         if stored.dtype.kind == "i" and self.text(name, "_Unsigned").lower() == "true":
             stored = stored.view(stored.dtype.str.replace("i", "u"))
         elif valid_range:
-            missing |= self._out_of_range(name, stored)
+            missing = missing | self._out_of_range(name, stored)
 
         values = stored.astype(np.float64, copy=False)
         scale, offset = self.number(name, "scale_factor", 1), self.number(name, "add_offset", 0)
         if (scale, offset) != (1, 0):
             values = np.asarray(values * scale + offset)
-        values[missing] = np.nan
+        if missing.any():
+            values[missing] = np.nan
         return values
 
     def integers(self, name: str, missing: int = -1) -> Ints:
@@ -189,6 +189,16 @@ class File:
         if stored.dtype.kind == "f":
             ends = ends.astype(stored.dtype)
         return np.asarray((stored < ends[0]) | (stored > ends[1]))
+
+
+def _is_marked(stored: NDArray[Any], marks: Floats) -> Bools:
+    """Which values are marks or not finite; one False if their extremes show that none is."""
+    if stored.dtype.kind == "f":
+        marks = marks.astype(stored.dtype)
+    low, high = stored.min(), stored.max()
+    if np.isfinite([low, high]).all() and not ((low <= marks) & (marks <= high)).any():
+        return np.array(False)
+    return np.asarray(~np.isfinite(stored) | np.isin(stored, marks))
 
 
 def _as_numbers(value: Any) -> Floats:

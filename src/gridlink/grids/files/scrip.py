@@ -56,7 +56,9 @@ def read(file: File, options: Options, at: Names | None = None) -> Outline:
         outline.centres = lon.reshape(outline.shape), lat.reshape(outline.shape)
     if has_corners:
         (lon, lat), _ = read_degrees(file, options, *at.corners, units)
-        if np.nan_to_num(lat).any():  # tools that need no corners leave them unwritten or zero
+        if np.fmax.reduce(lat, None) > np.fmin.reduce(
+            lat, None
+        ):  # tools that need no corners leave them unwritten or zero
             outline.corners = lon.reshape(cells, -1), lat.reshape(cells, -1)
     if outline.corners is None:
         if outline.centres is None:

@@ -15,6 +15,9 @@ EARTH_RADIUS = 6_371_000.0
 _POLE_ROUNDING = 1e-3
 """Degrees by which a rounded latitude may pass a pole."""
 
+_FAR = 1080
+"""No longitude is larger."""
+
 _SQUARE = r"(?:(?:square|sq)({0})s?|({0})s?(?:2|squared))"
 
 
@@ -79,7 +82,14 @@ def read_degrees(
 
 def on_sphere(lon: Floats, lat: Floats) -> Bools:
     """Which points are neither missing nor impossible."""
-    return (abs(lat) <= 90 + _POLE_ROUNDING) & (abs(lon) <= 1080)
+    return (abs(lat) <= 90 + _POLE_ROUNDING) & (abs(lon) <= _FAR)
+
+
+def all_on_sphere(lon: Floats, lat: Floats) -> bool:
+    """Whether every point is, needing no clipping either. Faster than asking of each."""
+    return bool(
+        np.all(np.abs([lon.min(), lon.max(), lat.min(), lat.max()]) <= [_FAR, _FAR, 90, 90])
+    )
 
 
 def steradians(

@@ -1,0 +1,27 @@
+# Reading grid files without guessing
+
+**The mask of a CF file.** CF has no mask: ocean output marks land by fill values, and MOM6's
+`areacello` by zeros. Taking no mask puts land in the ocean; taking the first variable's lets clouds or
+mountains under a pressure level become land. So the data variables must agree, over their first and
+last level and time, and a disagreement is an error that names `variable` and `mask`.
+
+**Staggered grids.** A CAM file has three grids with the same units. Refusing it was the first plan.
+But of a C grid's three, only the cells share a dimension with each of the others, so that case is
+deduced, and every other set of grids is refused.
+
+**Corners from centres.** The mean of four neighbouring unit vectors gives the sea area of MOM6, eORCA1
+and ORCA2 to 1e-5 of what their own corners give; single cells are off by up to 50%, 1.5% and 11%. It
+gave 0.7156 of the sphere instead of 0.7019 for an ORCA2 map file whose land centres had been moved.
+A cell whose inferred middle misses its centre by a quarter of its diagonal is now refused unless
+masked. That also refuses POP's grid without its corners, next to its row of long triangles.
+
+**Damage.** The netCDF library reads zeros past the end of a netCDF-3 file, so the header is walked
+first to find the length. In about 12,000 files with changed bytes, under limits of 3 GiB and 10 s, two
+made HDF5 loop for ever while opening: both had a wrong length in a global heap. Opening in a child
+process would catch every such fault, but costs each rank about 0.2 s of imports and starts processes
+under MPI. The heaps in the first and last 4 MiB are walked instead. Other faults inside HDF5 remain
+possible.
+
+**Speed.** Masks of missing and impossible values were built for every array. Asking the minimum and
+maximum first took a SCRIP file of a million cells from 0.46 s to between 0.3 and 0.4 s, of which 0.2 s
+is the check of the polygons.
