@@ -1,4 +1,4 @@
-"""A small ocean for the tools to read, and what its means should be, worked out with numpy alone."""
+"""A small ocean for the tools to read, and its means, worked out with numpy alone."""
 
 import numpy as np
 

@@ -20,7 +20,7 @@ def in_sight(tmp_path):
     return {file.name: file.read_bytes() for file in (tmp_path / "out").glob("*")}
 
 
-@pytest.mark.parametrize("order", itertools.permutations(range(3)))
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
 def test_a_file_appears_when_its_last_rank_has_written(tmp_path, order):
     for number in order:
         assert in_sight(tmp_path) == {}

@@ -87,7 +87,17 @@ def test_a_large_healthy_run_fits_one_screen():
     assert len(shown) <= 24
     assert max(map(len, shown)) <= 80
     ocean = next(line for line in shown if line.startswith("ocean")).split()
-    assert ocean == ["ocean", "480", "running", "2030-01-02", "00:00", "23.7", "90.0%", "10.0%", "0.0%"]
+    assert ocean == [
+        "ocean",
+        "480",
+        "running",
+        "2030-01-02",
+        "00:00",
+        "23.7",
+        "90.0%",
+        "10.0%",
+        "0.0%",
+    ]
 
 
 def test_the_cause_comes_first_and_stays_text():

@@ -55,9 +55,9 @@ def point_at(page, lon, lat):
         """([lon, lat]) => {
             const map = document.getElementById("map"), { width, height } = map;
             const { data } = map.getContext("2d").getImageData(0, 0, width, height);
-            const solid = (x, y) => [0, 1, 2, 3].every((n) => data[4 * ((y + n) * width + x) + 3] == 255)
-                && [1, 2, 3].every((n) => data[4 * (y * width + x + n) + 3] == 255);
-            const xs = [...Array(width).keys()].filter((x) => solid(x, Math.floor(height / 2) - 30));
+            const opaque = (x, y) => data[4 * (y * width + x) + 3] == 255;
+            const solid = (x, y) => [0, 1, 2, 3].every((n) => opaque(x + n, y + n));
+            const xs = [...Array(width).keys()].filter((x) => solid(x, (height >> 1) - 30));
             const ys = [...Array(height).keys()].filter((y) => solid(xs[20], y));
             const x = Math.round(xs[0] + ((xs.at(-1) - xs[0]) * lon) / 360);
             const y = Math.round(ys[0] + ((ys.at(-1) - ys[0]) * (90 - lat)) / 180);

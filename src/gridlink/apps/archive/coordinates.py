@@ -58,10 +58,14 @@ def define_grid(file: netCDF4.Dataset, grid: Grid) -> tuple[tuple[str, ...], dic
     for name, size in (sizes | {"vertices": grid.lon.shape[1]}).items():
         file.createDimension(name, size)
     cells = grid.cells()
-    corners = _anticlockwise(cells.lon, cells.lat)
-    for name, centres, bounds in zip(_AXES, cells.centres(), corners, strict=True):
-        _define_axis(file, name, (*sizes, "vertices"), np.nan_to_num(centres), bounds)
-    return tuple(sizes), {"coordinates": "lat lon"}
+    lon, lat = np.nan_to_num(cells.centres())
+    turns = np.round((cells.lon - lon[:, None]) / 360)
+    corners = _anticlockwise(cells.lon - 360 * turns, cells.lat)
+    for name, centres, bounds in zip(_AXES, (lon, lat), corners, strict=True):
+        _define_axis(file, name, (*sizes, "vertices"), centres, bounds)
+    # Without this hint, CDO takes the levels of a mesh for the rows of a grid.
+    hint = {"CDI_grid_type": "unstructured"} if "cell" in sizes else {}
+    return tuple(sizes), {"coordinates": "lat lon", **hint}
 
 
 def _define_axis(

@@ -45,7 +45,7 @@ class Layout:
     def extents(
         self, begin: int, end: int, fields: Mapping[str, Any]
     ) -> Iterator[tuple[int, bytes]]:
-        """This rank's bytes with their offsets, given a masked array of its cells for each field."""
+        """This rank's bytes with their offsets, from a masked array of its cells for each field."""
         times = np.array([(begin + end) / 2, *([begin, end] if self._bounded else [])], ">f8")
         if self._opening:
             yield 0, self._opening

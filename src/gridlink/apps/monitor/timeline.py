@@ -1,6 +1,5 @@
 """The report's timeline: what each component did as wall time passed, as text or as SVG."""
 
-import itertools
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from xml.etree import ElementTree
@@ -41,15 +40,17 @@ class Timeline(Struct):
 def timeline(samples: Sequence[Sample]) -> Timeline | None:
     """None if no component did anything between the samples."""
     lanes: dict[str, list[Stretch]] = {}
-    for name in dict.fromkeys(name for sample in samples for name in sample.components):
-        # A rank's timing may stand still during a long call: such samples join the next stretch.
-        own = [sample for sample in samples if name in sample.components]
-        changes = [next(alike) for _, alike in itertools.groupby(own, lambda s: s.components[name])]
-        for old, new in itertools.pairwise(changes):
-            if shares := _between(old.components[name], new.components[name]):
-                span = old.at - samples[0].at, new.at - samples[0].at
-                stretch = Stretch(*span, shares, new.components[name].time, new.cause)
-                lanes.setdefault(name, []).append(stretch)
+    last: dict[str, tuple[float, Reading]] = {}
+    for sample in samples:
+        at = sample.at - samples[0].at
+        for name, reading in sample.components.items():
+            since, before = last.setdefault(name, (at, reading))
+            # Timing may stand still during a long call. Such samples join the next stretch.
+            if reading.timing != before.timing:
+                last[name] = at, reading
+                if shares := _between(before, reading):
+                    stretch = Stretch(since, at, shares, reading.time, sample.cause)
+                    lanes.setdefault(name, []).append(stretch)
     if not lanes:
         return None
     return Timeline(samples[0].at, max(lane[-1].end for lane in lanes.values()), lanes)

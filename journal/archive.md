@@ -1,0 +1,36 @@
+# One dataset from many ranks, with no gatherer
+
+A day of the Halvard ocean is about 170 MB, and a 0.1° ocean's is 2 GB, so the archiver needs several
+ranks. Users want one file a day that xarray and CDO open as it is. A rank may be killed anywhere.
+
+## Options
+
+Only the last was built; the others were set aside on reasoning, not measurement.
+
+| Division | Why not |
+| --- | --- |
+| A file for each rank's band | xarray can combine bands of a rectilinear grid, but CDO needs `collgrid` first, and meshes have no coordinate to combine by |
+| A rank for each field, or each day | All ranks of a component make the same reads, so each would receive the whole of every read and discard most of it |
+| Parallel HDF5 or PnetCDF | They need MPI, and their collective calls make one killed rank everybody's failure |
+| Ranks take turns to open one file under a lock | It serialises the writing, and a kill in an HDF5 metadata update can spoil the other ranks' parts |
+| Disjoint writes into a file whose layout all can compute | Chosen |
+
+NetCDF's classic formats have a fixed layout. The library makes the header and coordinates in memory, as a
+file with no record, and its length is then the offset of the record. The header is the same for every
+day, since the date is data. So nobody has to create a file before the others may write, and there is no
+lock and no message. The cost is that files are not compressed.
+
+## What changed on the way
+
+- The first design renamed the draft when all marks were there. If the number of ranks changes between two
+  jobs, a late rank can make a new, partial draft beside the old marks, and a rename would put that over the
+  good file. A hard link cannot overwrite, and leaves the data with its marks until they are gone.
+- After a kill, the brokers cannot know whether the last read that returned was written. The archiver
+  therefore always asks for that read again, and every step of storing it can be repeated.
+- Monthly means could be made from the daily files, but those have no fractions, are rounded to the field's
+  dtype, and may have gone to tape. Each rank keeps float64 totals instead, with the time that they reach.
+- CDO 2.1 skipped a mesh's fields with levels, taking (level, cell) for (y, x). The attribute
+  `CDI_grid_type = "unstructured"` settles it.
+- The IOOS checker passes the rectilinear files with no remark. On real NEMO and MPAS grids it warns that some
+  centres lie outside the box of their corners: 85 land cells that are so in NEMO's own file, and one MPAS
+  cell. They are written as given.
