@@ -9,7 +9,7 @@ last level and time, and a disagreement is an error that names `variable` and `m
 But of a C grid's three, only the cells share a dimension with each of the others, so that case is
 deduced, and every other set of grids is refused.
 
-**Corners from centres.** The mean of four neighbouring unit vectors gives the sea area of MOM6, eORCA1
+**Corners from centres.** The mean of four neighbouring unit vectors gives the sea area of MOM6, NEMO 1°
 and ORCA2 to 1e-5 of what their own corners give; single cells are off by up to 50%, 1.5% and 11%. It
 gave 0.7156 of the sphere instead of 0.7019 for an ORCA2 map file whose land centres had been moved.
 A cell whose inferred middle misses its centre by a quarter of its diagonal is now refused unless

@@ -1,6 +1,5 @@
 """A netCDF file, read with suspicion: every failure is a ConfigError that names the file."""
 
-import difflib
 import math
 import os
 import re
@@ -14,6 +13,7 @@ import netCDF4
 import numpy as np
 from numpy.typing import NDArray
 
+from gridlink.config.document import suggestion
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.files import classic, hdf5
@@ -33,13 +33,6 @@ def listing(names: Iterable[str], most: int = 8) -> str:
     """Names for a message."""
     quoted = [f'"{name}"' for name in names]
     return ", ".join(quoted[:most]) + (", …" if len(quoted) > most else "")
-
-
-def suggestion(name: str, names: Iterable[str]) -> str:
-    """A sentence that offers the nearest of `names`, or else all of them."""
-    names = list(names)
-    near = difflib.get_close_matches(name, names, n=1)
-    return f'Did you mean "{near[0]}"?' if near else f"There are: {listing(names, 16) or 'none'}."
 
 
 class File:

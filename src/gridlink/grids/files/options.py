@@ -7,8 +7,8 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
+from gridlink.config.document import suggestion
 from gridlink.errors import ConfigError
-from gridlink.grids.files.netcdf import suggestion
 
 Format = Literal["scrip", "map", "esmf", "ugrid", "mpas", "fms", "oasis", "cf"]
 
