@@ -60,11 +60,13 @@ def _in_calendar(run: RunSpec, date: Any) -> Any:
         )
     if getattr(date, "tzinfo", None):
         date = date.astimezone(datetime.UTC)
-    clock = (getattr(date, part, 0) for part in ("hour", "minute", "second", "microsecond"))
+    clock: dict[str, Any] = {
+        part: getattr(date, part, 0) for part in ("hour", "minute", "second", "microsecond")
+    }
     if getattr(date, "nanosecond", 0):
         raise _not_whole(date)
     try:
-        return cftime.datetime(date.year, date.month, date.day, *clock, calendar=calendar)
+        return cftime.datetime(date.year, date.month, date.day, **clock, calendar=calendar)
     except ValueError:
         raise UsageError(f"{date} does not exist in the run's {run.calendar} calendar.") from None
 

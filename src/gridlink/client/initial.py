@@ -1,0 +1,36 @@
+"""Reads before an input's first window, answered from its `initial` file."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from gridlink.client.frame import Frame
+from gridlink.config.coupling import Coupling
+from gridlink.grids.grid import Grid
+
+
+def initial_frame(coupling: Coupling, grid: Grid, cells: ArrayLike | None, t: int) -> Frame:
+    """The file is on the consumer's grid. It has one record for all such reads, or one for each."""
+    from gridlink.client.stored_field import StoredField
+    from gridlink.grids.files.netcdf import open_file
+
+    index = np.atleast_1d(np.asarray(grid.index if cells is None else cells, np.int64))
+    absent = ~grid.mask[np.unravel_index(index, grid.shape)]
+    reads = coupling.first // coupling.input.every
+    fields: dict[str, Any] = {}
+    for name, read in coupling.input.fields.items():
+        spec = coupling.output.fields[read.source]
+        with open_file(coupling.input.initial) as file:
+            variable = read.source if name not in file and read.source in file else name
+            stored = StoredField(file, variable, spec, grid)
+            if stored.records not in (1, reads):
+                raise file.error(
+                    f'"{variable}" has {stored.records} records, but {coupling.key} has {reads} '
+                    "reads before its first window. Give one record, or one for each."
+                )
+        values = stored.read(t // coupling.input.every % stored.records, index)
+        values = np.where(absent, np.nan, values).astype(spec.dtype)
+        fields[name] = np.ma.MaskedArray(values, np.isnan(values))
+    fractions = {name: (~values.mask).astype(np.float64) for name, values in fields.items()}
+    return Frame(t, coupling.window(t), fields, fractions.__getitem__)
