@@ -59,10 +59,13 @@ class Drill:
             self.seeds.copy_disk(leader, f"old{leader}")
         else:
             self.spoil_disk(leader)
+        member = self.seeds.members()[leader]
         self.longest_gap, began = 0.0, time.monotonic()
         self.seeds.start(leader)
+        eventually(lambda: self.seeds.members().get(leader, member) != member)
+        yield "return, until it votes", time.monotonic() - began
         self.seeds.serving(leader)
-        yield "rejoining", time.monotonic() - began
+        yield "return, until it serves", time.monotonic() - began
         yield "stall, while one rejoins", self.longest_gap
 
     def freeze_leader(self):
@@ -81,7 +84,7 @@ class Drill:
         self.seeds.move()
         began = time.monotonic()
         self.seeds.start(0, 1, 2)
-        self.await_progress()
+        self.seeds.write("job", b"next")
         yield "cold start on new addresses", time.monotonic() - began
 
     def run(self, faults):

@@ -17,6 +17,7 @@ import pytest
 from gridlink.cluster.etcd_credentials import seed_login, write_credentials
 from gridlink.cluster.etcd_gateway import Gateway, Login
 from gridlink.cluster.etcd_member import EtcdMember, find_etcd, relay_addresses
+from gridlink.cluster.etcd_process import peer_url
 from gridlink.cluster.etcd_store import EtcdStore
 from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import ConfigError
@@ -146,7 +147,8 @@ class Seeds:
     def members(self):
         """Each voting member's ID, by its seed's index."""
         listed = eventually(lambda: self.gateway.call("cluster/member/list", {}))["members"]
-        return {int(m["name"][-1]): m["ID"] for m in listed if not m.get("isLearner")}
+        indices = {peer_url(index): index for index in range(3)}
+        return {indices[m["peerURLs"][0]]: m["ID"] for m in listed if not m.get("isLearner")}
 
     def leader(self):
         status = eventually(lambda: self.gateway.call("maintenance/status", {}).get("leader"))

@@ -29,6 +29,9 @@ CLIENT_SOCKET = "client:0"
 DIAL_TIMEOUT = 2.0
 SILENCE_TIMEOUT = 3
 
+_splices: set[asyncio.Future[tuple[None, None]]] = set()
+"""asyncio holds a task only weakly once one of its two connections has closed."""
+
 
 def peer_socket(index: int) -> str:
     """etcd wants a port even in a socket's name."""
@@ -126,4 +129,7 @@ async def _splice(one: Stream, other: Stream) -> None:
                 writer.write(chunk)
                 await writer.drain()
 
-    await asyncio.gather(copy(one[0], other[1]), copy(other[0], one[1]))
+    both = asyncio.gather(copy(one[0], other[1]), copy(other[0], one[1]))
+    _splices.add(both)
+    both.add_done_callback(_splices.discard)
+    await both
