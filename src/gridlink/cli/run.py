@@ -23,8 +23,13 @@ def command(
     restarts: Restarts = 5,
     quiet: Quiet = False,
     stop_before: Annotated[
-        str, typer.Option(help="Stop this long before the time limit.", rich_help_panel=SLURM)
-    ] = "3min",
+        str,
+        typer.Option(
+            help="Stop this long before the time limit.",
+            show_default="3min, or half of a short job",
+            rich_help_panel=SLURM,
+        ),
+    ] = "",
     port: Annotated[
         int,
         typer.Option(
@@ -52,7 +57,7 @@ def command(
 
     run = load(run_file)
     try:
-        margin = wall_duration(stop_before)
+        margin = wall_duration(stop_before) if stop_before else None
     except ValueError as error:
         raise typer.BadParameter(str(error), param_hint="--stop-before") from None
     if folder is None:

@@ -132,6 +132,8 @@ class Table:
 
     def number(self, key: str, default: int, least: int, most: int) -> int:
         value = self.values.get(key, default)
+        if isinstance(value, str) and re.fullmatch(r"[0-9]{1,18}", value.strip()):
+            value = int(value)
         if isinstance(value, bool) or not isinstance(value, int) or not least <= value <= most:
             self.fail(key, f"must be a whole number from {least} to {most}, not {shown(value)}.")
         return value

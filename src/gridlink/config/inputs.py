@@ -28,7 +28,7 @@ def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSp
     producer, output_name = _source(table, components)
     output = components[producer].outputs[output_name]
     fields = _fields(table, output)
-    return InputSpec(
+    spec = InputSpec(
         producer=producer,
         output=output_name,
         fields=fields,
@@ -47,6 +47,28 @@ def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSp
         initial=table.file("initial"),
         delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
     )
+    _refuse_clashes(table, spec)
+    return spec
+
+
+def _refuse_clashes(table: Table, spec: InputSpec) -> None:
+    fields = spec.fields
+    if spec.reduce in ("min", "max") and any(field.weight_by for field in fields.values()):
+        table.fail("reduce", f"weight_by has no meaning for a {spec.reduce}. Remove one of them.")
+    if spec.reduce in ("min", "max") and spec.vectors:
+        table.fail(
+            "vectors", f"a vector cannot be rotated after a {spec.reduce} of its components."
+        )
+    if spec.weights and any(field.method != "conservative" for field in fields.values()):
+        table.fail("weights", "a map file decides the method. Remove either it or method.")
+    conserving = {name for name, field in fields.items() if field.method.startswith("conservative")}
+    for key, used in {"strays": spec.strays != "drop", "areas": spec.areas != "geometry"}.items():
+        if used and spec.weights:
+            table.fail(key, "cannot change the weights of a map file. Remove either it or weights.")
+        if used and not conserving:
+            table.fail(key, "needs a field with a conservative method.")
+    if spec.budget and not conserving.difference(*spec.vectors):
+        table.fail("budget", "needs a field with a conservative method that is not in a vector.")
 
 
 def _source(table: Table, components: Mapping[str, ComponentSpec]) -> tuple[str, str]:

@@ -101,7 +101,7 @@ def date(value: object, calendar: str) -> str:
     import cftime
 
     match = re.fullmatch(
-        r"(\d{1,6})-(\d\d?)-(\d\d?)"
+        r"(\d{4,6})[-/](\d\d?)[-/](\d\d?)"
         r"(?:[ T](\d\d?):(\d\d)(?::(\d\d)(?:\.0+)?)?)? ?(?:Z|UTC|\+00:?00)?",
         str(value).strip(),
     )

@@ -21,13 +21,13 @@ _SYNONYMS = {
         "J": "joule",
         "W": "watt",
         "mol": "mole",
-        "hPa": "mb mbar millibar",
+        "hPa": "mbar millibar",
         "%": "percent",
         "psu": "psu",
     }.items()
     for synonym in synonyms.split()
 }
-_DERIVED = {"1": "", "N": "kg m s-2", "Pa": "N m-2", "J": "N m", "W": "J s-1"}
+_DERIVED = {"1": "", "mb": "hPa", "N": "kg m s-2", "Pa": "N m-2", "J": "N m", "W": "J s-1"}
 _FACTOR = re.compile(
     r"[\s.*·]*(?P<divide>/|per\s)?\s*"
     r"(?:(?P<number>\d+(?:\.\d+)?(?:e[-+]?\d+)?)|(?P<symbol>(?:[^\W\d]|[%°])+)|\((?P<group>[^()]+)\))"

@@ -1,7 +1,6 @@
 """Where a supervised run's brokers and ranks go."""
 
 import logging
-import math
 import time
 from abc import ABC, abstractmethod
 
@@ -18,9 +17,6 @@ MAX_DEATHS_A_MINUTE = 10
 
 
 class Site(ABC):
-    deadline = math.inf
-    """When, by `time.monotonic`, the run must begin to stop."""
-
     def __init__(self, run: RunSpec, folder: RunFolder) -> None:
         self.run = run
         self.folder = folder
@@ -36,6 +32,9 @@ class Site(ABC):
     @abstractmethod
     def watch(self) -> None:
         """Restart the brokers that crashed. It is called several times a second."""
+
+    def is_out_of_time(self) -> bool:
+        return False
 
     def is_over(self) -> bool:
         """Whether the brokers can stop, now that all the tasks here have finished."""

@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import time
+from contextlib import suppress
 
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError
@@ -27,7 +28,10 @@ from gridlink.wire.folder import Manifest, RunFolder
 
 log = logging.getLogger(__name__)
 
-_STEP = ("srun", "--mem=0", "--export=ALL")
+STOP_BEFORE = 180.0
+ASK_EVERY = 30.0
+
+_STEP = ("env", "--unset=SLURM_NTASKS_PER_NODE", "srun", "--mem=0", "--export=ALL")
 """With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
 
 
@@ -39,16 +43,22 @@ def in_allocation() -> bool:
 
 
 class Allocation(Site):
-    def __init__(self, run: RunSpec, folder: RunFolder, stop_before: float, port: int = 0) -> None:
+    def __init__(
+        self, run: RunSpec, folder: RunFolder, stop_before: float | None = None, port: int = 0
+    ) -> None:
         super().__init__(run, folder)
         job = os.environ["SLURM_JOB_ID"]
         self._nodes = _ask("scontrol", "show", "hostnames", os.environ["SLURM_JOB_NODELIST"])
         self._port = port or 20000 + int(job) % 10000  # below the kernel's ephemeral ports
         self._log = folder.log_file("srun.brokers")
-        time_left, cpus = _ask("squeue", "--noheader", f"--jobs={job}", "--format=%L %C")[:2]
-        self._cpus = int(cpus)
-        seconds = seconds_left(time_left)
-        self.deadline = time.monotonic() + max(seconds - stop_before, seconds / 2)
+        self._squeue = ("squeue", "--noheader", f"--jobs={job}")
+        self._cpus = int(_ask(*self._squeue, "--format=%C")[0])
+        seconds = self._ask_time_left()
+        self._stop_before = min(STOP_BEFORE, seconds / 2) if stop_before is None else stop_before
+        if self._stop_before >= seconds:
+            raise ConfigError(
+                f"The job has {seconds:.0f} s left, which is less than --stop-before."
+            )
 
     def tasks(self) -> list[Task]:
         threads = int(os.environ.get("SLURM_CPUS_PER_TASK", "1"))
@@ -91,6 +101,12 @@ class Allocation(Site):
         if self._srun.poll():
             self._check()
 
+    def is_out_of_time(self) -> bool:
+        if time.monotonic() - self._asked_at > ASK_EVERY:  # operators can move the limit
+            with suppress(GridlinkError):
+                self._ask_time_left()
+        return time.monotonic() > self._end - self._stop_before
+
     def stop(self, failed: bool) -> None:
         try:
             local.down(self.folder)
@@ -100,6 +116,12 @@ class Allocation(Site):
         finally:
             self._srun.terminate()
             self._srun.wait()
+
+    def _ask_time_left(self) -> float:
+        self._asked_at = time.monotonic()
+        seconds = seconds_left(_ask(*self._squeue, "--format=%L")[0])
+        self._end = self._asked_at + seconds
+        return seconds
 
     def _prepare_folder(self) -> list[str]:
         """Brokers are named by number, not by node, so the next job finds their data anywhere."""
@@ -117,7 +139,6 @@ class Allocation(Site):
         return local.broker_names(max(len(self._nodes), had, 3))
 
     def _start_brokers(self, count: int) -> "subprocess.Popen[bytes]":
-        per_node = -(-count // len(self._nodes))
         with open(open_log(self._log), "ab") as output:
             self._log_start = output.tell()
             return subprocess.Popen(
@@ -126,7 +147,6 @@ class Allocation(Site):
                     *("--overlap", "--overcommit", "--whole", "--distribution=cyclic"),
                     *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
                     *(f"--nodes={len(self._nodes)}", f"--ntasks={count}"),
-                    f"--ntasks-per-node={per_node}",
                     *(sys.executable, "-P", "-m", __name__, self.folder.path),
                 ],
                 stdin=subprocess.DEVNULL,

@@ -104,7 +104,7 @@ class _Supervisor:
             if self._signal:
                 log.warning("Stopping on %s.", signal.Signals(self._signal).name)
                 return 128 + self._signal
-            if time.monotonic() > self._site.deadline:
+            if self._site.is_out_of_time():
                 log.warning("Stopping near the wall-time limit. The next job can resume.")
                 return OUT_OF_TIME
             self._recover(crashes)

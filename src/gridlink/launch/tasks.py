@@ -69,7 +69,9 @@ class Life:
     def __init__(self, task: Task, folder: RunFolder, cwd: Path | None) -> None:
         self.task = task
         self.log = folder.log_file(f"{task.component}.{'all' if task.rank is None else task.rank}")
-        rank = {} if task.rank is None else {"GRIDLINK_RANK": str(task.rank)}
+        who = {"GRIDLINK_COMPONENT": task.component}
+        if task.rank is not None:
+            who["GRIDLINK_RANK"] = str(task.rank)
         with open(open_log(self.log), "ab") as output:
             self._start = self._echoed = output.tell()
             self._process = subprocess.Popen(
@@ -78,7 +80,7 @@ class Life:
                 stdout=output,
                 stderr=output,
                 cwd=cwd,
-                env={**environment(folder), **rank, **task.variables},
+                env={**environment(folder), **who, **task.variables},
                 start_new_session=True,
             )
         self._gone = False

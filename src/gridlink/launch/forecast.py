@@ -1,0 +1,88 @@
+"""The schedule that a run file would give, worked out in one process before anything runs.
+
+The models' decompositions are unknown, so each rank is given an equal run of unmasked cells.
+"""
+
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.errors import ConfigError
+from gridlink.grids.grid import Grid
+from gridlink.plan import planner
+from gridlink.plan.footprint import footprint, may_need
+from gridlink.plan.registration import Registration, grid_label, register
+from gridlink.plan.schedule import Intake
+from gridlink.plan.summary import summarize, worst_storage
+from gridlink.wire.plan_report import PlanReport
+
+
+class _Component:
+    def __init__(self, spec: ComponentSpec, homes: list[str]) -> None:
+        """`homes` has each rank's broker."""
+        grids = {name: Grid.from_file(g.file, **g.options) for name, g in spec.grids.items()}
+        runs = {n: np.array_split(np.flatnonzero(g.mask), spec.ranks) for n, g in grids.items()}
+        self.shards: dict[str, dict[int, Registration]] = {}
+        for rank, home in enumerate(homes):
+            cells = {name: each[rank] for name, each in runs.items()}
+            self.shards.setdefault(home, {})[rank] = register(spec, grids, cells, {})
+        self.footprints = {shard: footprint(spec, ranks) for shard, ranks in self.shards.items()}
+
+
+def forecast(run: RunSpec, count: int) -> PlanReport:
+    """Components that leave a grid to their program are left out, and so are their couplings."""
+    brokers = [f"b{index}" for index in range(count)]
+    total = sum(spec.ranks for spec in run.components.values())
+    homes = (brokers[place * count // total] for place in range(total))
+    components = {}
+    for name, spec in run.components.items():
+        mine = [next(homes) for _ in range(spec.ranks)]
+        if not _unnamed_grids(spec):
+            components[name] = _Component(spec, mine)
+    inputs = couplings(run.components)
+    if not any({c.producer, c.consumer} <= components.keys() for c in inputs.values()):
+        raise ConfigError(
+            "To plan before a run, the run file must name the grids at both ends of an input. "
+            + "".join(
+                f"{name} lacks {grid_label(grid)}. "
+                for name, spec in run.components.items()
+                for grid in _unnamed_grids(spec)
+            )
+            + "Or plan a live run, with --dir."
+        )
+    own = dict.fromkeys(brokers, 0)
+    for name, component in components.items():
+        readers = [coupling for coupling in inputs.values() if coupling.producer == name]
+        for shard, each in component.footprints.items():
+            own[shard] += worst_storage(run.components[name].outputs, each.piece_bytes, readers)
+    return PlanReport(
+        inputs={
+            key: summarize(coupling, _intakes(coupling, components))
+            if {coupling.producer, coupling.consumer} <= components.keys()
+            else None
+            for key, coupling in inputs.items()
+        },
+        storage={b: own[b] + max(own[other] for other in brokers if other != b) for b in brokers},
+    )
+
+
+def _unnamed_grids(spec: ComponentSpec) -> list[str]:
+    used = {each.grid for each in spec.outputs.values()} | {i.grid for i in spec.inputs.values()}
+    return sorted(used - spec.grids.keys())
+
+
+def _intakes(coupling: Coupling, components: Mapping[str, _Component]) -> Iterator[Intake]:
+    producer, consumer = components[coupling.producer], components[coupling.consumer]
+    for shard, targets in consumer.shards.items():
+        near = {
+            name: theirs
+            for name, theirs in producer.footprints.items()
+            if may_need(coupling, theirs, consumer.footprints[shard])
+        }
+        excerpts = {
+            name: planner.excerpt(coupling, query, producer.shards[name])
+            for name, query in planner.query(coupling, targets, near).items()
+        }
+        yield planner.build(coupling, targets, excerpts)

@@ -1,0 +1,74 @@
+#!/bin/bash
+# A real Slurm cluster of four nodes with four CPUs each, for as long as one command runs:
+#
+#     slurm_cluster.sh FOLDER COMMAND...
+#
+# Each node has its own host name, network, processes and /dev/shm. All of it lives in namespaces
+# that end with the command, and none of it can reach the machine's network. Needs root.
+set -euo pipefail
+if [ $$ != 1 ]; then
+    exec unshare --net --uts --mount --pid --fork --kill-child --mount-proc bash "$0" "$@"
+fi
+state=$1
+shift
+mkdir -p "$state"
+export SLURM_CONF=$state/slurm.conf PATH=$PATH:/usr/sbin:/sbin
+mount -t tmpfs tmpfs /run
+
+cat >"$SLURM_CONF" <<CONF
+ClusterName=test
+SlurmctldHost=login
+SlurmUser=root
+AuthInfo=socket=/run/munge.socket
+StateSaveLocation=/run/state
+SlurmdSpoolDir=/run/spool-%n
+SlurmdPidFile=/run/%n.pid
+SlurmdParameters=config_overrides
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+SchedulerParameters=batch_sched_delay=0,sched_interval=1
+NodeName=node[1-4] CPUs=4 RealMemory=4000
+PartitionName=all Nodes=ALL Default=YES
+CONF
+
+{
+    echo "127.0.0.1 localhost"
+    echo "10.77.0.100 login"
+    for n in 1 2 3 4; do echo "10.77.0.$n node$n"; done
+} >/run/hosts
+mount --bind /run/hosts /etc/hosts
+hostname login
+ip link set lo up
+ip link add switch type bridge
+ip address add 10.77.0.100/24 dev switch
+ip link set switch up
+
+(umask 077 && head -c 128 /dev/urandom >/run/munge.key)
+munged --force --key-file=/run/munge.key --socket=/run/munge.socket --pid-file=/run/munge.pid \
+    --seed-file=/run/munge.seed --log-file="$state/munge.log"
+slurmctld -D >"$state/slurmctld.log" 2>&1 &
+
+for n in 1 2 3 4; do
+    ip netns add node$n
+    ip link add port$n type veth peer name eth0 netns node$n
+    ip link set port$n master switch up
+    ip -n node$n address add 10.77.0.$n/24 dev eth0
+    ip -n node$n link set eth0 up
+    ip -n node$n link set lo up
+    nsenter --net=/run/netns/node$n unshare --uts --pid --fork --mount-proc bash -c \
+        "hostname node$n; mount -t tmpfs tmpfs /dev/shm; slurmd -D & wait" \
+        >"$state/node$n.log" 2>&1 &
+done
+
+until [ "$(sinfo --noheader --states=idle --format='%D %t' 2>/dev/null)" = "4 idle" ]; do
+    if ((SECONDS > 90)); then
+        tail "$state"/*.log
+        exit 1
+    fi
+    sleep 0.2
+done
+"$@" &
+wait $!

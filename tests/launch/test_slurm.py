@@ -1,0 +1,76 @@
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from gridlink.launch.slurm import seconds_left
+from tests.harness import REPOSITORY, wait_until
+from tests.launch.runs import EVERY_STEP, coupled, reads
+
+CLUSTER = Path(__file__).with_name("slurm_cluster.sh")
+
+
+def test_squeue_times():
+    times = ["4:59", "1:00:00", "2-00:00:01", "UNLIMITED"]
+    assert list(map(seconds_left, times)) == [299, 3600, 172801, float("inf")]
+
+
+@pytest.fixture
+def submit():
+    """Runs the example's batch script on a cluster of its own, until the queue is empty."""
+    if not all(map(shutil.which, ["slurmctld", "munged", "ip"])):
+        pytest.skip("needs Debian's slurm-wlm, munge and iproute2")
+    if subprocess.run(["unshare", "--net", "--mount", "--pid", "--fork", "true"]).returncode:
+        pytest.skip("needs the right to make namespaces")
+
+    def start(run, *options, steer=""):
+        script = (REPOSITORY / "examples/slurm/chain.sbatch").read_text()
+        for key, value in {"nodes": 3, "ntasks-per-node": 4, "time": "10:00"}.items():
+            script = re.sub(rf"--{key}=.*", f"--{key}={value}", script)
+        (run.path / "chain.sbatch").write_text(script)
+        session = f"""
+            PATH={Path(sys.executable).parent}:$PATH
+            sbatch chain.sbatch run.toml run {" ".join(options)}
+            {steer}
+            while squeue --noheader | grep -q .; do sleep 0.2; done
+        """
+        return run.start([CLUSTER, run.path / "slurm", "bash", "-c", session])
+
+    return start
+
+
+def test_a_job_survives_a_crashed_rank_and_a_killed_broker(start_run, submit):
+    run = start_run(coupled(checkpoints=True, ranks=5), up=False)
+    (run.path / "crash-ocean-3-5").touch()
+    (run.path / "hold-atmosphere-9").touch()
+    cluster = submit(run)
+    wait_until(lambda: (run.path / "atmosphere.0.held").exists() or not cluster.alive)
+    assert sorted(card.machine for card in run.folder.cards()) == ["node1", "node2", "node3"]
+    run.kill_broker("b0")
+    (run.path / "hold-atmosphere-9").unlink()
+    cluster.result()
+    output = (run.path / "slurm-1.out").read_text()
+    assert "Restarting it (1 of 5)" in output
+    assert "All components finished" in output
+    assert all(reads(run, "atmosphere", rank) == EVERY_STEP for rank in range(5))
+
+
+def test_a_job_stops_near_its_limit_and_the_next_resumes_on_other_nodes(start_run, submit):
+    run = start_run(coupled(checkpoints=True, ranks=3), up=False)
+    (run.path / "hold-ocean-6").touch()
+    steer = """
+        until [ -e atmosphere.2.reads ] && grep -qx 5 atmosphere.2.reads; do sleep 0.1; done
+        until [ $(ls ocean.*.held | wc -l) = 3 ]; do sleep 0.1; done
+        scontrol update nodename=node1 state=drain reason=test
+        scontrol update jobid=1 timelimit=3:00
+        until [ -e run/stopped ]; do sleep 0.1; done
+        rm hold-ocean-6
+    """
+    submit(run, steer=steer).result()
+    assert "Stopping near the wall-time limit" in (run.path / "slurm-1.out").read_text()
+    assert "ocean 0 begins at 4" in (run.path / "slurm-2.out").read_text()
+    assert sorted(card.machine for card in run.folder.cards()) == ["node2", "node3", "node4"]
+    assert reads(run, "ocean") == [*range(6), *range(4, 12)]
