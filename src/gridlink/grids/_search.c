@@ -9,23 +9,49 @@ static inline int meet(const Box *a, const Box *b) {
            (b->low.y <= a->high.y) & (a->low.z <= b->high.z) & (b->low.z <= a->high.z);
 }
 
-/* Pairs of (query, leaf) whose boxes meet. Node i of the tree has children 2i and 2i + 1. */
+static inline double extent(const Box *b) { return dot(sub(b->high, b->low), (Vec){1, 1, 1}); }
+
+/* Neighbours in a grid's order are usually neighbours in space, so they go down together. */
+#define TOGETHER 16
+
+/* Notes (query, leaf) for the boxes that meet. Node i of the tree has children 2i and 2i + 1. */
+static void visit(const Box *tree, int64_t leaves, const Box *queries, int64_t first, int64_t end,
+                  List *pairs) {
+    Box all = queries[first];
+    double largest = 0;
+    for (const Box *q = queries + first; q < queries + end; q++) {
+        all.low = (Vec){lesser(all.low.x, q->low.x), lesser(all.low.y, q->low.y),
+                        lesser(all.low.z, q->low.z)};
+        all.high = (Vec){greater(all.high.x, q->high.x), greater(all.high.y, q->high.y),
+                         greater(all.high.z, q->high.z)};
+        largest = greater(largest, extent(q));
+    }
+    if (end - first > 1 && !(extent(&all) <= largest * (end - first))) {
+        visit(tree, leaves, queries, first, (first + end) / 2, pairs);
+        visit(tree, leaves, queries, (first + end) / 2, end, pairs);
+        return;
+    }
+    int64_t stack[128];
+    stack[0] = 1;
+    for (int depth = 1; depth;) {
+        int64_t node = stack[--depth];
+        if (!meet(tree + node, &all)) continue;
+        if (node < leaves) stack[depth++] = 2 * node + 1, stack[depth++] = 2 * node;
+        else for (int64_t q = first; q < end; q++)
+            if (meet(tree + node, queries + q))
+                append(pairs, (int64_t[]){q, node - leaves}, 2 * sizeof(int64_t));
+    }
+}
+
 static PyObject *descend(PyObject *self, PyObject *args) {
     Py_buffer b[2];
     if (!PyArg_ParseTuple(args, "y*y*", b, b + 1)) return NULL;
     const Box *tree = b[0].buf, *queries = b[1].buf;
-    int64_t leaves = COUNT(b[0], Box) / 2;
+    int64_t leaves = COUNT(b[0], Box) / 2, count = COUNT(b[1], Box);
     List pairs = {0};
     Py_BEGIN_ALLOW_THREADS
-    for (int64_t q = 0; leaves && q < COUNT(b[1], Box); q++) {
-        int64_t stack[128] = {1};
-        for (int depth = 1; depth;) {
-            int64_t node = stack[--depth];
-            if (!meet(tree + node, queries + q)) continue;
-            if (node >= leaves) append(&pairs, (int64_t[]){q, node - leaves}, 2 * sizeof(int64_t));
-            else stack[depth++] = 2 * node + 1, stack[depth++] = 2 * node;
-        }
-    }
+    for (int64_t q = 0; leaves && q < count; q += TOGETHER)
+        visit(tree, leaves, queries, q, q + TOGETHER < count ? q + TOGETHER : count, &pairs);
     Py_END_ALLOW_THREADS
     return as_bytes(&pairs, finish(1, b, 2));
 }

@@ -46,14 +46,20 @@ static inline Vec after(const Polygon *p, int i) { return p->at[i + 1 < p->n ? i
 static inline double angle(double y, double x) {
     if (!(fabs(y) < 0.02 * x)) return atan2(y, x);
     double t = y / x, s = t * t;
-    return t - t * s * (1. / 3 - s * (1. / 5 - s * (1. / 7 - s / 9)));
+    return t - t * s * (1. / 3 - s * (1. / 5 - s * (1. / 7 - s * (1. / 9))));
 }
 
 /* (cos, sin, 0). Exact at multiples of 90 degrees, and the same after any number of turns. */
 static inline Vec turn(double degrees) {
     if (!(fabs(degrees) < 1e9)) return (Vec){NAN, NAN, 0};
-    int64_t quarters = (int64_t)(degrees / 90 + (0x1p30 + 0.5)) - (1 << 30);
-    double rest = (degrees - 90. * quarters) * RADIAN, c = cos(rest), s = sin(rest);
+    int64_t quarters = (int64_t)(degrees * (1. / 90) + (0x1p30 + 0.5)) - (1 << 30);
+    double x = (degrees - 90. * quarters) * RADIAN, u = x * x, v = u * u;
+    /* Taylor's series reach full precision within 45 degrees, several times faster than libm. */
+    double odd = (1. / 120 - u * (1. / 5040)) + v * (1. / 362880 - u * (1. / 39916800)) +
+                 v * v * (1. / 6227020800 - u * (1. / 1307674368000) + v * (1. / 355687428096000));
+    double even = (1. / 24 - u * (1. / 720)) + v * (1. / 40320 - u * (1. / 3628800)) +
+                  v * v * (1. / 479001600 - u * (1. / 87178291200) + v * (1. / 20922789888000));
+    double s = x + x * (v * odd - u * (1. / 6)), c = 1 + (v * even - u / 2);
     switch (quarters & 3) {
     case 0: return (Vec){c, s, 0};
     case 1: return (Vec){-s, c, 0};
@@ -92,8 +98,10 @@ static inline int is_sliver(double area, double perimeter) {
 /* An edge's share of the integral of position over the region on its left, by Stokes' theorem. */
 static inline Vec edge_moment(Vec a, Vec b) {
     Vec n = normal(a, b);
-    double sine = norm(n);
-    return sine > 0 ? scale(n, angle(sine, dot(a, b)) / sine / 2) : n;
+    double s = dot(n, n), cosine = dot(a, b);
+    if (s < 4e-4 && cosine > 0) /* the series of arcsin(sine) / sine / 2 */
+        return scale(n, 0.5 + s * (1. / 12 + s * (3. / 80 + s * (5. / 224 + s * (35. / 2304)))));
+    return scale(n, atan2(sqrt(s), cosine) / sqrt(s) / 2);
 }
 
 /* The integral of position. For a tiny polygon the edges' shares cancel, but it is flat enough. */
@@ -109,14 +117,14 @@ static inline Vec moment_of(const Polygon *p) {
     return sum;
 }
 
+static inline int is_same(Vec a, Vec b) { return dot(sub(a, b), sub(a, b)) < 1e-28; }
+
 /* Takes each corner once and anticlockwise, and returns the area. */
 static inline double load(Polygon *p, const Vec *corners, int count) {
     p->n = 0;
-    for (int i = 0; i < count; i++) {
-        Vec step = sub(corners[i], p->n ? p->at[p->n - 1] : (Vec){0, 0, 0});
-        if (!(dot(step, step) < 1e-28)) p->at[p->n++] = corners[i];
-    }
-    while (p->n > 1 && norm(sub(p->at[p->n - 1], p->at[0])) < 1e-14) p->n--;
+    for (int i = 0; i < count; i++)
+        if (!p->n || !is_same(corners[i], p->at[p->n - 1])) p->at[p->n++] = corners[i];
+    while (p->n > 1 && is_same(p->at[p->n - 1], p->at[0])) p->n--;
     double area = area_of(p);
     if (!(area < 0)) return area;
     for (int i = 1, j = p->n - 1; i < j; i++, j--) {

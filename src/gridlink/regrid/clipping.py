@@ -72,8 +72,7 @@ def _against_polygons(source: Cells, target: Cells, moments: bool) -> Callable[[
         corners = _corners(many, batch)
         asked, met = tree.meeting(enclose(corners))
         if by_source:
-            order = np.argsort(met, kind="stable")  # so that each window is prepared once
-            sides = (corners, corners.shape[1], known, known.shape[1], asked[order], met[order])
+            sides = (corners, corners.shape[1], known, known.shape[1], asked, met)
         else:
             sides = (known, known.shape[1], corners, corners.shape[1], met, asked)
         records = _records(_clip.polygons(*sides, moments), moments)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridlink.grids import polygons
-from gridlink.grids.arrays import Floats, Ints, distinct, dot, locate, unit
+from gridlink.grids.arrays import Bools, Floats, Ints, distinct, dot, locate, unit
 from gridlink.grids.cells import Cells
 from gridlink.grids.files.netcdf import File, open_file
 from gridlink.regrid.rows import Rows, collect
@@ -67,10 +67,11 @@ def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints
     if file.shape(name)[:1] == (0,):
         return target.index[:0], target.index[:0], np.zeros(0)
     weight = _first_order(file, name)
-    row = _addresses(file, side.address, len(weight), math.prod(target.shape))
-    column = _addresses(file, _side(file, "source").address, len(weight), sources)
+    used = weight != 0  # OASIS fills unused links with address 0
+    weight = weight[used]
+    row = _addresses(file, side.address, used, math.prod(target.shape))
+    column = _addresses(file, _side(file, "source").address, used, sources)
     place, wanted = locate(target.index[target.mask], row)
-    wanted &= weight != 0
     weight = weight[wanted] * _rescaling(file, side, math.prod(target.shape))[row[wanted]]
     if not np.isfinite(weight).all():
         cell = row[wanted][~np.isfinite(weight)][0]
@@ -92,11 +93,12 @@ def _first_order(file: File, name: str) -> Floats:
     return weight
 
 
-def _addresses(file: File, name: str, links: int, cells: float) -> Ints:
+def _addresses(file: File, name: str, used: Bools, cells: float) -> Ints:
     address = file.integers(name)
-    if address.shape != (links,):
-        raise file.error(f'"{name}" has shape {address.shape}, but there are {links} weights.')
-    if address.min() < 1 or address.max() > cells:
+    if address.shape != used.shape:
+        raise file.error(f'"{name}" has shape {address.shape}, but there are {len(used)} weights.')
+    address = address[used]
+    if len(address) and (address.min() < 1 or address.max() > cells):
         raise file.error(
             f'"{name}" runs from {address.min()} to {address.max()}, but must count the cells of '
             f"the grid from 1. {_REMAKE}"
