@@ -5,6 +5,7 @@ import numpy as np
 from gridlink.client.frame import Finisher
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
+from gridlink.grids.grid import Grid
 from gridlink.plan import planner
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.footprint import footprint, is_sound, may_need
@@ -140,3 +141,24 @@ def bits(read):
         name: (values.filled(0).tobytes(), values.mask.tobytes(), fractions.tobytes())
         for name, (values, fractions) in read.items()
     }
+
+
+def globe(columns, rows, mask=None, **extras):
+    edges = np.linspace(0, 360, columns + 1), np.linspace(-90, 90, rows + 1)
+    return Grid.rectilinear(*edges, mask, **extras)
+
+
+def tripolar_corners(columns=24, rows=12):
+    """Regular south of 45°N; north of it, rows close onto a fold between two grid poles."""
+    lon, lat = np.meshgrid(np.linspace(0, 360, columns + 1), np.linspace(-75, 90, rows + 1))
+    join = lat[lat <= 50].max()
+    squeeze = np.clip((90 - lat) / (90 - join), 0, 1)
+    x, y = np.cos(np.radians(lon)), np.sin(np.radians(lon)) * squeeze
+    cap = lat > join
+    lon = np.where(cap, np.degrees(np.arctan2(y, x)), lon)
+    lat = np.where(cap, 90 - (90 - join) * np.hypot(x, y), lat)
+    return [np.stack([v[:-1, :-1], v[:-1, 1:], v[1:, 1:], v[1:, :-1]], -1) for v in (lon, lat)]
+
+
+def tripolar(mask=None, **extras):
+    return Grid.polygons(*tripolar_corners(), mask, **extras)

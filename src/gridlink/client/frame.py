@@ -46,6 +46,7 @@ class Frame(Mapping[str, Field]):
         fields: dict[str, Field],
         fraction: Callable[[str], Floats],
         budgets: Mapping[str, Budget] | None = None,
+        specs: Mapping[str, FieldSpec] | None = None,
     ) -> None:
         self.time = time
         self.window = window
@@ -53,6 +54,7 @@ class Frame(Mapping[str, Field]):
         self._fields = fields
         self._fraction = fraction
         self._budgets = budgets or {}
+        self._specs = specs
 
     def __getitem__(self, name: str) -> Field:
         try:
@@ -71,7 +73,8 @@ class Frame(Mapping[str, Field]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         fractions = {name: self.fraction(name) for name in self}
-        return Frame, (self.time, self.window, self._fields, fractions.__getitem__, self._budgets)
+        rest = fractions.__getitem__, self._budgets, self._specs
+        return Frame, (self.time, self.window, self._fields, *rest)
 
     def fraction(self, name: str) -> Floats:
         """The valid share of each cell's area and window; 0 where the cell is missing."""
@@ -91,7 +94,7 @@ class Frame(Mapping[str, Field]):
     def to_xarray(self) -> "xarray.Dataset":
         from gridlink.client.conversions import to_xarray
 
-        return to_xarray(self)
+        return to_xarray(self, self._specs)
 
 
 class _Bare(np.ndarray[Any, np.dtype[Any]]):
@@ -244,6 +247,9 @@ class Finisher:
             for name in each.planes
             if not each.strand.budget
         }
+        self._specs = {
+            name: self._finishers[k].strand.fields[name] for name, k in self._strand_of.items()
+        }
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
 
     def finish(self, t: int, delivery: Buffer, out: Out | None = None) -> Frame:
@@ -265,7 +271,7 @@ class Finisher:
         for name, array in out.items():
             if name not in self._strand_of:
                 raise UsageError(f'out has "{name}", but the fields are {list(self._no_fields)}.')
-            spec = self._spec(name)
+            spec = self._specs[name]
             shape = field_shape(spec, self._cells)
             if not (
                 isinstance(array, np.ndarray)
@@ -278,9 +284,6 @@ class Finisher:
                     f'out["{name}"] must be a writable {spec.dtype} array of shape {shape}, '
                     f"but is {found}."
                 )
-
-    def _spec(self, name: str) -> FieldSpec:
-        return self._finishers[self._strand_of[name]].strand.fields[name]
 
     def _frame(
         self, t: int, sizes: list[tuple[int, ...]], inboxes: list[list[Buffer]], out: Out | None
@@ -301,7 +304,7 @@ class Finisher:
             sent = finisher.totals(size, inbox)
             for name, planes in finisher.planes.items():
                 budgets[name] = self._budget(name, sent[planes], fields[name], fraction(name))
-        return Frame(t, self._coupling.window(t), fields, fraction, budgets)
+        return Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)
 
     @np.errstate(invalid="ignore")
     def _budget(self, name: str, sent: Floats, field: Field, fraction: Floats) -> Budget:
@@ -310,6 +313,6 @@ class Finisher:
         area = self._areas.reshape(self._cells) * (1 if by_cell else fraction)
         amounts = np.where((area != 0) & ~field.mask, field.data * area, 0)
         received = amounts.reshape(len(sent), len(self._areas)).sum(axis=1)
-        if self._spec(name).levels:
+        if self._specs[name].levels:
             return Budget(sent, received)
         return Budget(float(sent[0]), float(received[0]))

@@ -38,7 +38,7 @@ def build(
 ) -> Intake:
     shares = target_shares(coupling, targets)
     target = Cells.merge([share.cells for share in shares.values()])
-    if not any(len(each.cells) for each in excerpts.values()):
+    if not excerpts:
         parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
         return Intake(False, {}, parts, int(target.mask.sum()))
     sources = Sources(coupling, excerpts)

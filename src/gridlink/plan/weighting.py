@@ -81,6 +81,9 @@ def _with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells) -> Rows
     loose = 1 - weights("conservative", near, source).sums()
     strays = source.take(loose > _STRAY)
     lost = loose[loose > _STRAY] * strays.area()
+    if rows.offsets is not None:  # With no slope, the parts of such a cell add up to its whole.
+        level = locate(strays.index, rows.sources)[1]
+        rows = structs.replace(rows, offsets=np.where(level[:, None], 0, rows.offsets))
     # Copies of a repeated target cell share its place, so all get what the first one gets.
     own = np.flatnonzero(target.mask)
     first_copy = closest(target.take(own), whole)[0]

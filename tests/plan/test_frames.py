@@ -1,0 +1,129 @@
+"""Frames are ordinary, independent masked arrays, however cheaply they are made."""
+
+import copy
+import pickle
+
+import numpy as np
+import pytest
+
+from gridlink.config.spec import FieldSpec
+from gridlink.errors import UsageError
+from gridlink.plan.packing import Packer
+from tests.plan.exchange import Exchange, couple, globe
+
+FIELDS = {"b": FieldSpec(dtype="float32"), "a": FieldSpec(), "c": FieldSpec(levels=2)}
+CELLS = np.arange(15).reshape(3, 5)
+
+
+@pytest.fixture
+def get():
+    """Gets a frame of fields that equal `value`, with cell 0 masked and cell 1 of "a" invalid."""
+    coupling, grid = couple(FIELDS, delivery="direct"), globe(5, 3, CELLS > 0)
+    exchange = Exchange(coupling, grid, grid, None, [CELLS])
+    packer = Packer(coupling, exchange.intakes["s0"].parts[0].lanes[0])
+
+    def get(value, out=None):
+        flat = np.full(15, float(value))
+        put = {
+            "a": np.ma.MaskedArray(flat, CELLS.ravel() == 1),
+            "b": flat,
+            "c": np.stack([flat] * 2),
+        }
+        packet = packer.pack({0: exchange.piece(0, put)}).copy()
+        frame = exchange.finishers[0].finish_packets(0, [packet], out)
+        packet[:] = 0
+        return frame
+
+    return get
+
+
+def test_a_field_is_indistinguishable_from_one_that_numpy_made(get):
+    field = get(2)["a"]
+    made = np.ma.MaskedArray(np.full((3, 5), 2.0), CELLS < 2)
+    assert type(field) is np.ma.MaskedArray and vars(field).keys() == vars(made).keys()
+    for use in (repr, np.mean, lambda a: repr(a * a[::-1]), lambda a: a.filled().tolist()):
+        assert use(field) == use(made)
+
+
+def test_changing_one_field_changes_no_other_now_or_later(get):
+    frame = get(2)
+    frame["b"][1, 1] = np.ma.masked
+    frame["b"][0, 0] = frame["b"].fill_value = 9
+    frame.fraction("b")[:] = 7
+    assert frame["b"].count() == 14 and frame["b"][0, 0] == 9
+    assert frame["c"].mask.tolist() == [(CELLS == 0).tolist()] * 2
+    del frame
+    again = get(3)
+    assert again["b"].filled().ravel().tolist() == [np.float32(1e20), *[3] * 14]
+    assert np.isnan(again["b"].data[0, 0]) and again.fraction("b").max() == 1
+
+
+@pytest.mark.parametrize(
+    "keep",
+    [
+        lambda frame: frame["a"],
+        lambda frame: frame["c"].data[1, 2:],
+        lambda frame: np.asarray(frame["b"]),
+        lambda frame: memoryview(frame["b"].data),
+    ],
+)
+def test_whatever_is_kept_of_a_frame_outlives_later_reads(get, keep):
+    kept = [keep(get(step)) for step in range(8)]
+    assert [np.asarray(each)[-1, -1] for each in kept] == list(range(8))
+
+
+def test_the_memory_of_a_dropped_frame_is_used_again(get):
+    addresses, clutter = set(), []
+    for step in range(20):
+        frame = get(step)
+        addresses.add(frame["a"].ctypes.data)
+        clutter.append(np.empty_like(frame["a"].base.base))
+    assert len(addresses) == 2
+
+
+def test_a_frame_can_be_copied_and_pickled_in_the_inputs_order(get):
+    frame = get(4)
+    for twin in (copy.deepcopy(frame), pickle.loads(pickle.dumps(frame))):
+        assert list(twin) == list(FIELDS) and twin.window == (0, 0)
+        assert twin["a"].tolist() == frame["a"].tolist()
+        assert twin.fraction("a").tolist() == (CELLS > 1).tolist()
+
+
+@pytest.mark.parametrize(
+    "out",
+    [
+        {"a": np.zeros((3, 5)), "b": np.zeros((3, 5), "f4"), "c": np.zeros((2, 3, 5))},
+        {"a": np.zeros((5, 3)).T, "b": np.zeros((3, 5), "f4"), "c": np.zeros((2, 3, 5))},
+        {"a": np.ma.zeros((3, 5))},
+    ],
+    ids=["contiguous", "strided", "one masked"],
+)
+def test_out_is_filled_and_the_frame_shows_it(get, out):
+    frame, usual = get(5, out), get(5)
+    for name in FIELDS:
+        assert frame[name].tolist() == usual[name].tolist()
+    for name, array in out.items():
+        assert np.shares_memory(frame[name], array)
+        np.testing.assert_array_equal(np.asarray(array), usual[name].data)
+        assert not np.ma.isMaskedArray(array) or array.count() == 13
+
+
+@pytest.mark.parametrize(
+    ("out", "message"),
+    [
+        ({"a": np.zeros((5, 3))}, r"shape \(3, 5\), but is float64 \(5, 3\)"),
+        ({"b": np.zeros((3, 5))}, "writable float32 array"),
+        ({"a": np.broadcast_to(0.0, (3, 5))}, "writable"),
+        ({"z": np.zeros((3, 5))}, 'out has "z"'),
+    ],
+)
+def test_an_unfit_out_is_refused(get, out, message):
+    with pytest.raises(UsageError, match=message):
+        get(1, out)
+
+
+def test_asking_for_what_a_frame_lacks_says_what_it_has(get):
+    with pytest.raises(KeyError, match=r"only \['b', 'a', 'c'\]"):
+        get(1).fraction("z")
+    with pytest.raises(UsageError, match="budget = true"):
+        get(1).budget("a")
