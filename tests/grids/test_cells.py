@@ -62,6 +62,13 @@ def test_a_tripolar_grids_halo_and_fold_count_once():
     np.testing.assert_array_equal(counted.index, grid.index[:8, :16].ravel())
 
 
+def test_every_repeat_in_a_large_grid_is_found():
+    grid = shapes.rotated(200)
+    noise = np.random.default_rng(0).uniform(-1e-6, 1e-6, grid.lon.shape)
+    twice = Grid.polygons(np.vstack([grid.lon, grid.lon + 360 + noise]), np.vstack([grid.lat] * 2))
+    np.testing.assert_array_equal(twice.cells().repeats(), twice.index >= grid.size)
+
+
 def test_axes_turn_with_the_grids_angle():
     grid = Grid.rectilinear([-1, 1, 179], [-1, 1], angle=[0, 90])
     expected = [[[0, 1, 0], [0, 0, 1]], [[0, 0, 1], [1, 0, 0]]]

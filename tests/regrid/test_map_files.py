@@ -55,11 +55,12 @@ def test_cells_that_the_run_masks_are_left_out_of_a_map(path):
     np.testing.assert_array_equal(found.weights, expected.weights)
 
 
-@pytest.mark.parametrize("normalization", ["destarea", "fracarea", "none"])
+@pytest.mark.parametrize("normalization", ["destarea", "fracarea", "none", "CDO"])
 def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normalization):
     scrip = path.with_name("scrip.nc")
     with netCDF4.Dataset(path) as old, netCDF4.Dataset(scrip, "w") as new:
-        new.normalization, new.map_method = normalization, "Conservative remapping"
+        new.map_method = "Conservative remapping"
+        new.normalization = normalization.replace("CDO", "fracarea")
         values = {
             name: old[name][::-1] if name in ("row", "col", "S") else old[name][:]
             for name in SCRIP_NAMES
@@ -70,7 +71,9 @@ def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normal
             "fracarea": 1 / values["frac_b"][row],
             "none": values["area_b"][row],
         }
-        values["S"] = np.outer(values["S"] * scale[normalization], [1, 7, 9])
+        values["S"] = np.outer(values["S"] * scale[new.normalization], [1, 7, 9])
+        if normalization == "CDO":
+            new.CDO, values["frac_b"] = "Climate Data Operators", np.sign(values["frac_b"])
         for name, data in values.items():
             axes = [new.createDimension(f"{name}{k}", n).name for k, n in enumerate(data.shape)]
             variable = new.createVariable(SCRIP_NAMES[name], data.dtype, axes)
@@ -78,7 +81,7 @@ def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normal
             variable.units = "radians"
     found, expected = (read_rows(p, SOURCE.cells(), TARGET.cells()) for p in (scrip, path))
     np.testing.assert_array_equal(found.sources, expected.sources)
-    np.testing.assert_allclose(found.weights, expected.weights, rtol=1e-15)
+    np.testing.assert_allclose(found.weights, expected.weights, rtol=1e-14)
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ import numpy as np
 
 from gridlink.grids import _search
 from gridlink.grids.arrays import Floats, Ints, dot
+from gridlink.grids.batches import for_each
 
 _SLACK = 1e-12
 
@@ -51,6 +52,19 @@ def _morton(points: Floats) -> Ints:
 
 def coinciding(points: Floats, tolerance: Floats) -> Ints:
     """For each unit vector, the place of the first that is within the tolerances of both."""
-    first = np.empty(len(points), np.int64)
-    _search.coincide(np.ascontiguousarray(points), np.ascontiguousarray(tolerance), first)
+    first = np.arange(len(points))
+    along, margin = np.ascontiguousarray(points[:, 0]), 4 * tolerance.max(initial=0)
+    cuts = np.linspace(along.min(initial=1), along.max(initial=-1), 2 + min(len(points) >> 16, 15))
+    cuts[0], cuts[-1] = -np.inf, np.inf
+
+    def match(slab: int) -> None:
+        low, high = cuts[slab : slab + 2]
+        near = np.flatnonzero((low - margin <= along) & (along < high + margin))
+        found = np.empty_like(near)
+        _search.coincide(points.take(near, axis=0), tolerance[near], found)
+        later = np.flatnonzero(found < np.arange(len(near)))
+        later = later[(low <= along[near[later]]) & (along[near[later]] < high)]
+        first[near[later]] = near[found[later]]
+
+    for_each(match, range(len(cuts) - 1))
     return first

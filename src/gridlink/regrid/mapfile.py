@@ -8,10 +8,11 @@ from typing import NamedTuple
 import numpy as np
 
 from gridlink.grids import polygons
-from gridlink.grids.arrays import Bools, Floats, Ints, distinct, dot, locate, unit
+from gridlink.grids.arrays import Bools, Floats, Ints, distinct, dot, locate, sums, unit
 from gridlink.grids.cells import Cells
 from gridlink.grids.files.netcdf import File, open_file
 from gridlink.regrid.rows import Rows, collect
+from gridlink.regrid.weights import weights
 
 _ASTRAY = 0.25
 """A centre that is further from the grid's than this share of the cell's diameter is another's."""
@@ -56,8 +57,21 @@ def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Row
         _check_grid(file, _side(file, "target"), target)
         _check_grid(file, _side(file, "source"), source)
         cell, index, weight = _entries(file, target, math.prod(source.shape))
+        lacks_fractions = _normalization(file) == "fracarea" and bool(file.text(None, "CDO"))
     exists = locate(source.index[source.mask], index)[1]
-    return collect(len(target), cell[exists], index[exists], weight[exists])
+    rows = collect(len(target), cell[exists], index[exists], weight[exists])
+    return _with_true_fractions(rows, source, target) if lacks_fractions else rows
+
+
+def _with_true_fractions(rows: Rows, source: Cells, target: Cells) -> Rows:
+    """CDO scales each row to 1 and states 1 as its fraction, so a flux would grow at coasts."""
+    true, size = weights("conservative", source, target), math.prod(source.shape)
+    cell, true_cell = rows.targets(), true.targets()
+    linked = locate(cell * size + rows.sources, true_cell * size + true.sources)[1]
+    fraction = sums(true_cell, true.weights * linked, len(rows))
+    weight = rows.weights * (fraction[cell] / rows.sums()[cell])
+    real = weight != 0
+    return collect(len(rows), cell[real], rows.sources[real], weight[real])
 
 
 def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints, Ints, Floats]:
@@ -106,14 +120,18 @@ def _addresses(file: File, name: str, used: Bools, cells: float) -> Ints:
     return address - 1
 
 
+def _normalization(file: File) -> str:
+    """Maps of other methods state one too, but it means nothing."""
+    conservative = "conserv" in file.text(None, "map_method").lower()
+    return file.text(None, "normalization").lower() if conservative else ""
+
+
 def _rescaling(file: File, side: _Side, cells: int) -> Floats:
-    """For each target cell, what turns its conservative weights into shares of its whole area."""
-    normalization = file.text(None, "normalization").lower()
-    if "conserv" in file.text(None, "map_method").lower():
-        if normalization == "fracarea":
-            return _per_cell(file, side.fraction, cells)[:, 0]
-        if normalization in ("none", "no norm"):
-            return 1 / _per_cell(file, side.area, cells)[:, 0]
+    """For each target cell, what turns its weights into shares of its whole area."""
+    if _normalization(file) == "fracarea":
+        return _per_cell(file, side.fraction, cells)[:, 0]
+    if _normalization(file) in ("none", "no norm"):
+        return 1 / _per_cell(file, side.area, cells)[:, 0]
     return np.ones(cells)
 
 

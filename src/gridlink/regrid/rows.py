@@ -80,7 +80,9 @@ def collect(
 
 
 def combine(count: int, parts: Sequence[tuple[Ints, Rows]]) -> Rows:
-    """Joins parts of rows end to end. Each part comes with the distinct rows that it belongs to."""
+    """Joins parts of rows end to end. Each part comes with its rows' places, ascending."""
+    if len(parts) == 1 and len(parts[0][1]) == count:
+        return parts[0][1]
     lengths, before = np.zeros(count, np.int64), []
     for targets, rows in parts:
         before.append(lengths[targets])

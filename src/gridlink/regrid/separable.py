@@ -4,17 +4,25 @@ import numpy as np
 
 from gridlink.grids import edges
 from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
+from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
-from gridlink.regrid.rows import Rows, collect
+from gridlink.regrid.rows import Rows, collect, combine
 
 
 def conservative(source: Cells, target: Cells, moments: bool) -> Rows:
     rows, columns = _along_latitude(source, target), _along_longitude(source, target)
-    cell, down, across, index = _pairs(rows, columns, source, target)
-    starts = starts_of(np.bincount(cell, minlength=len(target)))
-    assert rows.offsets is not None and columns.offsets is not None
-    offsets = rows.offsets[down] * columns.offsets[across] if moments else None
-    return Rows(starts, index, rows.weights[down] * columns.weights[across], offsets)
+    places = np.arange(len(target))
+
+    def multiply(batch: slice) -> tuple[Ints, Rows]:
+        part = target.take(batch)
+        cell, down, across, index = _pairs(rows, columns, source, part)
+        starts = starts_of(np.bincount(cell, minlength=len(part)))
+        assert rows.offsets is not None and columns.offsets is not None
+        offsets = rows.offsets[down] * columns.offsets[across] if moments else None
+        weights = rows.weights[down] * columns.weights[across]
+        return places[batch], Rows(starts, index, weights, offsets)
+
+    return combine(len(target), in_batches(multiply, len(target)))
 
 
 def _along_latitude(source: Cells, target: Cells) -> Rows:
