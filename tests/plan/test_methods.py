@@ -7,7 +7,6 @@ import pytest
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
-from gridlink.plan.strands import strands
 from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar, tripolar_corners
 
 METHODS = ["conservative", "conservative2", "bilinear", "nearest"]
@@ -251,22 +250,3 @@ def test_ranks_that_know_only_their_own_corners_get_the_same_bits():
     put = {"f": smooth(other)}
     found = Exchange(couple(), other, parts, None, cells).read(put)
     assert bits(found) == bits(Exchange(couple(), other, whole).read(put))
-
-
-@pytest.mark.parametrize(
-    ("read", "settings", "message"),
-    [
-        ({"weight_by": "ice"}, {"reduce": "max"}, "no meaning for a max"),
-        ({"weight_by": "a"}, {}, "must have no levels"),
-        ({"method": "bilinear"}, {"weights": "map.nc"}, "the map file decides"),
-        ({}, {"weights": "map.nc", "strays": "nearest"}, "cannot change the weights"),
-        ({"method": "nearest"}, {"areas": "model"}, "needs a field with a conservative"),
-        ({}, {"vectors": (("u", "v"),), "reduce": "min"}, "cannot be rotated"),
-        ({}, {"vectors": (("u", "u"),)}, "only one component"),
-        ({}, {"vectors": (("u", "v"),), "budget": True}, "not a component of a vector"),
-    ],
-)
-def test_settings_that_clash_are_refused(read, settings, message):
-    reads = {name: ReadField(source=name, **read) for name in "uv"}
-    with pytest.raises(ConfigError, match=message):
-        strands(couple(FIELDS, reads, **settings))

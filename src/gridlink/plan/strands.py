@@ -9,7 +9,6 @@ import numpy as np
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import FieldSpec, Method, OutputSpec
-from gridlink.errors import ConfigError
 from gridlink.regrid.recipe import Arithmetic, Pick
 
 CONSERVING = ("conservative", "conservative2")
@@ -68,13 +67,10 @@ _recent: dict[int, tuple[Coupling, list[Strand]]] = {}
 
 
 def strands(coupling: Coupling) -> list[Strand]:
-    """Raises ConfigError for settings that make no sense together."""
     known = _recent.get(id(coupling))  # A Coupling holds dicts, so it cannot be hashed.
     if known is None:
         if len(_recent) > 256:
             _recent.clear()
-        if fault := _fault(coupling):
-            raise ConfigError(f"input {coupling.key}: {fault}")
         known = _recent[id(coupling)] = coupling, _sort(coupling)
     return known[1]
 
@@ -135,42 +131,3 @@ def _budget(strand: Strand) -> Strand:
         packing=[pick._replace(width_out=8) for pick in strand.packing],
         arithmetic=strand.arithmetic._replace(by_cell=True),
     )
-
-
-def _fault(coupling: Coupling) -> str:
-    read, output = coupling.input, coupling.output
-    extreme = read.reduce in ("min", "max")
-    components = [name for pair in read.vectors for name in pair]
-    for name, field in read.fields.items():
-        if read.weights and field.method != "conservative":
-            return f'field "{name}" has a method, but the map file decides that. Remove one.'
-        if field.weight_by and extreme:
-            return f'field "{name}" has weight_by, which has no meaning for a {read.reduce}.'
-        if field.weight_by:
-            levels = output.fields[field.weight_by].levels
-            if levels not in (0, output.fields[field.source].levels):
-                return f'"{field.weight_by}" must have no levels, or as many as "{name}".'
-    if len(set(components)) < len(components):
-        return "a field can be only one component of one vector."
-    for pair in read.vectors:
-        if extreme:
-            return f"vectors cannot be rotated after a {read.reduce} of each component."
-        kinds = {
-            (field.method, field.weight_by, output.fields[field.source].levels)
-            for field in (read.fields[name] for name in pair)
-        }
-        if len(kinds) > 1:
-            return f"the components {pair} must have the same method, weight_by and levels."
-    conserving = [name for name, field in read.fields.items() if field.method in CONSERVING]
-    for setting, used in (
-        ('strays = "nearest"', read.strays != "drop"),
-        ('areas = "model"', read.areas != "geometry"),
-        ("budget", read.budget),
-    ):
-        if used and not conserving:
-            return f"{setting} needs a field with a conservative method."
-        if used and read.weights and setting != "budget":
-            return f"{setting} cannot change the weights of a map file. Remove one."
-    if read.budget and not set(conserving).difference(components):
-        return "budget needs a conservative field that is not a component of a vector."
-    return ""

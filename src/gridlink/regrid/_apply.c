@@ -82,7 +82,29 @@ static bool open_job(Job *job, PyObject *sources) {
     return job->divisors != NULL;
 }
 
-static void run_job(Job *job) {
+/* Flags a plane's missing cells, and gives them NaN. */
+VECTORISED static void flag_missing(const Job *job, size_t plane, uint8_t *flags) {
+    const Block *result = &job->result;
+    size_t rows = result->head.rows;
+    uint32_t mask = result->planes[plane].mask;
+    uint8_t *restrict missing = flags + plane * rows;
+    if (!mask) {
+        memcpy(missing, job->program->blank, rows);
+        return;
+    }
+    const double *counts = (double *)mask_of(result, mask);
+    if (job->first[mask - 1] < plane) memcpy(missing, flags + job->first[mask - 1] * rows, rows);
+    else for (size_t row = 0; row < rows; row++) missing[row] = counts[row] == 0;
+    double *wide = (double *)result->values[plane];
+    float *narrow = (float *)result->values[plane];
+    if (result->planes[plane].width == 8)
+        for (size_t row = 0; row < rows; row++) wide[row] = missing[row] ? NAN : wide[row];
+    else
+        for (size_t row = 0; row < rows; row++) narrow[row] = missing[row] ? NAN : narrow[row];
+}
+
+/* `flags` is NULL unless the result is a frame. */
+static void run_job(Job *job, uint8_t *flags) {
     const Program *program = job->program;
     const char **masks = job->scratch;
     for (uint32_t m = 0; m < job->result.head.masks; m++) {
@@ -92,7 +114,10 @@ static void run_job(Job *job) {
         run_mask(program, job->blocks, masks, (double *)mask_of(&job->result, m + 1),
                  job->divisors + m * program->sums);
     }
-    run_values(program, job->blocks, &job->result, job->divisors, job->scratch);
+    for (size_t plane = 0, end; plane < program->planes; plane = end) {
+        end = run_planes(program, job->blocks, &job->result, job->divisors, job->scratch, plane);
+        for (; flags && plane < end; plane++) flag_missing(job, plane, flags);
+    }
 }
 
 /* Giving up the GIL for a few microseconds can cost a whole switch interval to win it back. */
@@ -111,7 +136,7 @@ static PyObject *py_combine(PyObject *module, PyObject *args) {
     if (PyArg_ParseTuple(args, "O&O!", as_program, &job.program, &PyList_Type, &sources) &&
         open_job(&job, sources) && (bytes = new_block(&job.loans, &job.result))) {
         PyThreadState *state = let_go(job.program);
-        run_job(&job);
+        run_job(&job, NULL);
         take_back(state);
     }
     release(job.loans);
@@ -139,25 +164,6 @@ static bool place_planes(Job *job, PyObject *arrays) {
     return true;
 }
 
-VECTORISED static void flag_missing(const Job *job, uint8_t *restrict missing) {
-    const Block *result = &job->result;
-    size_t rows = result->head.rows;
-    for (size_t p = 0; p < result->head.planes; p++, missing += rows) {
-        const double *counts = (double *)mask_of(result, result->planes[p].mask);
-        if (!counts) {
-            memcpy(missing, job->program->blank, rows);
-            continue;
-        }
-        for (size_t row = 0; row < rows; row++) missing[row] = counts[row] == 0;
-        double *wide = (double *)result->values[p];
-        float *narrow = (float *)result->values[p];
-        if (result->planes[p].width == 8)
-            for (size_t row = 0; row < rows; row++) wide[row] = missing[row] ? NAN : wide[row];
-        else
-            for (size_t row = 0; row < rows; row++) narrow[row] = missing[row] ? NAN : narrow[row];
-    }
-}
-
 static PyObject *finish(Job *job, PyObject *sources, PyObject *arrays, PyObject *flags) {
     Py_buffer *missing = borrow_view(&job->loans, flags, PyBUF_WRITABLE);
     if (!missing || !open_job(job, sources) || !place_planes(job, arrays)) return NULL;
@@ -168,8 +174,7 @@ static PyObject *finish(Job *job, PyObject *sources, PyObject *arrays, PyObject 
     if (!counts) return NULL;
     job->result.masks = PyBytes_AS_STRING(counts);
     PyThreadState *state = let_go(job->program);
-    run_job(job);
-    flag_missing(job, missing->buf);
+    run_job(job, missing->buf);
     take_back(state);
     return Py_BuildValue("y#N", job->result.planes, (Py_ssize_t)(head.planes * sizeof(Plane)), counts);
 }

@@ -12,6 +12,7 @@
 #include <stdbool.h>
 #include <stdint.h>
 #include <string.h>
+#include <sys/mman.h>
 
 #define INLINE static inline __attribute__((always_inline))
 #if defined(__x86_64__) && defined(__GLIBC__)
@@ -20,7 +21,7 @@
 #define VECTORISED
 #endif
 
-enum { BLOCK_MAGIC = 0x314b4c47, MAX_PLANES = 1 << 20 };
+enum { BLOCK_MAGIC = 0x314b4c47, MAX_PLANES = 1 << 20, HUGE_PAGE = 1 << 21 };
 
 typedef struct {
     uint64_t size;
@@ -157,6 +158,9 @@ static inline PyObject *new_block(Loan **loans, Block *block) {
         Py_XDECREF(bytes);
         return NULL;
     }
+    /* Fresh memory comes a fault at a time, which would cost more than filling it. */
+    size_t skip = -(uintptr_t)PyBytes_AS_STRING(bytes) % HUGE_PAGE, size = PyBytes_GET_SIZE(bytes);
+    if (size >= 2 * HUGE_PAGE) madvise(PyBytes_AS_STRING(bytes) + skip, size - skip, MADV_HUGEPAGE);
     seal_block(block, PyBytes_AS_STRING(bytes));
     return bytes;
 }

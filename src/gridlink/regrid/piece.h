@@ -105,9 +105,11 @@ static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObj
     if (!locate(&job->loans, piece, out->buf)) return NULL;
 
     PyThreadState *state = let_go(program);
-    run_values(program, &source, piece, NULL, job->scratch);
-    for (size_t p = 0; p < program->planes; p++)
-        if (invalid[p]) write_mask(program, form, piece, p, invalid[p]);
+    for (size_t plane = 0, end; plane < program->planes; plane = end) {
+        end = run_planes(program, &source, piece, NULL, job->scratch, plane);
+        for (; plane < end; plane++)
+            if (invalid[plane]) write_mask(program, form, piece, plane, invalid[plane]);
+    }
     seal_block(piece, out->buf);
     take_back(state);
     return PyLong_FromSize_t(piece->head.size);

@@ -7,7 +7,7 @@
 
 #include "block.h"
 
-enum { BATCH = 4, SHORTEST_RUN = 12 };
+enum { BATCH = 4, SHORTEST_RUN = 12, AHEAD = 256 };
 
 typedef struct { int32_t block, row; } Place;
 typedef struct { int32_t to; Place from; } Move;
@@ -80,6 +80,41 @@ typedef struct {
     const double *divisor[BATCH];
 } Batch;
 
+/* The moves outside runs, and the sums. With a `single` block, its pointers stay in registers. */
+INLINE void run_rows(const Program *program, const Batch batch, int width_in, int width_out,
+                     bool single) {
+    const char *only[BATCH];
+    for (int p = 0; p < BATCH; p++) only[p] = single ? batch.in[0][p] : NULL;
+    for (const Move *next = program->move, *end = next + program->moves; next < end; next++) {
+        const Move move = *next;
+        const char **in = single ? only : batch.in[move.from.block];
+        for (int p = 0; p < BATCH; p++)
+            store(batch.out[p], move.to, width_out, load(in[p], move.from.row, width_in));
+    }
+    const int32_t *start = program->sum_start;
+    for (size_t sum = 0; sum < program->sums; sum++) {
+        /* A cell's sources lie on several lines of each plane: too many for the hardware to follow. */
+        if (start[sum + 1] + AHEAD <= start[program->sums])
+            for (int32_t k = start[sum] + AHEAD; k < start[sum + 1] + AHEAD; k += 4) {
+                const Place from = program->term[k];
+                const char **in = single ? only : batch.in[from.block];
+                for (int p = 0; p < BATCH; p++) __builtin_prefetch(in[p] + (size_t)from.row * width_in);
+            }
+        Lanes total = {-0.0, -0.0, -0.0, -0.0}, lanes = total;
+        for (int32_t k = start[sum]; k < start[sum + 1]; k++) {
+            const Place from = program->term[k];
+            const char **in = single ? only : batch.in[from.block];
+            for (int p = 0; p < BATCH; p++) lanes[p] = load(in[p], from.row, width_in);
+            total += lanes * program->weight[k];
+        }
+        for (int p = 0; p < BATCH; p++) lanes[p] = batch.divisor[p][sum];
+        total /= lanes;
+        /* Which of two NaNs survives an addition is up to the compiler, so neither does. */
+        for (int p = 0; p < BATCH; p++)
+            store(batch.out[p], program->sum_to[sum], width_out, isnan(total[p]) ? NAN : total[p]);
+    }
+}
+
 INLINE void run_batch_of(const Program *program, const Batch batch, int width_in, int width_out) {
     for (int p = 0; p < batch.planes; p++) {
         for (const Run *gap = program->gap; gap < program->gap + program->gaps; gap++)
@@ -92,24 +127,8 @@ INLINE void run_batch_of(const Program *program, const Batch batch, int width_in
             else for (int32_t k = 0; k < run->length; k++) store(out, k, width_out, load(in, k, width_in));
         }
     }
-    for (const Move *next = program->move, *end = next + program->moves; next < end; next++) {
-        const Move move = *next;
-        const char **in = batch.in[move.from.block];
-        for (int p = 0; p < BATCH; p++)
-            store(batch.out[p], move.to, width_out, load(in[p], move.from.row, width_in));
-    }
-    const int32_t *start = program->sum_start;
-    for (size_t sum = 0; sum < program->sums; sum++) {
-        Lanes total = {-0.0, -0.0, -0.0, -0.0}, lanes = total;
-        for (int32_t k = start[sum]; k < start[sum + 1]; k++) {
-            const Place from = program->term[k];
-            for (int p = 0; p < BATCH; p++) lanes[p] = load(batch.in[from.block][p], from.row, width_in);
-            total += lanes * program->weight[k];
-        }
-        for (int p = 0; p < BATCH; p++) lanes[p] = batch.divisor[p][sum];
-        total /= lanes;
-        for (int p = 0; p < BATCH; p++) store(batch.out[p], program->sum_to[sum], width_out, total[p]);
-    }
+    if (program->blocks == 1) run_rows(program, batch, width_in, width_out, true);
+    else run_rows(program, batch, width_in, width_out, false);
 }
 
 VECTORISED static void run_batch(const Program *program, const Batch *batch, Pick kind) {
@@ -119,27 +138,26 @@ VECTORISED static void run_batch(const Program *program, const Batch *batch, Pic
     else run_batch_of(program, *batch, 8, 8);
 }
 
-/* Makes the values of every plane of `result`. `scratch` holds BATCH pointers for each block. */
-static void run_values(const Program *program, const Block *blocks, const Block *result,
-                       const double *divisors, void *scratch) {
+/* Makes the values of a few planes of `result` from `first` on, and returns the plane after them.
+ * Callers finish those planes while they are in cache. `scratch` has BATCH pointers a block. */
+static size_t run_planes(const Program *program, const Block *blocks, const Block *result,
+                         const double *divisors, void *scratch, size_t first) {
     const Pick *picks = program->picks;
-    for (size_t first = 0; first < program->planes;) {
-        Batch batch = {.planes = 1, .in = scratch};
-        while (batch.planes < BATCH && first + batch.planes < program->planes &&
-               picks[first + batch.planes].width_in == picks[first].width_in &&
-               picks[first + batch.planes].width_out == picks[first].width_out)
-            batch.planes++;
-        for (int p = 0; p < BATCH; p++) {
-            size_t plane = first + (p < batch.planes ? p : 0); /* spare lanes repeat the first */
-            uint32_t mask = result->planes[plane].mask;
-            batch.out[p] = result->values[plane];
-            batch.divisor[p] = mask ? divisors + (mask - 1) * program->sums : program->divisor;
-            for (size_t b = 0; b < program->blocks; b++)
-                batch.in[b][p] = blocks[b].values[picks[plane].source];
-        }
-        run_batch(program, &batch, picks[first]);
-        first += batch.planes;
+    Batch batch = {.planes = 1, .in = scratch};
+    while (batch.planes < BATCH && first + batch.planes < program->planes &&
+           picks[first + batch.planes].width_in == picks[first].width_in &&
+           picks[first + batch.planes].width_out == picks[first].width_out)
+        batch.planes++;
+    for (int p = 0; p < BATCH; p++) {
+        size_t plane = first + (p < batch.planes ? p : 0); /* spare lanes repeat the first */
+        uint32_t mask = result->planes[plane].mask;
+        batch.out[p] = result->values[plane];
+        batch.divisor[p] = mask ? divisors + (mask - 1) * program->sums : program->divisor;
+        for (size_t b = 0; b < program->blocks; b++)
+            batch.in[b][p] = blocks[b].values[picks[plane].source];
     }
+    run_batch(program, &batch, picks[first]);
+    return first + batch.planes;
 }
 
 /* A copy, owned by the program, of an array of items of `width` bytes. */
