@@ -1,5 +1,6 @@
 """`gridlink weights`"""
 
+import gc
 import os
 import tomllib
 from pathlib import Path
@@ -46,6 +47,7 @@ def command(
         path.exists() and output.samefile(path) for path in (source, target)
     ):
         raise typer.BadParameter(f"{output} is one of the grid files. Give another name.")
+    gc.freeze()  # or a tenth of a second goes on collecting the imported modules at exit
     cores = cores or len(os.sched_getaffinity(0))
     with on_cores(cores):
         first = Grid.from_file(source, **_options(src)).cells()

@@ -10,28 +10,30 @@ _CROWDED = 12
 """More cells than this meet only at a grid's pole, and are not all neighbours of each other."""
 
 
-def meetings(cells: Cells) -> tuple[Ints, Ints]:
-    """For each vertex, how many cells meet there; and those cells' places, vertex by vertex."""
-    corners = cells.corners()
-    each = corners.shape[1]
-    tolerance = np.repeat(polygons.tolerance(cells.area(), cells.diameters()), each)
-    vertex = search.coinciding(corners.reshape(-1, 3), tolerance)
-    pairs = distinct(vertex * len(cells) + np.arange(len(vertex)) // each)
-    vertex, cell = np.divmod(pairs, max(len(cells), 1))
-    counts = np.bincount(vertex)
-    return counts[counts > 0], cell
+class Vertices:
+    """The places where cells' corners coincide, in the order of their first cells."""
 
+    def __init__(self, cells: Cells) -> None:
+        corners = cells.corners()
+        self._cells, each = max(len(cells), 1), corners.shape[1]
+        tolerance = np.repeat(polygons.tolerance(cells.area(), cells.diameters()), each)
+        first = search.coinciding(corners.reshape(-1, 3), tolerance)
+        self._of_corner = first.reshape(-1, each)
+        pairs = distinct(first * self._cells + np.arange(len(first)) // each)
+        vertex, self._members = np.divmod(pairs, self._cells)
+        self.counts = np.bincount(vertex, minlength=len(first))
+        """How many cells meet at each. A vertex has the number of its first corner."""
+        self._starts = starts_of(self.counts)
 
-def neighbours(cells: Cells, chosen: Ints) -> tuple[Ints, Ints]:
-    """Ascending pairs of a place in `chosen` and the place of a cell that touches it."""
-    counts, members = meetings(cells)
-    vertex = np.repeat(np.arange(len(counts)), counts)
-    number = np.full(len(cells), -1)
-    number[chosen] = np.arange(len(chosen))
-    wanted = (number[members] >= 0) & (counts <= _CROWDED)[vertex]
-    cell, vertex = members[wanted], vertex[wanted]
-    entry, step = spread(counts[vertex])
-    cell, other = cell[entry], members[starts_of(counts)[vertex][entry] + step]
-    return np.divmod(
-        distinct((number[cell] * len(cells) + other)[cell != other]), max(len(cells), 1)
-    )
+    def rings(self, count: int) -> Ints:
+        """The cells' places, (vertices, count), at each vertex where that many meet."""
+        return self._members[self._starts[:-1][self.counts == count, None] + np.arange(count)]
+
+    def neighbours(self, chosen: Ints) -> tuple[Ints, Ints]:
+        """Ascending pairs of a place in `chosen` and the place of a cell that touches it."""
+        vertex = self._of_corner[chosen].ravel()
+        counts = self.counts[vertex]
+        corner, step = spread(np.where(counts <= _CROWDED, counts, 0))
+        cell = corner // self._of_corner.shape[1]
+        other = self._members[self._starts[vertex][corner] + step]
+        return np.divmod(distinct((cell * self._cells + other)[chosen[cell] != other]), self._cells)

@@ -3,10 +3,10 @@
 import numpy as np
 
 from gridlink.grids import edges, polygons
-from gridlink.grids.arrays import Floats, Ints, dot, locate, starts_of, sums
+from gridlink.grids.arrays import Floats, Ints, distinct, dot, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.grids.search import BoxTree, enclose
-from gridlink.regrid.adjacency import meetings
+from gridlink.regrid.adjacency import Vertices
 from gridlink.regrid.rows import Rows, collect
 
 _NEGLIGIBLE = 1e-11
@@ -82,14 +82,13 @@ def _bracket(line: Floats, x: Floats) -> tuple[Ints, Floats]:
 
 def _on_mesh(source: Cells, target: Cells) -> _Entries:
     """Within the ring of centres round a vertex of the source grid. The first ring found stands."""
-    counts, members = meetings(source)
-    starts, centres = starts_of(counts), source.points()
+    vertices, centres = Vertices(source), source.points()
     lon, lat = target.centres()
     points, (east, north) = polygons.vectors(lon, lat), polygons.tangents(lon, lat)
     left = np.arange(len(target))
     found: list[_Entries] = [(left[:0], left[:0], np.zeros(0))]
-    for count in np.unique(counts[counts >= 3]):
-        rings = members[starts[:-1][counts == count, None] + np.arange(count)]
+    for count in distinct(vertices.counts[vertices.counts >= 3]):
+        rings = vertices.rings(count)
         asked, ring = BoxTree(enclose(centres[rings])).meeting(enclose(points[left, None]))
         order = np.lexsort((ring, asked))
         cell, rings = left[asked[order]], rings[ring[order]]

@@ -4,13 +4,20 @@ The function is linear in the position vector, and zero at the cell's centroid. 
 add up to the cell's, so whatever the slope, it moves nothing in or out of the cell.
 """
 
+from typing import Any
+
 import numpy as np
+from numpy.typing import NDArray
 
 from gridlink.grids import polygons
 from gridlink.grids.arrays import Floats, Ints, dot, starts_of, sums, unit
+from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
-from gridlink.regrid.adjacency import neighbours
+from gridlink.regrid.adjacency import Vertices
 from gridlink.regrid.rows import Rows, Slopes
+
+_FLAT = 0.1
+"""A cell gets no slope if a corner's angle from the centroid has a smaller cosine than this."""
 
 _COLLINEAR = 1e-3
 """Neighbours this nearly in a line, as along a strait, give a slope along that line only."""
@@ -23,20 +30,22 @@ def with_slopes(rows: Rows, source: Cells) -> Rows:
     centroids = unit(source.moments())
     axes = np.stack(polygons.tangents(*polygons.degrees(centroids[used])), axis=1)
 
-    hull = source.take(used).hull()
-    height = dot(hull, centroids[used, None])
-    corners = dot(hull[:, :, None], axes[:, None]) / np.maximum(height, 0.1)[..., None]
-    cell, other = neighbours(source, used)
-    flat_enough = (height.min(axis=1) > 0.1)[cell]
-    cell, other = cell[flat_enough], other[flat_enough]
+    vertices = Vertices(source)
 
-    slopes = Slopes(
-        source.index[used],
-        starts_of(np.bincount(cell, minlength=len(used))),
-        source.index[other],
-        _least_squares(cell, dot(centroids[other, None], axes[cell]), len(used)),
-        corners,
-    )
+    def fit(batch: slice) -> tuple[NDArray[Any], ...]:
+        own, plane = used[batch], axes[batch]
+        hull = source.take(own).hull()
+        height = dot(hull, centroids[own, None])
+        corners = dot(hull[:, :, None], plane[:, None]) / np.maximum(height, _FLAT)[..., None]
+        cell, other = vertices.neighbours(own)
+        flat_enough = (height.min(axis=1) > _FLAT)[cell]
+        cell, other = cell[flat_enough], other[flat_enough]
+        gradient = _least_squares(cell, dot(centroids[other, None], plane[cell]), len(own))
+        return np.bincount(cell, minlength=len(own)), source.index[other], gradient, corners
+
+    fits = zip(*in_batches(fit, len(used)), strict=True)
+    counts, neighbours, gradient, corners = map(np.concatenate, fits)
+    slopes = Slopes(source.index[used], starts_of(counts), neighbours, gradient, corners)
     offsets = dot(rows.offsets[:, None], axes[entry]) / rows.weights[:, None]
     # A sliver's centroid is a quotient of two roundings, and could fall outside its cell.
     offsets = np.clip(offsets, corners.min(axis=1)[entry], corners.max(axis=1)[entry])
