@@ -9,7 +9,7 @@ ARGS ?=
 BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
-BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.[ch]')
+BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.c' -o -name '*.h')
 
 .PHONY: demo test lint bench chaos simulate dist system-packages clean
 

@@ -60,10 +60,11 @@ def eventually(call, patience=90):
 
 
 @contextlib.contextmanager
-def lone_etcd(folder):
-    """A user's own etcd, with its default settings."""
+def lone_etcd(folder, login=None):
+    """A user's own etcd, with its default settings. Given a login, it demands that certificate."""
     host, port = free_address().split(":")
-    client, peer = (f"http://{host}:{int(port) + n}" for n in range(2))
+    client = f"{'https' if login else 'http'}://{host}:{port}"
+    peer = f"http://{host}:{int(port) + 1}"
     flags = [
         f"--data-dir={folder / 'disk'}",
         f"--listen-client-urls={client}",
@@ -72,9 +73,13 @@ def lone_etcd(folder):
         f"--initial-advertise-peer-urls={peer}",
         f"--initial-cluster=default={peer}",
     ]
+    if login:
+        files = ("cert-file", "key-file", "trusted-ca-file")
+        flags += ["--client-cert-auth", *(f"--{flag}={login.cert_file}" for flag in files)]
+    gateway = Gateway([client], login or Login())
     with subprocess.Popen([etcd_or_skip(), *flags], stderr=subprocess.DEVNULL) as etcd:
         try:
-            eventually(lambda: Gateway([client], Login()).call("kv/range", {"key": b"any"}))
+            eventually(lambda: gateway.call("kv/range", {"key": b"any"}))
             yield client
         finally:
             etcd.kill()

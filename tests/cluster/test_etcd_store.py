@@ -2,6 +2,7 @@
 
 import pytest
 
+from gridlink.cluster.etcd_credentials import seed_login, write_credentials
 from gridlink.cluster.etcd_gateway import Gateway
 from gridlink.cluster.etcd_store import EtcdStore, Login, run_prefix
 from gridlink.cluster.store import StoreUnavailable
@@ -76,6 +77,15 @@ def test_a_password_is_needed_and_outlasts_its_session(tmp_path, monkeypatch):
         root = Gateway([url], Login.from_environment())._endpoints[0]
         root.call("auth/user/changepw", {"name": "root", "password": "se:cret"}, 60)
         assert eventually(lambda: store.get("key")) == b"1"
+
+
+def test_a_client_certificate_is_shown_to_an_etcd_that_demands_one(tmp_path):
+    write_credentials(tmp_path, "any")
+    login = seed_login(tmp_path)
+    with lone_etcd(tmp_path, login) as url:
+        assert eventually(lambda: EtcdStore([url], "run", login).swap("unset", None, {"key": b"1"}))
+        with pytest.raises(StoreUnavailable):
+            EtcdStore([url], "run", Login(login.ca_file, server_name=login.server_name)).get("key")
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,69 @@
+# The coordinator's store
+
+Current figures are in docs/etcd.md. Those here are from the day of each decision.
+
+## SQLite and a frozen broker
+
+SQLite's write lock has no lease. A coordinator stopped in mid-transaction would block the very swap
+that replaces it. Waking or killing the holder is not ours to do, and stealing the lock by copying the
+database is a protocol of its own. So transactions run in a clerk process in its own session, which
+reads a whole request before it begins and replies after it commits. That costs one small process
+for each seed; a synced swap took 0.6 ms. Freezing the clerk itself still blocks the others.
+
+## The client
+
+`etcd3` was last released in 2020, and its forks bring in grpcio. `etcd3gw` is maintained, but is a
+wrapper over the same JSON gateway for one endpoint, and the hard part here is the choice between
+endpoints. We use a handful of calls, so we post them with urllib3.
+
+A call in flight when the leader dies hangs until etcd's own timeout, over 5 s. Short timeouts would
+get past that, but fail every call on a slow disk. Calls are hedged instead: sent to the next member
+every 0.2 s, first answer wins. That makes doubled and late swaps routine, and comparing the caller's
+guard does not stop them, since a swap need not change its guard. Each swap therefore reads, compares
+and replaces a key of recent random stamps. It costs a second round trip: 12 ms a swap against 5 ms a
+read, on a busy host.
+
+With a 400 ms election timeout, the worst stall in 97 leader losses over three drills was 1.2 s.
+
+## Addresses that change with every job
+
+etcd keeps peer URLs in its log, and its guide to
+[runtime reconfiguration](https://etcd.io/docs/v3.4/op-guide/runtime-configuration) allows changes
+only with a majority. The usual way out is `--force-new-cluster` on one disk. We rejected it: it drops
+entries past that member's saved commit index, which is not synced
+([etcd 14143](https://github.com/etcd-io/etcd/issues/14143)), so a power cut could lose an
+acknowledged write. It has also left members with different data
+([etcd 14009](https://github.com/etcd-io/etcd/issues/14009)).
+
+Instead etcd's URLs are Unix sockets with fixed names, and a relay carries them to today's addresses.
+A new job is then an ordinary Raft restart. The relay also does the TLS, which leaves one port, no
+host names in certificates, and none of etcd's TLS flags. The certificate is Ed25519, seeded from the
+token, so every seed makes the same one. Idle, the relay used 2.5% of a core, and etcd 3.8%.
+
+## Whose disk to believe
+
+Two members with empty disks and `--initial-cluster-state=new` will form a quorum and overwrite the
+third ([etcd 12227](https://github.com/etcd-io/etcd/issues/12227)). An old disk and a lagging one can
+do the same. So each disk carries a mark, the cluster's identity and a revision, renewed every second,
+and seeds without a quorum call the roll. They form a cluster only if all three answer and none has a
+mark; the store stays shut until two have one. Otherwise the two newest start, and Raft picks between
+them. The marks only choose who starts first. With one disk left we refuse, as nothing says that it is
+current.
+
+## What went wrong
+
+- A cold start just after a rejoin took 11 s, not 1.6 s: the two newest could not elect until the
+  third ran out of patience. The likely cause is that they did not agree that the promotion was
+  committed, as etcd saves a new commit index only with the next entry. A member now writes once before
+  it says that it serves, and the delay has not come back.
+- After SIGKILL, etcd 3.4 does not remove its old client socket, and cannot start. We remove it.
+- asyncio collected relay tasks whose second connection was still closing. They are now held.
+- Under writes, a rejoined member votes after 1.3 s but often serves only after 6.5 s. That matches
+  etcd losing its first announcement and retrying after its request timeout. Hedging hides it, so we
+  left it.
+
+## Growth
+
+9,600 swaps of 20 kB in 175 s: the database stayed at 23 MB and the folder swung between 144 and
+267 MB, as 64 MB log segments came and went. etcd's memory levelled off at 320 MB, because it keeps the
+last 5,000 entries for slow followers.
