@@ -223,6 +223,13 @@ def test_a_budget_shows_what_falls_on_land_and_closes_with_strays(settings):
     np.testing.assert_allclose(totals("deep", strays="nearest"), [[area, 2 * area]] * 2, rtol=1e-6)
 
 
+def test_a_budget_counts_a_repeated_column_once_though_another_rank_has_the_first():
+    ring = Grid.rectilinear(np.arange(0, 391, 30), [-90, 90])
+    frames = split(couple(budget=True), ring, ring).frames({"f": np.ones(13)})
+    totals = np.sum([frame.budget("f") for frame in frames.values()], axis=0)
+    assert totals == pytest.approx([4 * np.pi] * 2, rel=1e-14)
+
+
 def test_a_map_file_replaces_the_weights_even_across_the_globe(tmp_path):
     grid, path = globe(6, 4), tmp_path / "map.nc"
     with netCDF4.Dataset(path, "w") as file:

@@ -15,11 +15,11 @@ from gridlink.plan import delivery
 from gridlink.plan.excerpts import BUDGET_RANK, Excerpt, Query, excerpt, query, target_shares
 from gridlink.plan.registration import Registration, Share
 from gridlink.plan.routing import Inbox, Router
-from gridlink.plan.schedule import Finish, Intake, Part, Route, Table
+from gridlink.plan.schedule import Finish, Intake, Part, Table
 from gridlink.plan.sources import Sources
 from gridlink.plan.strands import Strand, strands
 from gridlink.plan.weighting import Weighting, areas, weighting
-from gridlink.regrid.recipe import Index, Recipe
+from gridlink.regrid.recipe import Recipe
 from gridlink.regrid.rows import Rows
 
 __all__ = ["Excerpt", "Query", "build", "excerpt", "query"]
@@ -50,10 +50,10 @@ def build(
     inboxes = {rank: [each[rank] for each in by_strand] for rank in shares}
     routers = [demand.router for demand in demands]
 
-    tables = _tables(routers, inboxes, sources.shard_of_piece)
+    tables = _tables(routers, inboxes, sources, direct=False)
     parts = {}
     for rank, mine in inboxes.items():
-        lanes = _tables(routers, {rank: mine}, np.arange(len(sources.ranks))) if direct else {}
+        lanes = _tables(routers, {rank: mine}, sources, direct=True) if direct else {}
         parts[rank] = Part(
             {sources.ranks[piece]: lane for piece, lane in lanes.items()},
             [inbox.finish for inbox in mine],
@@ -112,7 +112,7 @@ def _totals(coupling: Coupling, sources: Sources, wanted: bool) -> Weighting:
 def _budget_areas(coupling: Coupling, share: Share) -> Floats | None:
     if not coupling.input.budget:
         return None
-    counted = areas(coupling, share.cells) * ~share.cells.repeats()
+    counted = areas(coupling, share.cells) * (1 if share.repeats is None else ~share.repeats)
     return np.where(share.owned, counted[share.places.ravel()], 0)
 
 
@@ -136,7 +136,7 @@ def _traffic(demands: list[_Demand], sources: Sources) -> delivery.Traffic:
 def _inboxes(demand: _Demand, sources: Sources, direct: bool) -> tuple[dict[int, Inbox], int]:
     """Each rank's inbox, and the border cells of all. A bundle's choices hold for all its ranks."""
     _, router, cells = demand
-    senders = np.arange(len(sources.ranks)) if direct else sources.shard_of_piece
+    senders = sources.senders(direct)
     inboxes: dict[int, Inbox] = {}
     border = 0
     finished = np.zeros(len(router.counts), bool)
@@ -149,41 +149,27 @@ def _inboxes(demand: _Demand, sources: Sources, direct: bool) -> tuple[dict[int,
 
 
 def _tables(
-    routers: list[Router], inboxes: dict[int, list[Inbox]], sender_of_piece: Ints
+    routers: list[Router], inboxes: dict[int, list[Inbox]], sources: Sources, direct: bool
 ) -> dict[int, Table]:
     """The table of each sender that has rows in these inboxes."""
-    edges = np.arange(sender_of_piece[-1] + 2)
-    cuts = {
-        rank: np.array(
-            [
-                np.searchsorted(sender_of_piece[router.pieces(inbox.keys)], edges)
-                for router, inbox in zip(routers, mine, strict=True)
-            ]
-        )
-        for rank, mine in inboxes.items()
-    }
-    wanted: dict[int, dict[int, list[Ints]]] = {}
-    for rank, cut in cuts.items():
-        for sender in np.flatnonzero(np.diff(cut).any(axis=0)).tolist():
-            wanted.setdefault(sender, {})[rank] = [
-                inbox.keys[ends[sender] : ends[sender + 1]]
-                for inbox, ends in zip(inboxes[rank], cut, strict=True)
-            ]
-    return {sender: _table(routers, wanted[sender]) for sender in sorted(wanted)}
+    sender_of_piece = sources.senders(direct)
+    needs: dict[int, dict[int, list[int]]] = {}
+    for rank, mine in inboxes.items():
+        pieces = distinct(np.concatenate([inbox.pieces for inbox in mine]))
+        for piece, sender in zip(pieces.tolist(), sender_of_piece[pieces].tolist(), strict=True):
+            needs.setdefault(sender, {}).setdefault(rank, []).append(sources.ranks[piece])
 
-
-def _table(routers: list[Router], wanted: dict[int, list[Ints]]) -> Table:
-    routes: list[Route] = []
-    rows: dict[int, list[Index]] = {rank: [] for rank in wanted}
-    needs: dict[int, set[int]] = {rank: set() for rank in wanted}
-    for k, router in enumerate(routers):
-        keys = distinct(np.concatenate([mine[k] for mine in wanted.values()]))
-        routes.append(route := router.route(keys))
-        for rank, mine in wanted.items():
-            rows[rank].append(np.searchsorted(keys, mine[k]).astype(np.int32))
-            own = route if len(mine[k]) == len(keys) else route.take(rows[rank][k])
-            needs[rank].update(own.producers)
-    return Table({rank: sorted(producers) for rank, producers in needs.items()}, routes, rows)
+    tables = {}
+    for sender in sorted(needs):
+        span = np.searchsorted(sender_of_piece, [sender, sender + 1])
+        table = tables[sender] = Table(needs[sender], [], {rank: [] for rank in needs[sender]})
+        for k, router in enumerate(routers):
+            wanted = {rank: router.within(inboxes[rank][k].keys, span) for rank in table.needs}
+            keys = distinct(np.concatenate(list(wanted.values())))
+            table.routes.append(router.route(keys))
+            for rank, own in wanted.items():
+                table.rows[rank].append(np.searchsorted(keys, own).astype(np.int32))
+    return tables
 
 
 def _empty_part(coupling: Coupling, share: Share) -> Part:

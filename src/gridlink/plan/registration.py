@@ -58,6 +58,8 @@ class Share(Struct, frozen=True, eq=False, dict=True, kw_only=True):
     """The whole grid's mask, compressed: with `expected`, or for `strays` if rectilinear."""
     polygons: Cells | None = None
     """For `strays` on any other grid: all its unmasked cells."""
+    repeats: Bools | None = None
+    """For a budget: which of `cells` are copies of earlier cells, whichever rank has those."""
 
     @cached_property
     def owned(self) -> Bools:
@@ -109,6 +111,8 @@ def register(
             share = _as_source(share, grids[name])
         if any(read.grid == name and read.strays != "drop" for read in spec.inputs.values()):
             share = _taking_strays(share, grids[name])
+        if any(read.grid == name and read.budget for read in spec.inputs.values()):
+            share = _with_repeats(share, grids[name])
         shares[name] = share
     return Registration(shares)
 
@@ -162,6 +166,16 @@ def _as_source(share: Share, grid: Grid) -> Share:
 def _parts(grid: Grid) -> Iterator[Cells]:
     for start in range(0, grid.size, _CHUNK):
         yield grid.cells(np.arange(start, min(start + _CHUNK, grid.size)))
+
+
+def _with_repeats(share: Share, grid: Grid) -> Share:
+    if grid.is_rectilinear:  # Copies lie in the same row.
+        rows, columns = np.unique(share.cells.rows_and_columns()[0]), grid.shape[1]
+        around = grid.cells(rows[:, None] * columns + np.arange(columns))
+    else:
+        around = grid.cells()
+    repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
+    return structs.replace(share, repeats=repeats)
 
 
 def _taking_strays(share: Share, grid: Grid) -> Share:

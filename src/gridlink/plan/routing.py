@@ -7,9 +7,10 @@ rows than their sources would. The sources of all other cells travel raw.
 A *key* names a row on the wire. Keys sort by piece, then raw cells by number, then finished cells.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, spread, starts_of
 from gridlink.grids.cells import Cells
@@ -24,6 +25,8 @@ from gridlink.regrid.stages import Stages, Stencil, Turns
 class Inbox(NamedTuple):
     keys: Ints
     """Ascending."""
+    pieces: Ints
+    """Those that its rows are made from, ascending."""
     finish: Finish
 
 
@@ -85,7 +88,8 @@ class Router:
         if len(done):
             both = both.followed_by(Recipe.moving(np.searchsorted(keys, done)))
             both = both.take(_interleaved(finished))
-        return Inbox(keys, Finish(len(keys), both, self._cover[cells]))
+        pieces = self._pieces_of(self._recipe.sources[self._recipe.entries(cells)])
+        return Inbox(keys, pieces, Finish(len(keys), both, self._cover[cells]))
 
     def route(self, keys: Ints) -> Route:
         """How the rows with these keys are made from the pieces."""
@@ -97,9 +101,13 @@ class Router:
         whole = Route(sources.ranks, sources.sizes, both.reading(sources.row[both.sources]))
         return whole.take(_interleaved(finished))
 
-    def pieces(self, keys: Ints) -> Ints:
-        """The piece of each row; for a cell finished from several, the first."""
-        return keys // self._span
+    def within(self, keys: Ints, pieces: Ints) -> Ints:
+        """Of ascending keys, those from the first of two pieces up to the second."""
+        begin, end = np.searchsorted(keys, pieces * self._span)
+        return keys[begin:end]
+
+    def _pieces_of(self, numbers: NDArray[Any]) -> Ints:
+        return np.flatnonzero(np.bincount(self._sources.piece[numbers]))
 
     def _raw_keys(self, numbers: Ints) -> Ints:
         return self._sources.piece[numbers] * self._span + numbers
@@ -123,7 +131,7 @@ class Router:
             turns = Turns.between(source, target, rows)
         recipe = own.reading(np.arange(len(rows)))
         finish = Finish(len(numbers), recipe, self._cover[cells], Stages(rows, stencil, turns))
-        return Inbox(self._raw_keys(numbers), finish)
+        return Inbox(self._raw_keys(numbers), self._pieces_of(numbers), finish)
 
     def _stencil(self, used: Ints, offsets: Floats) -> tuple[Ints, Stencil]:
         """The used cells with their neighbours, and how slopes are taken among them."""

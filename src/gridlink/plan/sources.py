@@ -27,7 +27,7 @@ class Sources:
         self.ranks = [rank for part in parts for rank in sorted(part.sizes)]
         """The producer ranks. A *piece* here is a place in this list."""
         self.sizes = [part.sizes[rank] for part in parts for rank in sorted(part.sizes)]
-        self.shard_of_piece = np.repeat(np.arange(len(parts)), [len(part.sizes) for part in parts])
+        self._shard_of_piece = np.repeat(np.arange(len(parts)), [len(part.sizes) for part in parts])
 
         piece_of_rank = np.zeros(max(self.ranks) + 1, np.int64)
         piece_of_rank[self.ranks] = np.arange(len(self.ranks))
@@ -43,6 +43,10 @@ class Sources:
 
     def __len__(self) -> int:
         return len(self.place)
+
+    def senders(self, direct: bool) -> Ints:
+        """For each piece, who sends its rows: itself on a lane, or else its place in `shards`."""
+        return np.arange(len(self.ranks)) if direct else self._shard_of_piece
 
     def number(self, index: Ints) -> Ints:
         """The numbers of the cells with these global indices."""
