@@ -44,8 +44,9 @@ class Side:
         grids = grid if isinstance(grid, list) else [grid] * len(self.cells)
         halos = halos or [None] * len(self.cells)
         self.size = grids[0].size
+        name = next(iter((spec.outputs | spec.inputs).values())).grid
         self.ranks = {
-            rank: carried(register(spec, {"": grids[rank]}, {"": mine}, {"": halos[rank]}))
+            rank: carried(register(spec, {name: grids[rank]}, {name: mine}, {name: halos[rank]}))
             for rank, mine in enumerate(self.cells)
         }
         self.shards = {}
