@@ -74,8 +74,14 @@ def lone_etcd(folder, login=None):
         f"--initial-cluster=default={peer}",
     ]
     if login:
-        files = ("cert-file", "key-file", "trusted-ca-file")
-        flags += ["--client-cert-auth", *(f"--{flag}={login.cert_file}" for flag in files)]
+        certificate = folder / "certificate.pem"
+        certificate.write_text(Path(login.cert_file).read_text().split("-----BEGIN PRIVATE")[0])
+        flags += [
+            "--client-cert-auth",
+            f"--cert-file={certificate}",
+            f"--trusted-ca-file={certificate}",
+            f"--key-file={login.cert_file}",
+        ]
     gateway = Gateway([client], login or Login())
     with subprocess.Popen([etcd_or_skip(), *flags], stderr=subprocess.DEVNULL) as etcd:
         try:
