@@ -1,1 +1,65 @@
 """Gridlink: gridded fields between separately running parallel simulations."""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+from gridlink.errors import (
+    ConfigError,
+    DataLost,
+    Deadlock,
+    EndOfStream,
+    GridlinkError,
+    NotSaved,
+    PeerLost,
+    PeerStalled,
+    ReplayMismatch,
+    RunStopped,
+    StepReleased,
+    Timeout,
+    UsageError,
+)
+
+if TYPE_CHECKING:
+    from gridlink.client.frame import Frame
+    from gridlink.client.joining import attach, join
+    from gridlink.client.link import Link, Receipt
+    from gridlink.grids.grid import Grid
+
+__all__ = [
+    "ConfigError",
+    "DataLost",
+    "Deadlock",
+    "EndOfStream",
+    "Frame",
+    "Grid",
+    "GridlinkError",
+    "Link",
+    "NotSaved",
+    "PeerLost",
+    "PeerStalled",
+    "Receipt",
+    "ReplayMismatch",
+    "RunStopped",
+    "StepReleased",
+    "Timeout",
+    "UsageError",
+    "attach",
+    "join",
+]
+
+# These load numpy, which starts threads, and which most commands do not need.
+_MODULES = {
+    "Frame": "client.frame",
+    "Grid": "grids.grid",
+    "Link": "client.link",
+    "Receipt": "client.link",
+    "attach": "client.joining",
+    "join": "client.joining",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULES:
+        raise AttributeError(f"module 'gridlink' has no attribute {name!r}")
+    found = globals()[name] = getattr(import_module(f"gridlink.{_MODULES[name]}"), name)
+    return found

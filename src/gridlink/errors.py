@@ -2,7 +2,7 @@
 
 
 class GridlinkError(Exception):
-    """The base of all errors. `component`, `rank` and `time` name the root cause, where one exists."""
+    """The base of all errors. `component`, `rank` and `time` name the root cause, if any."""
 
     def __init__(
         self,

@@ -9,7 +9,7 @@ class StoreUnavailable(Exception):
 
 
 class Store(Protocol):
-    """Linearizable and durable. Calls block for a bounded time, and may come from several threads."""
+    """Linearizable and durable. Calls block for a bounded time, and may come from any thread."""
 
     def get(self, key: str) -> bytes | None: ...
 

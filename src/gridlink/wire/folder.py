@@ -36,10 +36,10 @@ class Card(Struct, frozen=True, kw_only=True):
     pid: int = 0
     data_dir: str = ""
 
-    @property
-    def local_address(self) -> str:
-        """Its Unix socket, in the abstract namespace."""
-        return f"@gridlink-{self.life:x}"
+
+def local_address(life: int) -> str:
+    """A broker's Unix socket, in the abstract namespace."""
+    return f"@gridlink-{life:x}"
 
 
 class _Versioned(Struct):

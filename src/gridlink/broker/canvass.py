@@ -1,0 +1,51 @@
+"""Puts a question to several shards' tails, and collects their answers through any failover."""
+
+from collections.abc import Callable, Mapping
+
+from gridlink.broker.context import Line
+from gridlink.broker.holding import Holding
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body, Buffer
+from gridlink.wire.report import Failure
+
+
+class Canvass:
+    def __init__(
+        self,
+        holding: Holding,
+        topic: str,
+        questions: Mapping[str, Body | None],
+        done: Callable[[dict[str, Buffer]], None],
+        failed: Callable[[Failure], None],
+    ) -> None:
+        self._holding, self._topic = holding, topic
+        self.unanswered = dict(questions)
+        self._asked: dict[str, Line] = {}
+        self._answers: dict[str, Buffer] = {}
+        self._done, self._failed = done, failed
+        if not questions:
+            done({})
+        self.review()
+
+    def review(self) -> None:
+        holding = self._holding
+        for shard, question in self.unanswered.items():
+            line = holding.context.line(shard, "tail")
+            if line and line != self._asked.get(shard):
+                self._asked[shard] = peer, epoch = line
+                peer.send(
+                    m.Consult(shard, epoch, holding.shard, holding.epoch, self._topic), question
+                )
+
+    def answer(self, advice: m.Advice, body: Body | None) -> None:
+        if advice.origin not in self.unanswered:
+            return
+        if advice.failure:
+            self.unanswered.clear()
+            return self._failed(advice.failure)
+        assert body is not None
+        del self.unanswered[advice.origin]
+        self._answers[advice.origin] = body.data
+        if not self.unanswered:
+            answers, self._answers = self._answers, {}
+            self._done(dict(sorted(answers.items())))

@@ -1,0 +1,45 @@
+"""What all parts of one broker share."""
+
+from typing import Literal
+
+from gridlink.broker.blob import Meter
+from gridlink.cluster.view import View
+from gridlink.wire.env import Env, Peer
+from gridlink.wire.messages import Message
+from gridlink.wire.records import Holder
+
+Line = tuple[Peer, int]
+"""A connection to a shard's holder, and the epoch. What was said on one holds until it changes."""
+
+
+class Context:
+    def __init__(self, env: Env, view: View, me: Holder) -> None:
+        self.env = env
+        self.view = view
+        self.me = me
+        self.meter = Meter(view.spec.memory)
+        self.coordinator: Peer | None = None
+        self.standing: dict[str, Message] = {}
+        """What every new coordinator is told again."""
+        self._peers: dict[tuple[int, bool], Peer] = {}
+
+    def peer(self, holder: Holder, control: bool = False) -> Peer:
+        """Two brokers have a connection for control too, so that heartbeats never wait for data."""
+        peer = self._peers.get((holder.life, control))
+        if peer is None or peer.closed:
+            peer = self._peers[holder.life, control] = self.env.dial(holder.address)
+        return peer
+
+    def line(self, shard: str, end: Literal["head", "tail"]) -> Line | None:
+        placement = self.view.serving(shard)
+        return (self.peer(getattr(placement, end)), placement.epoch) if placement else None
+
+    def forget_closed(self) -> None:
+        self._peers = {key: peer for key, peer in self._peers.items() if not peer.closed}
+
+    def tell(self, message: Message, topic: str = "") -> None:
+        """Tell the coordinator. The last message on a topic is told to its successors too."""
+        if topic:
+            self.standing[topic] = message
+        if self.coordinator:
+            self.coordinator.send(message)

@@ -1,0 +1,219 @@
+"""Credit and release, at a producer shard's head, from the cursors of the consumer ranks.
+
+None of this is replicated. Cursors are durable in the consumers' own shards, which send them
+again to each new head; until they do, it holds everything.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from gridlink.broker.holding import Handlers, Holding
+from gridlink.broker.ledger import Stream
+from gridlink.broker.sessions import Session, Waiting
+from gridlink.config.coupling import Coupling
+from gridlink.wire import messages as m
+from gridlink.wire.env import Peer
+from gridlink.wire.records import Stamp
+from gridlink.wire.report import Failure, Holdup
+
+_AHEAD = 16
+"""The most steps of credit given at once, so that a consumer that attaches is soon heeded."""
+_LEISURE = 0.05
+
+
+class Position(NamedTuple):
+    unread: int
+    kept: int
+    closed: bool
+
+
+@dataclass
+class Follower:
+    """One consumer shard's ranks that need this shard."""
+
+    ranks: list[int]
+    serves: dict[int, list[int]]
+    """For each producer rank, the places in `ranks` of those that need it."""
+    positions: list[Position] = field(default_factory=list)
+    stamp: Stamp = (0, 0)
+
+
+class Flow:
+    def __init__(self, holding: Holding, order: Callable[[m.Release], None]) -> None:
+        self._holding, self._ledger, self._view = holding, holding.ledger, holding.view
+        self._order = order
+        self._followers: dict[str, dict[str, Follower]] = {}
+        self._expected: dict[str, list[str]] = {}
+        self._limits: dict[tuple[str, int, str], tuple[int, int]] = {}
+        """For each stream, the first put held for any consumer, and for one that is not closed."""
+        self._held: set[Session] = set()
+        self._stale = True
+        self._alarm = holding.alarm(self._settle)
+        self.handlers: Handlers = {
+            m.Follow: self._follow,
+            m.Cursors: self._cursors,
+            m.Sound: self._sound,
+        }
+
+    def stir(self) -> None:
+        self._stale = True
+        self._alarm.set(0 if self._held else _LEISURE)
+
+    def after_put(self, component: str, rank: int, output: str) -> int:
+        """The credit that rides on a put's acknowledgement."""
+        stream = self._ledger.members[component][rank].streams[output]
+        limit = self._limits.get((component, rank, output), (0, 0))[0]
+        if limit <= stream.next and self._stale:
+            self._alarm.set()
+        self._alarm.set(_LEISURE)
+        return _credit(stream, limit)
+
+    def want(self, session: Session, want: m.Want) -> None:
+        now = self._holding.env.now()
+        session.waiting = Waiting(want.ticket, "put", want.output, want.time, now)
+        self._held.add(session)
+        self._alarm.set()
+
+    def holdups(self, session: Session) -> Iterator[tuple[Holdup, list[str]]]:
+        """Whom a held put waits for, and the consumer shards that have not been heard."""
+        assert session.waiting
+        name, time = session.waiting.name, session.waiting.time
+        for key, feed in self._stream(session, name).feeds.items():
+            coupling = self._ledger.couplings[key]
+            unheard = self._unheard(coupling)
+            if unheard != [] and self._held_from(coupling, feed.floor) <= time:
+                yield Holdup(key, "put", time, [session.rank], []), unheard or []
+            blockers = [
+                follower.ranks[place]
+                for follower in self._followers.get(key, {}).values()
+                if follower.positions
+                for place in follower.serves.get(session.rank, ())
+                if not (position := follower.positions[place]).closed
+                and self._held_from(coupling, max(position.unread, feed.floor)) <= time
+            ]
+            if blockers:
+                yield Holdup(key, "put", time, [session.rank], blockers), []
+
+    def _stream(self, session: Session, output: str) -> Stream:
+        return self._ledger.members[session.component][session.rank].streams[output]
+
+    def _follow(self, _: Peer, follow: m.Follow, __: None) -> None:
+        serves: dict[int, list[int]] = {}
+        for place, producers in enumerate(follow.needs.values()):
+            for producer in producers:
+                serves.setdefault(producer, []).append(place)
+        followers = self._followers.setdefault(follow.coupling, {})
+        followers.setdefault(follow.origin, Follower(list(follow.needs), serves))
+        self.stir()
+
+    def _cursors(self, _: Peer, cursors: m.Cursors, __: None) -> None:
+        follower = self._followers[cursors.coupling][cursors.origin]
+        stamp = cursors.origin_epoch, cursors.number
+        if stamp >= follower.stamp and len(cursors.unread) == len(follower.ranks):
+            columns = zip(cursors.unread, cursors.kept, cursors.closed, strict=True)
+            follower.positions, follower.stamp = list(map(Position._make, columns)), stamp
+            self.stir()
+
+    def _sound(self, peer: Peer, sound: m.Sound, _: None) -> None:
+        oldest = 0
+        if coupling := self._ledger.couplings.get(sound.coupling):
+            follower = self._followers[sound.coupling][sound.origin]
+            place = follower.ranks.index(sound.rank)
+            for rank, places in follower.serves.items():
+                if place in places and self._ledger.member(coupling.producer, rank):
+                    oldest = max(oldest, self._ledger.feed(coupling, rank).floor)
+        route = sound.origin, sound.origin_epoch, sound.shard, sound.epoch, sound.coupling
+        peer.send(m.Sounded(*route, sound.rank, sound.ticket, oldest))
+
+    def _unheard(self, coupling: Coupling) -> list[str] | None:
+        """The consumer shards whose needs are not known; None if even they are not."""
+        key = coupling.key
+        if key not in self._expected:
+            if key not in self._view.couplings or not self._view.sealed(coupling):
+                return None
+            self._expected[key] = self._view.consumers_of(coupling, self._holding.shard)
+        followers = self._followers.get(key, {})
+        return [
+            shard
+            for shard in self._expected[key]
+            if not (follower := followers.get(shard)) or (follower.ranks and not follower.positions)
+        ]
+
+    def _held_from(self, coupling: Coupling, unread: int) -> int:
+        limit = coupling.held_from(unread)
+        if coupling.checkpoint_every:
+            checkpoint = self._view.components[coupling.consumer].checkpoint
+            return min(limit, coupling.overdue_from(checkpoint))
+        return limit
+
+    def _positions(self, coupling: Coupling) -> dict[int, set[Position]]:
+        """For each producer rank here, where the consumer ranks that need it are."""
+        assumed = [] if self._unheard(coupling) == [] else [Position(0, 0, False)]
+        found = {rank: set(assumed) for rank in self._ledger.members[coupling.producer]}
+        for follower in self._followers.get(coupling.key, {}).values():
+            positions = follower.positions
+            alike = len(set(positions)) <= 1
+            for rank, places in follower.serves.items():
+                if rank in found:
+                    found[rank].update(positions[:1] if alike else (positions[p] for p in places))
+        return found
+
+    def _settle(self) -> None:
+        self._stale = False
+        ledger = self._ledger
+        limits = {
+            (component, rank, output): (m.ANY, m.ANY)
+            for component, rank, member in ledger.everyone()
+            for output in member.streams
+        }
+        floors = []
+        for key, coupling in ledger.couplings.items():
+            if coupling.producer not in ledger.members:
+                continue
+            output = coupling.input.output
+            for rank, positions in self._positions(coupling).items():
+                stream = ledger.members[coupling.producer][rank].streams[output]
+                floor = stream.feeds[key].floor
+                limit, open_limit = limits[coupling.producer, rank, output]
+                keep = m.ANY
+                for unread, kept, closed in positions:
+                    held_from = self._held_from(coupling, unread if closed else max(unread, floor))
+                    if closed and held_from < stream.next:
+                        continue  # A put has passed it, which ended its subscription.
+                    limit, keep = min(limit, held_from), min(keep, self._oldest(coupling, kept))
+                    if not closed:
+                        open_limit = min(open_limit, held_from)
+                limits[coupling.producer, rank, output] = limit, open_limit
+                keep = coupling.first_from(stream.next) if keep == m.ANY else keep
+                if keep > floor:
+                    floors.append((key, rank, keep))
+        self._limits = limits
+        if floors:
+            self._order(m.Release(floors))
+        self._held = {session for session in self._held if self._still_held(session)}
+
+    def _oldest(self, coupling: Coupling, kept: int) -> int:
+        if coupling.checkpoint_every:
+            return min(kept, coupling.round_up(self._view.components[coupling.consumer].checkpoint))
+        return kept
+
+    def _still_held(self, session: Session) -> bool:
+        waiting = session.waiting
+        if waiting is None:
+            return False
+        if fault := self._view.components[session.component].fault:
+            session.fail(waiting.ticket, Failure("ConfigError", fault, session.component))
+            return False
+        stream = self._stream(session, waiting.name)
+        limit, open_limit = self._limits[session.component, session.rank, waiting.name]
+        if waiting.time >= max(open_limit, stream.next):
+            return True
+        session.waiting, session.last_call = None, self._holding.env.now()
+        session.peer.send(m.Credit(waiting.ticket, max(_credit(stream, limit), waiting.time + 1)))
+        return False
+
+
+def _credit(stream: Stream, limit: int) -> int:
+    """Replays need none."""
+    return max(stream.next, min(limit, stream.next + _AHEAD * stream.period))

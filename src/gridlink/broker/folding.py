@@ -1,0 +1,92 @@
+"""Folds saved pieces into their time reductions, in step order and off the put's path."""
+
+import logging
+from collections.abc import Callable
+
+from gridlink.broker.blob import Blob
+from gridlink.broker.holding import Holding
+from gridlink.broker.ledger import Feed, Stream
+from gridlink.broker.storage import Unreadable
+from gridlink.config.coupling import Coupling
+from gridlink.plan.pieces import fold
+from gridlink.wire.body import Body, Buffer
+
+log = logging.getLogger(__name__)
+
+BATCH = 4
+"""Pieces folded at once: each fold reads and writes the total, however many it adds."""
+_AFTER_EXCHANGE = 0.15
+
+
+class Folding:
+    def __init__(self, holding: Holding, folded: Callable[[str, int, int], None] | None) -> None:
+        """`folded` is told the coupling, rank and read of each finished window."""
+        self._holding, self._ledger = holding, holding.ledger
+        self._folded = folded
+        self._due: dict[tuple[str, int], None] = {}
+        self._busy: set[tuple[str, int]] = set()
+        self._alarm = holding.alarm(self._start)
+        for component, rank, member in self._ledger.everyone():
+            for stream in member.streams.values():
+                self.notice(component, rank, stream)
+
+    def notice(self, component: str, rank: int, stream: Stream) -> None:
+        """A piece was added to the stream."""
+        for key, feed in stream.feeds.items():
+            if feed.unfolded and _batch(coupling := self._ledger.couplings[key], feed):
+                self._due[key, rank] = None
+                spec = self._holding.view.specs.get(coupling.consumer)
+                model_waits = self._folded and spec and spec.outputs
+                pressing = model_waits or len(feed.unfolded) >= 2 * BATCH
+                self._alarm.set(0 if pressing else _AFTER_EXCHANGE)
+
+    def _start(self) -> None:
+        due, self._due = self._due, {}
+        for key, rank in due:
+            if key in self._ledger.couplings and (key, rank) not in self._busy:
+                self._fold(self._ledger.couplings[key], rank)
+
+    def _fold(self, coupling: Coupling, rank: int) -> None:
+        feed, name = self._ledger.feed(coupling, rank), (coupling.key, rank)
+        times = _batch(coupling, feed)
+        if not times:
+            return
+        total, pieces = feed.total, [feed.unfolded[time] for time in times]
+        meter = self._holding.context.meter
+
+        def job(buffers: list[Buffer]) -> Body:
+            return Body(fold(coupling, buffers[-1] if total else None, buffers[: len(times)]))
+
+        def finish(result: Blob) -> None:
+            self._busy.discard(name)
+            if times[0] in feed.unfolded:  # or else it was released meanwhile
+                for time in times:
+                    del feed.unfolded[time]
+                feed.total, feed.through = result, times[-1]
+                read = coupling.read_of(times[-1])
+                assert read is not None
+                if coupling.window(read)[1] == times[-1]:
+                    feed.reads[read], feed.total = result, None
+                    if self._folded:
+                        self._folded(coupling.key, rank, read)
+            self._due[name] = None
+            self._alarm.set()
+
+        def failed(error: Exception) -> None:
+            if not isinstance(error, Unreadable):
+                log.error("cannot fold %s for rank %d: %r", coupling.key, rank, error)
+            finish(Blob(meter, bytes(16), 0))  # No holder has this blob: its read is DataLost.
+
+        self._busy.add(name)
+        blobs = [*pieces, total] if total else pieces
+        self._holding.compute("compute", blobs, job, lambda b: finish(Blob.of(meter, b)), failed)
+
+
+def _batch(coupling: Coupling, feed: Feed) -> list[int]:
+    """The puts to fold next, once there are enough of them or they end a window."""
+    times = []
+    for time in feed.unfolded:
+        times.append(time)
+        if len(times) == BATCH or (time + coupling.input.lag) % coupling.input.every == 0:
+            return times
+    return []

@@ -1,0 +1,292 @@
+"""The consumer's end of the holder path, for one coupling at a shard's tail.
+
+It forwards the ranks' cursors, pulls bundles for all its ranks at once, and hands each rank its
+delivery when every shard that the rank needs has answered for exactly that read.
+"""
+
+from dataclasses import dataclass, field
+
+from gridlink.broker.holding import Holding
+from gridlink.broker.ledger import Member
+from gridlink.broker.planning import Planning
+from gridlink.broker.registry import Registry, as_failure
+from gridlink.broker.sessions import Session, Waiting
+from gridlink.broker.subscription import Subscription
+from gridlink.config.coupling import Coupling
+from gridlink.plan import codec
+from gridlink.plan.packing import Tray
+from gridlink.plan.schedule import Intake
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.report import Failure
+
+_AFTER_EXCHANGE = 0.05
+"""How long cursors wait, when no producer can be short of credit for want of them."""
+
+
+@dataclass
+class Read:
+    tray: Tray
+    missing: dict[int, set[str]] = field(default_factory=dict)
+    """For each rank that was pulled for, the shards that have not answered."""
+    addresses: dict[int, tuple[int, str]] = field(default_factory=dict)
+
+
+@dataclass
+class Sounding:
+    ticket: int
+    missing: set[str] | None = None
+    oldest: int = 0
+
+
+class Inlet:
+    def __init__(self, holding: Holding, registry: Registry, coupling: Coupling) -> None:
+        self._holding, self._registry, self.coupling = holding, registry, coupling
+        self._planning: Planning | None = None
+        self._loading = self._given_up = False
+        self._intake: Intake | None = None
+        self._subscriptions: dict[str, Subscription] = {}
+        self._shards_of: dict[int, list[str]] = {}
+        self._asking: dict[int, tuple[Session, m.Ask]] = {}
+        self._sounding: dict[Session, Sounding] = {}
+        self._position: dict[int, int] = {}
+        """The read that each rank is expected to need next."""
+        self._reported: dict[int, int] = {}
+        self._reads: dict[int, Read] = {}
+        self._pull_alarm = holding.alarm(self._pull_asked)
+        self._report_alarm = holding.alarm(self._report)
+
+    @property
+    def _members(self) -> dict[int, Member]:
+        return self._holding.ledger.members[self.coupling.consumer]
+
+    def review(self) -> None:
+        holding, coupling = self._holding, self.coupling
+        view = holding.view
+        if coupling.key not in view.couplings:
+            return
+        for component in (coupling.consumer, coupling.producer):
+            if fault := view.components[component].fault:
+                return self._fail_all(Failure("ConfigError", fault, component))
+        if self._intake:
+            self._renew()
+        elif self._loading or self._given_up or not view.sealed(coupling):
+            return
+        elif blob := holding.ledger.intakes.get(coupling.key):
+            self._loading = True
+            holding.compute(
+                "plan",
+                [blob],
+                lambda buffers: codec.decode(buffers[0], Intake),
+                self._subscribe,
+                lambda error: self._give_up(as_failure(error, coupling.consumer)),
+            )
+        elif self._planning:
+            self._planning.review()
+        elif self._registry.whole(coupling.consumer):
+            self._planning = Planning(holding, self._registry, coupling, self._give_up)
+
+    def end(self, failure: Failure) -> None:
+        self._fail_all(failure)
+        self._pull_alarm.cancel()
+        self._report_alarm.cancel()
+        self._given_up = True
+
+    def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
+        self._move(rank, ask.time)
+        self._report_alarm.set(_AFTER_EXCHANGE)
+        if session is None:
+            return
+        if not ask.fetch:
+            return session.peer.send(m.Okay(ask.ticket))
+        now = self._holding.env.now()
+        session.waiting = Waiting(ask.ticket, "get", ask.input, ask.time, now)
+        self._asking[rank] = session, ask
+        read = self._reads.get(ask.time)
+        if self._intake is None:
+            self._given_up = False
+            self.review()
+        elif read is None or rank not in read.missing:
+            self._pull_alarm.set()
+        elif not read.missing[rank]:
+            self._deliver(rank, read)
+
+    def done(self, rank: int, time: int) -> None:
+        spec = self.coupling.input
+        self._move(rank, time + spec.every)
+        unreported = (time + spec.every - self._reported.get(rank, 0)) // spec.every
+        self._report_alarm.set(0 if 2 * unreported >= spec.max_behind else _AFTER_EXCHANGE)
+
+    def report_now(self) -> None:
+        self._report_alarm.set()
+
+    def probe(self, session: Session, probe: m.Probe) -> None:
+        time = self._members[session.rank].cursors[probe.input].unread
+        session.waiting = Waiting(probe.ticket, "get", probe.input, time, self._holding.env.now())
+        self._sounding[session] = Sounding(probe.ticket)
+        self._given_up = False
+        self.review()
+
+    def awaited(self, session: Session) -> tuple[list[str], bool]:
+        """The shards that a waiting rank has not heard from, and whether there is a plan."""
+        if self._intake is None:
+            return self._planning.unanswered if self._planning else [], False
+        if sounding := self._sounding.get(session):
+            return sorted(sounding.missing or ()), True
+        read = self._reads.get(session.waiting.time) if session.waiting else None
+        return sorted(read.missing.get(session.rank, ())) if read else [], True
+
+    def receive(self, message: m.FromShard, body: Body | None) -> None:
+        if isinstance(message, m.Sounded):
+            return self._sounded(message)
+        assert isinstance(message, m.Bundle | m.Refusal)
+        read = self._reads.get(message.time)
+        if read is None:
+            return
+        if isinstance(message, m.Refusal):
+            for rank in message.ranks:
+                read.missing.pop(rank, None)
+                if self._asks_for(rank, message.time):
+                    session, ask = self._asking.pop(rank)
+                    session.fail(ask.ticket, message.failure)
+            return
+        assert body is not None
+        shard = message.origin
+        read.tray.add(shard, message.ranks, body.data)
+        read.addresses.update(message.addresses)
+        for rank in message.ranks or self._subscriptions[shard].needs:
+            if missing := read.missing.get(rank):
+                missing.discard(shard)
+                if not missing and self._asks_for(rank, message.time):
+                    self._deliver(rank, read)
+
+    def _asks_for(self, rank: int, time: int) -> bool:
+        if rank not in self._asking:
+            return False
+        session, ask = self._asking[rank]
+        return ask.time == time and bool(session.waiting and session.waiting.ticket == ask.ticket)
+
+    def _move(self, rank: int, position: int) -> None:
+        before = self._position.get(rank)
+        self._position[rank] = position
+        if before != position and before in self._reads and before not in self._position.values():
+            del self._reads[before]
+
+    def _deliver(self, rank: int, read: Read) -> None:
+        assert self._intake is not None
+        session, ask = self._asking.pop(rank)
+        session.waiting, session.last_call = None, self._holding.env.now()
+        part = self._intake.parts[rank]
+        if ask.schedule:
+            session.peer.send(m.Schedule(ask.ticket, ask.input), Body.of(codec.encode(part)))
+        addresses = {producer: read.addresses[producer] for producer in part.lanes}
+        session.peer.send(m.Delivery(ask.ticket, addresses), Body(read.tray.take(rank)))
+        self._move(rank, ask.time + self.coupling.input.every)
+
+    def _pull_asked(self) -> None:
+        asked: dict[int, list[int]] = {}
+        for rank, (_, ask) in self._asking.items():
+            if self._asks_for(rank, ask.time):
+                asked.setdefault(ask.time, []).append(rank)
+        for time, ranks in asked.items():
+            self._pull(time, ranks)
+
+    def _pull(self, time: int, ranks: list[int]) -> None:
+        """On a bundled schedule, the ranks that will need this read later share the pull."""
+        if self._intake is None:
+            return
+        if not self._intake.direct:
+            ranks = [rank for rank, position in self._position.items() if position <= time]
+        read = self._reads.get(time)
+        if read is None:
+            read = self._reads[time] = Read(Tray(self.coupling, self._intake))
+        ranks = [rank for rank in ranks if rank not in read.missing]
+        for rank in ranks:
+            read.missing[rank] = set(self._shards_of[rank])
+        if ranks:
+            for subscription in self._subscriptions.values():
+                subscription.pull(time, ranks)
+        for rank in ranks:
+            if not read.missing[rank] and self._asks_for(rank, time):
+                self._deliver(rank, read)
+
+    def _report(self) -> None:
+        """Forward the cursors, and leave a standing request for each next read."""
+        if self._intake is None:
+            return
+        members, name = self._members, self.coupling.name
+        self._reported = {rank: member.cursors[name].unread for rank, member in members.items()}
+        for subscription in self._subscriptions.values():
+            subscription.report(members)
+        if not self._intake.direct:
+            for time in {at for rank, at in self._position.items() if not members[rank].closed}:
+                self._pull(time, [])
+
+    def _subscribe(self, intake: Intake) -> None:
+        holding, coupling = self._holding, self.coupling
+        if coupling.key not in holding.ledger.couplings:
+            return
+        self._intake, self._planning = intake, None
+        self._registry.canvasses.pop(coupling.key, None)
+        self._shards_of = {rank: [] for rank in intake.parts}
+        for shard in holding.view.producers_for(coupling, holding.shard):
+            table = intake.tables.get(shard)
+            self._subscriptions[shard] = Subscription(
+                holding, coupling, shard, table, intake.direct
+            )
+            for rank in table.needs if table else ():
+                self._shards_of[rank].append(shard)
+        for rank, member in self._members.items():
+            self._position.setdefault(rank, member.cursors[coupling.name].unread)
+        self._renew()
+        self._pull_asked()
+
+    def _renew(self) -> None:
+        members = self._members
+        for shard, subscription in self._subscriptions.items():
+            if subscription.renew_head(members):
+                for session, sounding in self._sounding.items():
+                    if shard in (sounding.missing or ()):
+                        subscription.sound(session.rank, sounding.ticket)
+            if subscription.renew_tail():
+                for time, read in self._reads.items():
+                    subscription.pull(
+                        time, [r for r, left in read.missing.items() if shard in left]
+                    )
+        for session, sounding in list(self._sounding.items()):
+            if sounding.missing is None:
+                sounding.missing = set(self._shards_of[session.rank])
+                for shard in self._shards_of[session.rank]:
+                    self._subscriptions[shard].report(members)
+                    self._subscriptions[shard].sound(session.rank, sounding.ticket)
+                self._answer_probe(session)
+
+    def _sounded(self, sounded: m.Sounded) -> None:
+        session = self._holding.sessions.by_rank.get((self.coupling.consumer, sounded.rank))
+        sounding = self._sounding.get(session) if session else None
+        if session and sounding and sounding.missing and sounding.ticket == sounded.ticket:
+            sounding.missing.discard(sounded.origin)
+            sounding.oldest = max(sounding.oldest, sounded.oldest)
+            self._answer_probe(session)
+
+    def _answer_probe(self, session: Session) -> None:
+        if not self._sounding[session].missing:
+            sounding = self._sounding.pop(session)
+            if session.waiting and session.waiting.ticket == sounding.ticket:
+                session.waiting = None
+                session.peer.send(m.Oldest(sounding.ticket, sounding.oldest))
+
+    def _give_up(self, failure: Failure) -> None:
+        """The cause may pass, as an unreadable map file can, so the next get plans again."""
+        self._planning, self._loading, self._given_up = None, False, True
+        self._registry.canvasses.pop(self.coupling.key, None)
+        self._fail_all(failure)
+
+    def _fail_all(self, failure: Failure) -> None:
+        for rank, (session, ask) in self._asking.items():
+            if self._asks_for(rank, ask.time):
+                session.fail(ask.ticket, failure)
+        for session, sounding in self._sounding.items():
+            if session.waiting and session.waiting.ticket == sounding.ticket:
+                session.fail(sounding.ticket, failure)
+        self._asking, self._sounding = {}, {}

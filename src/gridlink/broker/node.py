@@ -1,0 +1,226 @@
+"""One broker, without its sockets, threads and clock: messages in, messages out."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from gridlink.broker.context import Context
+from gridlink.broker.replica import Replica
+from gridlink.broker.reporting import report
+from gridlink.broker.sessions import Session
+from gridlink.broker.storage import Storage
+from gridlink.broker.uplink import Uplink
+from gridlink.broker.vault import Disk
+from gridlink.broker.watch import Watch
+from gridlink.cluster.election import Candidate
+from gridlink.cluster.store import Store
+from gridlink.cluster.view import View
+from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.env import Env, Peer
+from gridlink.wire.folder import Card
+from gridlink.wire.records import DiskState, Holder
+from gridlink.wire.report import Failure, Health
+
+TICK = 0.1
+_BEAT_TICKS = 10
+
+
+class Node:
+    def __init__(
+        self, env: Env, spec: RunSpec, card: Card, disk: Disk, store: Store | None
+    ) -> None:
+        """Only a seed has a store."""
+        self._env, self._card, self._disk = env, card, disk
+        self.view = View(spec)
+        me = Holder(card.name, card.life, card.address, card.machine)
+        self._context = Context(env, self.view, me)
+        self.replicas: dict[str, Replica] = {}
+        for shard, files in disk.files().items():
+            self._replica(shard, files)
+        self._watchers: dict[Peer, str] = {}
+        self._watch = Watch(self._context)
+        self._uplink = Uplink(self._context, lambda: m.Enlist(card, self._disks(), self._health()))
+        self.candidate = Candidate(env, spec, card, store) if store else None
+        self._ticks = self._unsurveyed_ticks = 0
+        self._waiting = self._halting = False
+        env.later(0, self._tick)
+
+    def receive(self, peer: Peer, message: Any, body: Body | None) -> None:
+        if isinstance(message, m.ToShard):
+            replica = self.replicas.get(message.shard) or self._replica(message.shard, {})
+            if self._halting and isinstance(message, m.Attach):
+                self._turn_away(peer, message.generation)
+            replica.receive(peer, message, body)
+        elif isinstance(message, m.Ping):
+            peer.send(m.Pong(self._card.life))
+        elif self.candidate and self.candidate.receive(peer, message):
+            pass
+        elif isinstance(message, m.Pong):
+            self._watch.heard(message.life)
+        elif isinstance(message, m.Request):
+            self._uplink.relay(peer, message)
+        elif isinstance(message, m.Locate):
+            self._watchers[peer] = message.shard
+            if placement := self.view.placements.get(message.shard):
+                peer.send(m.Moved(placement))
+        elif isinstance(message, m.Lead):
+            self._uplink.follow(peer, message)
+        elif peer is self._context.coordinator:
+            self._obey(message)
+
+    def closed(self, peer: Peer) -> None:
+        self._watchers.pop(peer, None)
+        self._watch.closed(peer)
+        for replica in self.replicas.values():
+            replica.closed(peer)
+        leader_gone = self._uplink.closed(peer)
+        if self.candidate:
+            self.candidate.closed(peer, self._uplink.term if leader_gone else None)
+
+    def terminate(self) -> None:
+        """Write out what this broker holds, and exit. To the others it is a crash."""
+        self._halt(self._env.exit)
+
+    def _replica(self, shard: str, files: dict[int, int]) -> Replica:
+        storage = Storage(self._env, self._disk, self._context.meter, shard, files)
+        replica = self.replicas[shard] = Replica(self._context, storage)
+        if self._halting:
+            replica.halt(lambda: None)
+        elif placement := self.view.placements.get(shard):
+            replica.place(placement)
+        return replica
+
+    def _obey(self, message: m.Message) -> None:
+        if isinstance(message, m.Update):
+            self._update(message.records)
+        elif isinstance(message, m.Reply):
+            self._uplink.answer(message)
+        elif isinstance(message, m.Survey):
+            self._answer_survey(message.round)
+        elif isinstance(message, m.Verdicts):
+            self._pass_on(message.verdicts)
+        elif isinstance(message, m.Retire):
+            self._env.later(0.2, self._env.exit)
+
+    def _update(self, records: dict[str, bytes]) -> None:
+        view, me = self.view, self._context.me
+        checkpoints = {name: record.checkpoint for name, record in view.components.items()}
+        view.apply(records)
+        if "run" in records:
+            for session in self._sessions():
+                self._turn_away(session.peer, session.generation)
+            if view.run.stopping and not self._halting:
+                self._halt(lambda: self._context.tell(m.Stored(self._disks()), "stored"))
+        moved = {key.partition("/")[2]: None for key in records if key.startswith("placement/")}
+        for shard in moved:
+            placement = view.placements[shard]
+            if shard in self.replicas:
+                for peer, message, body in self.replicas[shard].place(placement):
+                    self._env.redeliver(peer, message, body)
+            elif me in placement.holders:
+                self._replica(shard, {})
+        for peer, shard in self._watchers.items():
+            if shard in moved:
+                peer.send(m.Moved(view.placements[shard]))
+        for name, record in view.components.items():
+            if record.checkpoint != checkpoints.get(name, 0):
+                self._checkpointed(name, record.checkpoint)
+        for replica in self.replicas.values():
+            if replica.role:
+                replica.role.review()
+
+    def _turn_away(self, peer: Peer, generation: int) -> None:
+        if failure := self.view.run.refusal(generation):
+            peer.send(m.Failed(0, failure))
+
+    def _checkpointed(self, component: str, time: int) -> None:
+        for replica in self.replicas.values():
+            if replica.role and replica.ledger:
+                replica.ledger.forget_digests(component, time)
+        for session in self._sessions():
+            if session.component == component:
+                session.peer.send(m.Checkpointed(time))
+
+    def _halt(self, then: Any) -> None:
+        self._halting = True
+        left = {"", *self.replicas}
+
+        def stored(shard: str) -> None:
+            left.discard(shard)
+            if not left:
+                then()
+
+        for shard, replica in self.replicas.items():
+            replica.halt(lambda shard=shard: stored(shard))  # type: ignore[misc]
+        stored("")
+
+    def _sessions(self) -> Iterator[Session]:
+        for replica in self.replicas.values():
+            yield from replica.sessions.by_peer.values()
+
+    def _disks(self) -> dict[str, DiskState]:
+        states = {shard: replica.storage.state for shard, replica in self.replicas.items()}
+        return {shard: state for shard, state in states.items() if state}
+
+    def _health(self) -> Health:
+        storages = [replica.storage for replica in self.replicas.values()]
+        size = sum(storage.size for storage in storages)
+        error = next((storage.error for storage in storages if storage.error), "")
+        return Health(self._context.meter.used, size, self._disk.free(), error)
+
+    def _answer_survey(self, round: int) -> None:
+        self._unsurveyed_ticks = 0
+        answer = m.Surveyed(round, self._health(), [], [])
+        for replica in self.replicas.values():
+            ranks, holdups = report(replica, self._env.now(), self.view.run.fence)
+            answer.ranks += ranks
+            answer.holdups += holdups
+        self._context.tell(answer)
+
+    def _pass_on(self, verdicts: list[m.Verdict]) -> None:
+        waiting = {
+            (s.component, s.rank, s.attachment[0], s.waiting.ticket): s
+            for s in self._sessions()
+            if s.waiting
+        }
+        for verdict in verdicts:
+            for call in verdict.calls:
+                if (session := waiting.get(call)) and verdict.failure:
+                    session.fail(call[3], verdict.failure)
+                elif session:
+                    session.tell(verdict.text)
+
+    def _tick(self) -> None:
+        self._env.later(TICK, self._tick)
+        self._ticks += 1
+        context = self._context
+        self._uplink.tick()
+        partners = []
+        for replica in self.replicas.values():
+            replica.tick()
+            replica.relieve()
+            holders = replica.placement.holders if replica.placement else ()
+            if context.me in holders:
+                partners += [holder for holder in holders if holder != context.me]
+        self._watch.tick(partners)
+        waiting = self._mind_waits()
+        if waiting != self._waiting or self._ticks % _BEAT_TICKS == 0:
+            self._waiting = waiting
+            context.tell(m.Beat(self._health(), waiting))
+            context.forget_closed()
+
+    def _mind_waits(self) -> bool:
+        """True if a rank has waited long enough for the coordinator to look for the cause."""
+        spec, now = self.view.spec, self._env.now()
+        threshold = min(1.0, spec.lost / 3, spec.stalled / 3)
+        long = [s for s in self._sessions() if s.waiting and now - s.waiting.since >= threshold]
+        self._unsurveyed_ticks = self._unsurveyed_ticks + 1 if long else 0
+        for session in long:
+            assert session.waiting
+            if self._unsurveyed_ticks * TICK > max(spec.lost, 10):
+                text = f"broker {self._card.name} is cut off from the run's coordinator."
+                session.fail(session.waiting.ticket, Failure("PeerLost", text))
+            elif session.waiting.told is None:
+                session.tell("")
+        return bool(long)

@@ -1,0 +1,243 @@
+"""The producer's end of the holder path: bundles for consumer shards, from saved pieces."""
+
+import logging
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from gridlink.broker.blob import Blob
+from gridlink.broker.holding import Handlers, Holding
+from gridlink.broker.ledger import Stream
+from gridlink.broker.storage import Unreadable
+from gridlink.config.coupling import Coupling
+from gridlink.plan import codec
+from gridlink.plan.packing import Packer
+from gridlink.plan.schedule import Table
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body, Buffer
+from gridlink.wire.env import Peer
+from gridlink.wire.report import Failure, Holdup
+
+log = logging.getLogger(__name__)
+
+LINGER = 0.03
+"""How long consumer ranks that could be served wait, in case one bundle can serve them all."""
+_INLINE = 16 << 20
+"""Pieces of more bytes than this are packed on another thread."""
+
+
+@dataclass
+class Pulled:
+    wanted: set[int] = field(default_factory=set)
+    missing: set[int] = field(default_factory=set)
+    """The producer ranks that the wanted consumer ranks still wait for."""
+
+
+class Outlets:
+    def __init__(self, holding: Holding) -> None:
+        self.holding = holding
+        self._outlets: dict[str, dict[tuple[str, Peer], Outlet]] = {}
+        self._offers: dict[tuple[str, str, Peer], tuple[m.Offer, Body, list[m.Pull]]] = {}
+        """For couplings that the head has not told of yet."""
+        self.frontier = {
+            (component, rank, output): stream.next
+            for component, rank, member in holding.ledger.everyone()
+            for output, stream in member.streams.items()
+        }
+        """The first put of each stream that is not saved, and so may not be seen."""
+        self.linger = holding.alarm(self.review)
+        self.handlers: Handlers = {m.Offer: self._offer, m.Pull: self._pull}
+
+    def saved(self, component: str, rank: int, put: m.Put, stream: Stream) -> None:
+        name = component, rank, put.output
+        self.frontier[name] = max(self.frontier.get(name, 0), put.time + stream.period)
+        for key in stream.feeds:
+            if self._outlets.get(key):
+                read = self.holding.ledger.couplings[key].read_of(put.time)
+                if read is not None:
+                    self.arrived(key, rank, read)
+
+    def arrived(self, key: str, rank: int, read: int) -> None:
+        for outlet in self._outlets.get(key, {}).values():
+            if read in outlet.pulls:
+                outlet.arrived(rank, read)
+
+    def released(self) -> None:
+        """A pull that waits is for a read that nobody has made, unless its subscription ended."""
+        for outlets in self._outlets.values():
+            for outlet in outlets.values():
+                outlet.drop_released()
+
+    def review(self) -> None:
+        couplings = self.holding.ledger.couplings
+        self._outlets = {key: found for key, found in self._outlets.items() if key in couplings}
+        for name in [name for name in self._offers if name[0] in couplings]:
+            offer, body, pulls = self._offers.pop(name)
+            self._offer(name[2], offer, body)
+            for pull in pulls:
+                self._pull(name[2], pull, None)
+        for outlets in self._outlets.values():
+            for outlet in outlets.values():
+                for time in list(outlet.pulls):
+                    outlet.serve(time, eager=True)
+
+    def closed(self, peer: Peer) -> None:
+        self._offers = {name: early for name, early in self._offers.items() if name[2] is not peer}
+        for outlets in self._outlets.values():
+            for name in [name for name in outlets if name[1] is peer]:
+                del outlets[name]
+
+    def holdups(self) -> Iterator[Holdup]:
+        for outlets in self._outlets.values():
+            for outlet in outlets.values():
+                yield from outlet.holdups()
+
+    def _offer(self, peer: Peer, offer: m.Offer, body: Body) -> None:
+        coupling = self.holding.ledger.couplings.get(offer.coupling)
+        if coupling is None:
+            self._offers[offer.coupling, offer.origin, peer] = offer, body, []
+            return
+        outlets = self._outlets.setdefault(offer.coupling, {})
+        for name, outlet in list(outlets.items()):
+            if name[0] == offer.origin and outlet.offer.origin_epoch < offer.origin_epoch:
+                del outlets[name]
+        table = codec.decode(body.data, Table)
+        outlets[offer.origin, peer] = Outlet(self, coupling, peer, offer, table)
+
+    def _pull(self, peer: Peer, pull: m.Pull, _: None) -> None:
+        if outlet := self._outlets.get(pull.coupling, {}).get((pull.origin, peer)):
+            outlet.pulls.setdefault(pull.time, Pulled()).wanted.update(pull.ranks)
+            outlet.serve(pull.time, eager=False)
+        elif early := self._offers.get((pull.coupling, pull.origin, peer)):
+            early[2].append(pull)
+
+
+class Outlet:
+    """Serves one coupling to one consumer shard."""
+
+    def __init__(
+        self, owner: Outlets, coupling: Coupling, peer: Peer, offer: m.Offer, table: Table
+    ) -> None:
+        self._owner, self._holding = owner, owner.holding
+        self._coupling, self._key, self._peer, self.offer = coupling, coupling.key, peer, offer
+        self._needs = {rank: frozenset(needed) for rank, needed in table.needs.items()}
+        self._producers = frozenset().union(*self._needs.values())
+        self._packer = Packer(coupling, table)
+        self._route = offer.origin, offer.origin_epoch, offer.shard, offer.epoch, offer.coupling
+        self.pulls: dict[int, Pulled] = {}
+
+    def arrived(self, rank: int, time: int) -> None:
+        missing = self.pulls[time].missing
+        if rank in missing:
+            missing.discard(rank)
+            if missing:
+                self._owner.linger.set(LINGER)
+            else:
+                self.serve(time, eager=True)
+
+    def serve(self, time: int, eager: bool) -> None:
+        """Answer a pull as far as can be. Unless `eager`, a part of it waits for the rest."""
+        pulled = self.pulls[time]
+        coupling, key, output = self._coupling, self._key, self._coupling.input.output
+        members = self._holding.ledger.members.get(coupling.producer, {})
+        frontier, last = self._owner.frontier, coupling.window(time)[1]
+        ready: dict[int, Blob] = {}
+        pulled.missing = set()
+        for rank in self._needed_by(pulled.wanted):
+            member = members.get(rank)
+            if member is None:
+                pulled.missing.add(rank)
+                continue
+            stream = member.streams[output]
+            feed = stream.feeds[key]
+            if time < feed.floor:
+                self._refuse_for(time, rank, self._released(rank, time, feed.floor))
+            elif time in feed.reads and frontier.get((coupling.producer, rank, output), 0) > last:
+                ready[rank] = feed.reads[time]
+            elif member.closed and stream.next <= last:
+                self._refuse_for(time, rank, self._ended(rank, stream.next))
+            else:
+                pulled.missing.add(rank)
+        if ready and (eager or not pulled.missing):
+            served = {r for r in pulled.wanted if pulled.missing.isdisjoint(self._needs[r])}
+            pulled.wanted -= served
+            if served:
+                self._send(time, served, ready)
+        elif ready:
+            self._owner.linger.set(LINGER)
+        if pulled.wanted:
+            pulled.missing &= self._needed_by(pulled.wanted)
+            if not pulled.missing:
+                self._owner.linger.set()
+        else:
+            del self.pulls[time]
+
+    def drop_released(self) -> None:
+        ledger, coupling = self._holding.ledger, self._coupling
+        for time, pulled in list(self.pulls.items()):
+            rank = next(iter(pulled.missing), -1)
+            if ledger.member(coupling.producer, rank) and time < ledger.feed(coupling, rank).floor:
+                self.serve(time, eager=False)
+
+    def holdups(self) -> Iterator[Holdup]:
+        for time, pulled in self.pulls.items():
+            groups: dict[frozenset[int], list[int]] = {}
+            for rank in pulled.wanted:
+                groups.setdefault(self._needs[rank] & pulled.missing, []).append(rank)
+            for blockers, waiters in groups.items():
+                if blockers:
+                    yield Holdup(self._key, "get", time, waiters, sorted(blockers))
+
+    def _needed_by(self, ranks: set[int]) -> frozenset[int]:
+        if len(ranks) == len(self._needs):
+            return self._producers
+        return frozenset().union(*(self._needs[rank] for rank in ranks))
+
+    def _send(self, time: int, served: set[int], ready: dict[int, Blob]) -> None:
+        ranks = None if len(served) == len(self._needs) else sorted(served)
+        blobs = {rank: ready[rank] for rank in self._needed_by(served)}
+        addresses = {}
+        if self.offer.direct:
+            members = self._holding.ledger.members[self._coupling.producer]
+            addresses = {rank: (members[rank].life, members[rank].address) for rank in blobs}
+        bundle = m.Bundle(*self._route, time, ranks, addresses)
+
+        def pack(pieces: list[Buffer]) -> Body:
+            return Body(self._packer.pack(dict(zip(blobs, pieces, strict=True)), ranks))
+
+        def failed(error: Exception) -> None:
+            producer = self._coupling.producer
+            if not isinstance(error, Unreadable):
+                log.error("cannot pack %s at t=%d: %r", self._key, time, error)
+                return self._peer.close()
+            rank = next(rank for rank, blob in blobs.items() if blob.digest == error.digest)
+            text = f"both copies of {producer} rank {rank}'s piece for this read are damaged."
+            self.pulls.setdefault(time, Pulled()).wanted.update(served)
+            self._refuse_for(time, rank, Failure("DataLost", text, producer, rank, time))
+            self.serve(time, eager=True)
+
+        pieces = [blob.data for blob in blobs.values() if blob.data is not None]
+        if len(pieces) == len(blobs) and sum(map(len, pieces)) <= _INLINE:
+            self._peer.send(bundle, pack(pieces))
+        else:
+            self._holding.compute(
+                "compute", list(blobs.values()), pack, lambda b: self._peer.send(bundle, b), failed
+            )
+
+    def _refuse_for(self, time: int, producer: int, failure: Failure) -> None:
+        wanted = self.pulls[time].wanted
+        if ranks := [rank for rank in wanted if producer in self._needs[rank]]:
+            wanted.difference_update(ranks)
+            self._peer.send(m.Refusal(*self._route, time, ranks, failure))
+
+    def _released(self, rank: int, time: int, floor: int) -> Failure:
+        producer = self._coupling.producer
+        text = (
+            f"{producer} rank {rank} no longer keeps this read; its oldest is at t={floor}. "
+            "link.next_time(input) gives the first read that this rank can make."
+        )
+        return Failure("StepReleased", text, producer, rank, time)
+
+    def _ended(self, rank: int, unsaved: int) -> Failure:
+        producer, output = self._coupling.producer, self._coupling.input.output
+        text = f'{producer} rank {rank} closed before its put of "{output}" at t={unsaved}.'
+        return Failure("EndOfStream", text, producer, rank, unsaved)

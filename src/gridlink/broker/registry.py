@@ -1,0 +1,166 @@
+"""The registrations of a shard's ranks: their footprint, and the answers that planners need."""
+
+import logging
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from gridlink.broker.canvass import Canvass
+from gridlink.broker.holding import Handlers, Holding
+from gridlink.broker.storage import Unreadable
+from gridlink.errors import GridlinkError
+from gridlink.plan import codec, planner
+from gridlink.plan.footprint import Footprint, find_fault, footprint
+from gridlink.plan.gathering import pack_registrations, unpack_registrations
+from gridlink.plan.registration import Registration
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body, Buffer
+from gridlink.wire.env import Peer
+from gridlink.wire.report import Failure
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+Ranks = dict[int, Registration]
+
+
+class Registry:
+    def __init__(self, holding: Holding, changed: Callable[[], None]) -> None:
+        self._holding, self._view, self._ledger = holding, holding.view, holding.ledger
+        self._changed = changed
+        self._footprints: dict[str, Footprint | None] = {}
+        self._early: list[tuple[Peer, m.Consult, Body | None]] = []
+        self.canvasses: dict[str, Canvass] = {}
+        self.handlers: Handlers = {
+            m.Consult: self._consult,
+            m.Advice: self._advice,
+            m.Inspect: self._inspect,
+        }
+
+    def whole(self, component: str) -> bool:
+        """Whether all its ranks in this shard have joined, with the cells that the run knows."""
+        known = self._view.footprints.get(component, {}).get(self._holding.shard)
+        return known is not None and self._footprints.get(component) == known
+
+    def compute(
+        self,
+        component: str,
+        job: Callable[[Ranks], T],
+        done: Callable[[T], None],
+        failed: Callable[[Failure], None],
+    ) -> None:
+        members = dict(sorted(self._ledger.members[component].items()))
+
+        def run(buffers: list[Buffer]) -> T:
+            decoded = (codec.decode(buffer, Registration) for buffer in buffers)
+            return job(dict(zip(members, decoded, strict=True)))
+
+        blobs = [member.registration for member in members.values()]
+        self._holding.compute("plan", blobs, run, done, lambda e: failed(as_failure(e, component)))
+
+    def review(self) -> None:
+        shard = self._holding.shard
+        for component, members in self._ledger.members.items():
+            record = self._view.components.get(component)
+            if record is None or record.shards.get(shard) != len(members):
+                continue
+            if component not in self._footprints:
+                self._footprints[component] = None
+                sketch = partial(footprint, self._view.specs[component])
+                self.compute(
+                    component,
+                    sketch,
+                    partial(self._sketched, component),
+                    partial(self._blame, component),
+                )
+            audits = record.registration == "suspect" and shard == min(record.shards)
+            if audits and not record.fault and component not in self.canvasses:
+                self.canvasses[component] = Canvass(
+                    self._holding,
+                    component,
+                    dict.fromkeys(record.shards),
+                    partial(self._audit, component),
+                    partial(self._blame, component),
+                )
+        for canvass in self.canvasses.values():
+            canvass.review()
+        early, self._early = self._early, []
+        for peer, consult, body in early:
+            if not peer.closed:
+                self._consult(peer, consult, body)
+
+    def _sketched(self, component: str, found: Footprint) -> None:
+        shard = self._holding.shard
+        self._footprints[component] = found
+        sketch = m.Sketch(component, shard, codec.encode(found))
+        self._holding.context.tell(sketch, f"footprint/{component}/{shard}")
+        self._changed()
+
+    def _blame(self, component: str, failure: Failure) -> None:
+        self._holding.context.tell(m.Fault(component, failure.text), f"fault/{component}")
+
+    def _audit(self, component: str, answers: dict[str, Buffer]) -> None:
+        """Sums have shown that something is wrong. Finding the cell takes all the registrations."""
+
+        def find() -> Failure:
+            ranks: Ranks = {}
+            for answer in answers.values():
+                ranks.update(unpack_registrations(answer))
+            text = find_fault(component, self._view.specs[component], dict(sorted(ranks.items())))
+            return Failure("ConfigError", text)
+
+        blame = partial(self._blame, component)
+        self._holding.env.work("plan", find, blame, lambda e: blame(as_failure(e, component)))
+
+    def _consult(self, peer: Peer, consult: m.Consult, body: Body | None) -> None:
+        coupling = self._view.couplings.get(consult.coupling)
+        component = coupling.producer if coupling else consult.coupling
+        if not self.whole(component):
+            return self._early.append((peer, consult, body))
+        route = consult.origin, consult.origin_epoch, consult.shard, consult.epoch, consult.coupling
+
+        def answer(ranks: Ranks) -> Body:
+            if coupling is None or body is None:
+                return _packed(ranks)
+            query = codec.decode(body.data, planner.Query)
+            return Body.of(codec.encode(planner.excerpt(coupling, query, ranks)))
+
+        self.compute(
+            component,
+            answer,
+            lambda excerpt: peer.send(m.Advice(*route, None), excerpt),
+            lambda failure: peer.send(m.Advice(*route, failure)),
+        )
+
+    def _advice(self, _: Peer, advice: m.Advice, body: Body | None) -> None:
+        if canvass := self.canvasses.get(advice.coupling):
+            canvass.answer(advice, body)
+
+    def _inspect(self, peer: Peer, inspect: m.Inspect, _: None) -> None:
+        def done(body: Body) -> None:
+            peer.send(m.Okay(inspect.ticket), body)
+
+        def failed(failure: Failure) -> None:
+            peer.send(m.Failed(inspect.ticket, failure))
+
+        if inspect.what == "registrations" and self.whole(inspect.name):
+            self.compute(inspect.name, _packed, done, failed)
+        elif inspect.what == "intake" and (intake := self._ledger.intakes.get(inspect.name)):
+            self._holding.compute(
+                "plan", [intake], lambda b: Body(b[0]), done, lambda e: failed(as_failure(e, ""))
+            )
+        else:
+            peer.send(m.Okay(inspect.ticket))
+
+
+def as_failure(error: Exception, component: str) -> Failure:
+    if isinstance(error, GridlinkError):
+        return Failure(type(error).__name__, str(error), component)
+    if isinstance(error, Unreadable):
+        return Failure("DataLost", f"both copies of {component}'s schedule are damaged.", component)
+    log.error("planning for %s failed", component, exc_info=error)
+    return Failure("GridlinkError", f"planning failed in a broker: {error!r}", component)
+
+
+def _packed(ranks: Ranks) -> Body:
+    return Body.of(pack_registrations(ranks))

@@ -1,0 +1,62 @@
+"""What one replica tells the coordinator's survey."""
+
+from gridlink.broker.head import Head
+from gridlink.broker.replica import Replica
+from gridlink.broker.sessions import Session
+from gridlink.broker.tail import Tail
+from gridlink.wire.report import Holdup, RankReport, Wait
+
+
+def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], list[Holdup]]:
+    """A broker that no longer holds the shard still tells which ranks are connected to it."""
+    role, ledger, sessions = replica.role, replica.ledger, replica.sessions.by_rank
+    holdups: list[Holdup] = list(role.outlets.holdups()) if isinstance(role, Tail) else []
+    members = {(c, r): member for c, r, member in ledger.everyone()} if ledger else {}
+    ranks = []
+    for component, rank in {**members, **sessions}:
+        member, session = members.get((component, rank)), sessions.get((component, rank))
+        if member and session and session.attachment[0] < member.life:
+            session = None
+        found = RankReport(component, rank, member.life if member else 0, idle=now - replica.since)
+        if member:
+            found.registered, found.joined = True, member.generation >= fence
+            found.closed, found.time = member.closed, member.time
+            found.host, found.pid = member.host, member.pid
+            found.outputs = {name: stream.next for name, stream in member.streams.items()}
+            found.inputs = {name: cursor.unread for name, cursor in member.cursors.items()}
+        if session:
+            found.life, found.idle = session.attachment[0], now - session.last_call
+            found.away = 0.0 if session.ended is None else max(now - session.ended, 1e-9)
+            found.parting, found.timing = session.parting, session.timing
+            found.wait = _wait(replica, session, now, holdups)
+        if member or found.away == 0:
+            ranks.append(found)
+    return ranks, _merged(holdups)
+
+
+def _wait(replica: Replica, session: Session, now: float, holdups: list[Holdup]) -> Wait | None:
+    waiting, role = session.waiting, replica.role
+    if waiting is None:
+        return None
+    wait = Wait(waiting.ticket, waiting.call, waiting.name, waiting.time, now - waiting.since)
+    if isinstance(role, Head):
+        for holdup, unheard in role.flow.holdups(session):
+            holdups.append(holdup)
+            wait.shards += unheard
+    elif isinstance(role, Tail):
+        key = f"{session.component}.{waiting.name}"
+        wait.shards, planned = role.inlets[key].awaited(session)
+        if not planned:
+            holdups.append(Holdup(key, "get", waiting.time, [session.rank], []))
+    return wait
+
+
+def _merged(holdups: list[Holdup]) -> list[Holdup]:
+    alike: dict[tuple[object, ...], Holdup] = {}
+    for holdup in holdups:
+        first = alike.setdefault(
+            (holdup.coupling, holdup.call, holdup.time, *holdup.blockers), holdup
+        )
+        if first is not holdup:
+            first.waiters += holdup.waiters
+    return list(alike.values())

@@ -1,0 +1,155 @@
+"""The start of an epoch: one holder, the source, gives the other the whole shard.
+
+A holder that is being seeded keeps its old ledger until the new one is whole, because the next
+epoch may have to start from it.
+"""
+
+import logging
+from collections.abc import Callable
+
+from gridlink.broker.blob import Blob
+from gridlink.broker.context import Context
+from gridlink.broker.holding import Handlers, send_blobs
+from gridlink.broker.ledger import Ledger, freeze, thaw
+from gridlink.broker.storage import SPILL_AT, Storage, Unreadable
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.env import Peer
+from gridlink.wire.records import Placement
+
+log = logging.getLogger(__name__)
+
+WINDOW = 64 << 20
+"""The most bytes of blobs asked for at a time, if there are several."""
+
+
+def begin_epoch(
+    context: Context, placement: Placement, storage: Storage, ledger: Ledger | None
+) -> Ledger:
+    """The source's ledger for a new epoch, given the one that it has in memory."""
+    from_disk = placement.start in ("disk", "rollback")
+    if ledger is None:
+        assert placement.start != "memory"
+        ledger = (storage.load() if from_disk else None) or Ledger(placement.generation)
+    if from_disk or ledger.generation < placement.generation:
+        # Cursors are synced only by `down`, so a disk that has every put may still lack reads.
+        exact = placement.start == "memory" or ledger.disk_state().stamp >= placement.closed_at
+        ledger.resume(placement.generation, context.view.run.fence, exact)
+    ledger.stored |= from_disk or placement.durable
+    ledger.epoch = placement.epoch
+    return ledger
+
+
+class Source:
+    def __init__(self, context: Context, storage: Storage, ledger: Ledger) -> None:
+        frozen, blobs = freeze(ledger)
+        self.handlers: Handlers = {
+            m.Seed: lambda peer, seed, _: peer.send(
+                m.Snapshot(seed.shard, seed.epoch), Body.of(frozen)
+            ),
+            m.Lack: lambda peer, lack, _: send_blobs(context, storage, peer, lack, blobs),
+        }
+
+    def tick(self) -> None:
+        pass
+
+    def seal(self) -> None:
+        pass
+
+
+class Newcomer:
+    def __init__(
+        self,
+        context: Context,
+        placement: Placement,
+        storage: Storage,
+        old: Ledger | None,
+        seeded: Callable[[Ledger], None],
+    ) -> None:
+        self._context, self._placement, self._storage = context, placement, storage
+        self._seeded: Callable[[Ledger], None] | None = seeded
+        old = old or storage.load()
+        self._known = {blob.digest: blob for blob in freeze(old)[1]} if old else {}
+        self._ledger: Ledger | None = None
+        self._lacking: list[Blob] = []
+        self._window: dict[bytes, Blob] = {}
+        self._received: list[Blob] = []
+        self._peer: Peer | None = None
+        self.handlers: Handlers = {m.Snapshot: self._snapshot, m.Fill: self._fill}
+        self.tick()
+
+    def tick(self) -> None:
+        placement = self._placement
+        if self._seeded and placement.source and (self._peer is None or self._peer.closed):
+            self._peer = self._context.peer(placement.source)
+            if self._ledger is None:
+                self._peer.send(m.Seed(placement.shard, placement.epoch))
+            elif self._window:
+                self._peer.send(m.Lack(placement.shard, placement.epoch, list(self._window)))
+
+    def seal(self) -> None:
+        self._seeded = None
+
+    def _snapshot(self, _: Peer, __: m.Snapshot, body: Body) -> None:
+        if self._ledger is not None:
+            return
+        blobs: dict[bytes, Blob] = {}
+
+        def find(digest: bytes, size: int) -> Blob:
+            if digest not in blobs:
+                blobs[digest] = self._known.get(digest) or Blob(self._context.meter, digest, size)
+            return blobs[digest]
+
+        self._ledger = thaw(body.data.data, find)
+        self._known = {}
+        doubtful = [
+            (blob, self._storage.reader(blob)) for blob in blobs.values() if blob.data is None
+        ]
+
+        def unreadable() -> list[Blob]:
+            return [blob for blob, read in doubtful if not _succeeds(read)]
+
+        def checked(lacking: list[Blob]) -> None:
+            self._lacking = lacking
+            self._next_window()
+
+        self._context.env.work("disk", unreadable, checked, lambda e: log.error("seeding: %s", e))
+
+    def _next_window(self) -> None:
+        if not (self._seeded and self._ledger and self._peer):
+            return
+        if not self._lacking:
+            seeded, self._seeded = self._seeded, None
+            return seeded(self._ledger)
+        size = 0
+        while self._lacking and size < WINDOW:
+            blob = self._lacking.pop()
+            self._window[blob.digest] = blob
+            size += blob.size
+        self._peer.send(m.Lack(self._placement.shard, self._placement.epoch, list(self._window)))
+
+    def _fill(self, _: Peer, fill: m.Fill, body: Body | None) -> None:
+        blob = self._window.pop(fill.digest, None)
+        if blob is None:
+            return
+        if body and body.digest == blob.digest:
+            blob.fill(body.data)
+            self._received.append(blob)
+        else:
+            log.error("%s: neither holder has a sound copy of a step", self._placement.shard)
+        if self._window:
+            return
+        meter = self._context.meter
+        if self._lacking and self._received and meter.used > SPILL_AT * meter.budget:
+            received, self._received = self._received, []
+            self._storage.spill(received, self._next_window)
+        else:
+            self._next_window()
+
+
+def _succeeds(read: Callable[[], object]) -> bool:
+    try:
+        read()
+    except Unreadable:
+        return False
+    return True

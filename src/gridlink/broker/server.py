@@ -1,0 +1,183 @@
+"""Runs a broker on real sockets, threads, a disk and a clock."""
+
+import asyncio
+import ctypes
+import gc
+import logging
+import os
+import resource
+import secrets
+import signal
+import socket
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import uvloop
+
+from gridlink.broker.connection import Connection
+from gridlink.broker.node import Node
+from gridlink.broker.vault import FolderDisk
+from gridlink.cluster.store import Store
+from gridlink.errors import ConfigError
+from gridlink.wire import sockets
+from gridlink.wire.body import Body
+from gridlink.wire.env import Pool
+from gridlink.wire.folder import Card, RunFolder, local_address
+from gridlink.wire.messages import PROTOCOL, Hello, Message
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+
+
+def serve(
+    folder: RunFolder,
+    name: str,
+    *,
+    machine: str,
+    listen: str = "127.0.0.1",
+    port: int = 0,
+    advertise: str = "",
+    store: Store | None = None,
+) -> None:
+    """Be a broker until the run stops or SIGTERM comes. A broker with a store is a seed."""
+    _tune_process()
+    try:
+        listener = sockets.listen(f"{listen}:{port}")
+        host = socket.gethostbyname(advertise or listen.replace("0.0.0.0", socket.gethostname()))
+    except OSError as error:
+        raise ConfigError(f"Broker {name} cannot listen on {listen}:{port}: {error}") from None
+    card = Card(
+        name=name,
+        life=secrets.randbits(62),
+        address=f"{host}:{listener.getsockname()[1]}",
+        machine=machine,
+        host=socket.gethostname(),
+        pid=os.getpid(),
+        data_dir=str(folder.data_dir(name)),
+    )
+    loop = uvloop.new_event_loop()
+    with listener, sockets.listen(local_address(card.life)) as local:
+        server = Server(loop, folder, card, store)
+        for sock in (listener, local):
+            server.listen(sock)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(number, server.node.terminate)
+        folder.post(card)
+        gc.freeze()
+        try:
+            loop.run_forever()
+        finally:
+            server.close()
+
+
+def _tune_process() -> None:
+    """Allow a connection for each rank, and reuse pieces' memory instead of mapping it anew."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    libc = ctypes.CDLL(None)
+    libc.mallopt(_M_MMAP_MAX, 0)
+    libc.mallopt(_M_TRIM_THRESHOLD, 512 << 20)
+    gc.set_threshold(20_000)
+
+
+class Server:
+    """The real world, as `wire.env.Env` describes it."""
+
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, folder: RunFolder, card: Card, store: Store | None
+    ) -> None:
+        self.loop, self._folder = loop, folder
+        self.now = loop.time
+        self._manifest = folder.manifest()
+        self._hello = Hello(PROTOCOL, folder.token(), "")
+        cores = min(16, len(os.sched_getaffinity(0)))
+        self.readers = ThreadPoolExecutor(cores, "read")
+        sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
+        self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
+        self._unflushed: list[Connection] = []
+        self._connections: set[Connection] = set()
+        disk = FolderDisk(folder.data_dir(card.name))
+        self.node = Node(self, self._manifest.run, card, disk, store)
+
+    def listen(self, listener: socket.socket) -> None:
+        def accept() -> None:
+            try:
+                for _ in range(64):
+                    self._connections.add(Connection(self, sockets.accept(listener), self._hello))
+            except (BlockingIOError, ConnectionError):
+                pass
+            except OSError as error:
+                log.error("cannot accept a connection: %s", error)
+                self.loop.remove_reader(listener.fileno())
+                self.loop.call_later(0.5, self.listen, listener)
+
+        self.loop.add_reader(listener.fileno(), accept)
+
+    def later(self, delay: float, action: Callable[[], None]) -> None:
+        if delay:
+            self.loop.call_later(delay, action)
+        else:
+            self.loop.call_soon(action)
+
+    def work(
+        self,
+        pool: Pool,
+        job: Callable[[], T],
+        done: Callable[[T], None],
+        failed: Callable[[Exception], None],
+    ) -> None:
+        def finish(future: Future[T]) -> None:
+            error = future.exception()
+            if isinstance(error, Exception):
+                failed(error)
+            else:
+                done(future.result())
+
+        future = self._pools[pool].submit(job)
+        future.add_done_callback(lambda _: self.loop.call_soon_threadsafe(finish, future))
+
+    def redeliver(self, peer: Any, message: Message, body: Body | None) -> None:
+        try:
+            self.node.receive(peer, message, body)
+        except Exception:
+            log.exception("closed a connection after its %s", type(message).__name__)
+            peer.close()
+
+    def dial(self, address: str) -> Connection:
+        try:
+            connection = Connection(self, sockets.dial(address), None)
+        except OSError:
+            return Connection(self, None, None)
+        self._connections.add(connection)
+        connection.send(self._hello)
+        return connection
+
+    def seeds(self) -> list[str]:
+        return self._folder.seeds(self._manifest)
+
+    def exit(self) -> None:
+        self.loop.stop()
+
+    def flush_soon(self, connection: Connection) -> None:
+        if not self._unflushed:
+            self.loop.call_soon(self._flush)
+        self._unflushed.append(connection)
+
+    def closed(self, connection: Connection) -> None:
+        self._connections.discard(connection)
+        self.node.closed(connection)
+
+    def close(self) -> None:
+        self._flush()
+        for connection in self._connections:
+            connection.close()
+        for pool in (self.readers, *self._pools.values()):
+            pool.shutdown(wait=False, cancel_futures=True)
+
+    def _flush(self) -> None:
+        unflushed, self._unflushed = self._unflushed, []
+        for connection in unflushed:
+            connection.flush()

@@ -1,0 +1,183 @@
+"""Keeps one shard on this broker's disk.
+
+Checkpoints, synced puts, `down` and spilling are all one operation: write the blobs that the disk
+lacks, with the ledger as it is now. Requests that come during a write share the next one.
+"""
+
+import logging
+from collections.abc import Callable
+from itertools import accumulate
+from typing import Any
+
+from gridlink.broker import vault
+from gridlink.broker.blob import Blob, Meter, Place
+from gridlink.broker.ledger import Ledger, freeze, thaw
+from gridlink.wire.body import Body, Buffer
+from gridlink.wire.env import Alarm, Env
+from gridlink.wire.records import DiskState
+
+log = logging.getLogger(__name__)
+
+SPILL_AT = 0.75
+"""The share of the memory budget past which blobs are written out, and dropped from memory."""
+_RETRY = 0.5
+
+
+class Unreadable(Exception):
+    """A blob's bytes are gone from this broker, or no longer match its digest."""
+
+    def __init__(self, digest: bytes) -> None:
+        self.digest = digest
+
+
+class Storage:
+    def __init__(
+        self, env: Env, disk: vault.Disk, meter: Meter, shard: str, files: dict[int, int]
+    ) -> None:
+        self._env, self._disk, self._meter, self._shard = env, disk, meter, shard
+        self._files = files
+        self._number = max(files, default=0)
+        found = vault.newest_manifest(disk, shard, files)
+        self._manifest = found[1] if found else None
+        self.error = ""
+        self._ledger: Ledger | None = None
+        self._loose: list[Blob] = []
+        self._waiting: list[Callable[[], None]] = []
+        self._busy = False
+        self._alarm = Alarm(env, self._write)
+
+    @property
+    def state(self) -> DiskState | None:
+        return self._manifest.state if self._manifest else None
+
+    @property
+    def size(self) -> int:
+        return sum(self._files.values())
+
+    @property
+    def busy(self) -> bool:
+        return self._busy or self._ledger is not None
+
+    def load(self) -> Ledger | None:
+        """The ledger on disk. Its blobs are read when they are needed."""
+        manifest = self._manifest
+        if manifest is None:
+            return None
+        blobs: dict[bytes, Blob] = {}
+
+        def find(digest: bytes, size: int) -> Blob:
+            if digest not in blobs:
+                blobs[digest] = Blob(self._meter, digest, size)
+                blobs[digest].place = manifest.places.get(digest)
+            return blobs[digest]
+
+        return thaw(manifest.ledger, find)
+
+    def save(self, ledger: Ledger, then: Callable[[], None] | None = None) -> None:
+        """Call back once the disk has the ledger as it is now, or as it is later."""
+        self._ledger = ledger
+        if then:
+            self._waiting.append(then)
+        self._alarm.set(_RETRY if self.error else 0)
+
+    def spill(self, blobs: list[Blob], then: Callable[[], None]) -> None:
+        """Write out blobs that no ledger of this holder names yet."""
+        self._loose += blobs
+        self._waiting.append(then)
+        self._alarm.set()
+
+    def spill_from(self, ledger: Ledger) -> None:
+        """Free the memory of the ledger's blobs, writing out those that are not on disk yet."""
+        if self.busy:
+            return
+        blobs = [blob for blob in freeze(ledger)[1] if blob.data is not None]
+        for blob in blobs:
+            if blob.place:
+                blob.evict()
+        if any(blob.place is None for blob in blobs):
+            self.save(ledger)
+
+    def reader(self, blob: Blob) -> Callable[[], Buffer]:
+        """A job for any thread that gives the blob's bytes, or raises `Unreadable`."""
+        data, place, digest, size = blob.data, blob.place, blob.digest, blob.size
+
+        def read() -> Buffer:
+            if data is not None:
+                return data
+            if place is not None:
+                try:
+                    body = Body(self._disk.read(self._shard, place.file, place.offset, size))
+                except (OSError, ValueError) as error:
+                    raise Unreadable(digest) from error
+                if body.digest == digest:
+                    return body.data
+            raise Unreadable(digest)
+
+        return read
+
+    def erase(self) -> None:
+        """Other brokers have the shard now."""
+        self._ledger, self._manifest, self._loose, self._waiting = None, None, [], []
+        self.error = ""
+        self._remove(list(self._files))
+
+    def _write(self) -> None:
+        if self._busy or not (self._ledger or self._loose):
+            return
+        ledger, loose, waiting = self._ledger, self._loose, self._waiting
+        self._ledger, self._loose, self._waiting = None, [], []
+        frozen, named = freeze(ledger) if ledger else (b"", [])
+        blobs = named + loose
+        for blob in blobs:
+            if blob.place and blob.place.file not in self._files:
+                blob.place = None
+        self._number = number = self._number + 1
+        places = {blob.digest: blob.place for blob in blobs if blob.place}
+        fresh = {b.digest: b.data for b in blobs if b.digest not in places and b.data is not None}
+        chunks: list[Any] = list(fresh.values())
+        for digest, offset in zip(fresh, accumulate(map(len, chunks), initial=0), strict=False):
+            places[digest] = Place(number, offset)
+        manifest = vault.Manifest(ledger.disk_state(), frozen, places) if ledger else None
+        if manifest:
+            chunks += vault.ending(manifest)
+
+        def written(_: None) -> None:
+            self._busy, self.error = False, ""
+            self._files[number] = sum(map(len, chunks))
+            for blob in blobs:
+                blob.place = blob.place or places.get(blob.digest)
+            if manifest:
+                self._manifest = manifest
+                needed = {place.file for place in places.values()} | {number}
+                needed.update(blob.place.file for blob in blobs if blob.place)
+                self._remove([old for old in self._files if old not in needed])
+            if self._meter.used > SPILL_AT * self._meter.budget:
+                for blob in blobs:
+                    if blob.place:
+                        blob.evict()
+            for then in waiting:
+                then()
+            self._write()
+
+        def failed(error: Exception) -> None:
+            if not self.error:
+                log.error("cannot write %s's steps to disk: %s", self._shard, error)
+            self._busy, self.error = False, str(error)
+            self._ledger = self._ledger or ledger
+            self._loose, self._waiting = loose + self._loose, waiting + self._waiting
+            self._alarm.set(_RETRY)
+
+        self._busy = True
+        disk, shard = self._disk, self._shard
+        self._env.work("disk", lambda: disk.write(shard, number, chunks), written, failed)
+
+    def _remove(self, numbers: list[int]) -> None:
+        if numbers:
+            for number in numbers:
+                del self._files[number]
+            self._env.work(
+                "disk",
+                lambda: self._disk.remove(self._shard, numbers),
+                lambda _: None,
+                lambda error: log.warning("cannot remove old steps: %s", error),
+            )

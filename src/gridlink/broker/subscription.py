@@ -1,0 +1,69 @@
+"""A consumer shard's standing business with one producer shard, renewed after any failover."""
+
+from collections.abc import Mapping
+
+from gridlink.broker.context import Line
+from gridlink.broker.holding import Holding
+from gridlink.broker.ledger import Member
+from gridlink.config.coupling import Coupling
+from gridlink.plan import codec
+from gridlink.plan.schedule import Table
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+
+
+class Subscription:
+    def __init__(
+        self, holding: Holding, coupling: Coupling, shard: str, table: Table | None, direct: bool
+    ) -> None:
+        """Without a table, the shard is only told that nothing of it is needed."""
+        self._holding, self._coupling, self.shard = holding, coupling, shard
+        self._table, self._direct = table, direct
+        self.needs = table.needs if table else {}
+        self._origin = holding.shard, holding.epoch, coupling.key
+        self._head: Line | None = None
+        self._tail: Line | None = None
+        self._reported: tuple[list[int], list[int], list[bool]] | None = None
+
+    def renew_head(self, members: Mapping[int, Member]) -> bool:
+        """True if the head is a new one, which knows of no earlier request."""
+        line = self._holding.context.line(self.shard, "head")
+        if line is None or line == self._head:
+            return False
+        self._head, self._reported = line, None
+        line[0].send(m.Follow(self.shard, line[1], *self._origin, self.needs))
+        self.report(members)
+        return True
+
+    def renew_tail(self) -> bool:
+        """True if the tail is a new one, which knows of no earlier pull."""
+        line = self._holding.context.line(self.shard, "tail") if self._table else None
+        if line is None or self._table is None or line == self._tail:
+            return False
+        self._tail = line
+        offer = m.Offer(self.shard, line[1], *self._origin, self._direct)
+        line[0].send(offer, Body.of(codec.encode(self._table)))
+        return True
+
+    def report(self, members: Mapping[int, Member]) -> None:
+        if not (self._head and self.needs):
+            return
+        name, ranks = self._coupling.name, [members[rank] for rank in self.needs]
+        cursors = [member.cursors[name] for member in ranks]
+        state = [c.unread for c in cursors], [c.kept for c in cursors], [r.closed for r in ranks]
+        if state != self._reported:
+            self._reported = state
+            peer, epoch = self._head
+            peer.send(
+                m.Cursors(self.shard, epoch, *self._origin, self._holding.ledger.number, *state)
+            )
+
+    def pull(self, time: int, ranks: list[int]) -> None:
+        if self._tail and (ranks := [rank for rank in ranks if rank in self.needs]):
+            peer, epoch = self._tail
+            peer.send(m.Pull(self.shard, epoch, *self._origin, time, ranks))
+
+    def sound(self, rank: int, ticket: int) -> None:
+        if self._head:
+            peer, epoch = self._head
+            peer.send(m.Sound(self.shard, epoch, *self._origin, rank, ticket))

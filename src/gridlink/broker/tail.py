@@ -1,0 +1,169 @@
+"""The tail of a shard's chain: it acknowledges writes, and serves reads.
+
+Whatever reaches the tail is on both holders, so the tail never shows a piece that is not saved.
+A write that must be on disk is answered, and shown, only when both disks have it.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from gridlink.broker.blob import Blob
+from gridlink.broker.folding import Folding
+from gridlink.broker.head import detached
+from gridlink.broker.holding import Handlers, Holding
+from gridlink.broker.inlet import Inlet
+from gridlink.broker.outlet import Outlets
+from gridlink.broker.registry import Registry
+from gridlink.broker.sessions import Session
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.env import Peer
+from gridlink.wire.segment import Segment
+
+
+class Tail:
+    def __init__(self, holding: Holding) -> None:
+        self.holding = holding
+        self._ledger, self._sessions = holding.ledger, holding.sessions
+        self._meter = holding.context.meter
+        self._registry = Registry(holding, self.review)
+        self.outlets = Outlets(holding)
+        self.inlets: dict[str, Inlet] = {}
+        self._folding = Folding(holding, self.outlets.arrived)
+        self._unsynced: deque[tuple[int, int, Callable[[], None]]] = deque()
+        """Answers in order, each with the write that this disk and the head's must have."""
+        self._synced_here = self._synced_there = 0
+        self._lines_changed = False
+        self.handlers: Handlers = {
+            m.Entry: self._entry,
+            m.Synced: self._synced,
+            m.Probe: self._probe,
+            m.Bundle: self._to_inlet,
+            m.Refusal: self._to_inlet,
+            m.Sounded: self._to_inlet,
+            **self._registry.handlers,
+            **self.outlets.handlers,
+        }
+        self.review()
+
+    def review(self) -> None:
+        """The coordinator's records, or the shard's members, have changed."""
+        ledger = self._ledger
+        for key, coupling in ledger.couplings.items():
+            if key not in self.inlets and coupling.consumer in ledger.members:
+                self.inlets[key] = Inlet(self.holding, self._registry, coupling)
+        for key in [key for key in self.inlets if key not in ledger.couplings]:
+            inlet = self.inlets.pop(key)
+            inlet.end(detached(inlet.coupling.consumer))
+        self._registry.review()
+        for inlet in self.inlets.values():
+            inlet.review()
+
+    def tick(self) -> None:
+        self.holding.tick()
+        if self._lines_changed:
+            self._lines_changed = False
+            self.review()
+
+    def closed(self, peer: Peer) -> None:
+        self._lines_changed = True
+        self.outlets.closed(peer)
+
+    def _entry(self, _: Peer, entry: m.Entry, body: Body | None) -> None:
+        if entry.number != self._ledger.number + 1:
+            return self.holding.broken()
+        write, segment = entry.write, None
+        if isinstance(write, m.Put) and write.slot >= 0:
+            segment = self._sessions.segment(entry)
+            body = Body(segment.view(write.slot, entry.size), entry.digest)
+        blob = Blob.of(self._meter, body) if body else None
+        outcome = self.holding.apply(entry, blob)
+        session = self._sessions.author(entry)
+        if isinstance(write, m.Put):
+            self._when_safe(entry, partial(self._saved, entry, write, outcome, segment, blob))
+        elif isinstance(write, m.Ask):
+            self.inlets[f"{entry.component}.{write.input}"].ask(entry.rank, session, write)
+        elif isinstance(write, m.Done):
+            self.inlets[f"{entry.component}.{write.input}"].done(entry.rank, write.time)
+        elif isinstance(write, m.Release):
+            self.outlets.released()
+        else:
+            self._changed(entry, session)
+
+    def _changed(self, entry: m.Entry, session: Session | None) -> None:
+        write = entry.write
+        if isinstance(write, m.Join | m.Close):
+            self._sessions.drop_segments(entry, inclusive=isinstance(write, m.Close))
+        if not isinstance(write, m.Checkpoint):
+            self.review()
+            self.outlets.review()
+            for inlet in self.inlets.values():
+                inlet.report_now()
+        if session and isinstance(write, m.Call):
+            joins = isinstance(write, m.Join)
+            reply = self._joined(session, write.ticket) if joins else m.Okay(write.ticket)
+            self._when_safe(entry, partial(session.peer.send, reply))
+
+    def _joined(self, session: Session, ticket: int) -> m.Joined:
+        member = self._ledger.members[session.component][session.rank]
+        return m.Joined(
+            ticket,
+            {name: stream.next for name, stream in member.streams.items()},
+            {name: (at.kept, at.unread, at.reach) for name, at in member.cursors.items()},
+            member.recovered,
+            member.has_closed,
+        )
+
+    def _saved(
+        self,
+        entry: m.Entry,
+        put: m.Put,
+        outcome: m.Outcome,
+        segment: Segment | None,
+        _pinned: Blob | None,
+    ) -> None:
+        if session := self._sessions.author(entry):
+            segment = segment or session.peer.segment
+            freed = segment.freed() if segment else []
+            session.peer.send(m.Saved(put.ticket, outcome, entry.held_from, freed))
+        if member := self._ledger.member(entry.component, entry.rank):
+            stream = member.streams[put.output]
+            self.outlets.saved(entry.component, entry.rank, put, stream)
+            self._folding.notice(entry.component, entry.rank, stream)
+
+    def _when_safe(self, entry: m.Entry, answer: Callable[[], None]) -> None:
+        """A broker that is over its memory budget slows puts to the pace of its disk."""
+        number = entry.number
+        if entry.sync or (self._meter.used > self._meter.budget and isinstance(entry.write, m.Put)):
+            self._unsynced.append((number, number if entry.sync else 0, answer))
+            self.holding.storage.save(self._ledger, partial(self._stored, number))
+        else:
+            answer()
+
+    def _stored(self, number: int) -> None:
+        self._synced_here = max(self._synced_here, number)
+        self._answer()
+
+    def _synced(self, _: Peer, synced: m.Synced, __: None) -> None:
+        self._synced_there = max(self._synced_there, synced.number)
+        self._answer()
+
+    def _answer(self) -> None:
+        while self._unsynced and not self.holding.sealed:
+            here, there, answer = self._unsynced[0]
+            if here > self._synced_here or there > self._synced_there:
+                return
+            self._unsynced.popleft()
+            answer()
+
+    def _probe(self, peer: Peer, probe: m.Probe, _: None) -> None:
+        if session := self._sessions.by_peer.get(peer):
+            if inlet := self.inlets.get(f"{session.component}.{probe.input}"):
+                inlet.probe(session, probe)
+            else:
+                session.fail(probe.ticket, detached(session.component))
+
+    def _to_inlet(self, _: Peer, message: m.FromShard, body: Body | None) -> None:
+        if inlet := self.inlets.get(message.coupling):
+            inlet.receive(message, body)

@@ -1,0 +1,61 @@
+"""A broker's connection with the coordinator, whichever seed that is.
+
+It stays connected to all the seeds and follows the one that leads in the highest term, so it needs
+no timeout to learn of a change.
+"""
+
+from collections.abc import Callable
+from copy import copy
+from itertools import count
+
+from gridlink.broker.context import Context
+from gridlink.wire import messages as m
+from gridlink.wire.env import Peer
+
+
+class Uplink:
+    def __init__(self, context: Context, enlistment: Callable[[], m.Enlist]) -> None:
+        self._context, self._enlistment = context, enlistment
+        self._seeds: dict[str, Peer] = {}
+        self.term = 0
+        self._tickets = count(1)
+        self._relayed: dict[int, tuple[Peer, int, m.Request]] = {}
+
+    def tick(self) -> None:
+        if len(self._seeds) < 3 or any(peer.closed for peer in self._seeds.values()):
+            self._seeds = {
+                address: peer for address, peer in self._seeds.items() if not peer.closed
+            }
+            for address in self._context.env.seeds():
+                if address not in self._seeds:
+                    self._seeds[address] = self._context.env.dial(address)
+                    self._seeds[address].send(m.Seek())
+
+    def follow(self, peer: Peer, lead: m.Lead) -> None:
+        if lead.term >= self.term:
+            self.term, self._context.coordinator = lead.term, peer
+            peer.send(self._enlistment())
+            for message in self._context.standing.values():
+                peer.send(message)
+            for _, _, request in self._relayed.values():
+                peer.send(request)
+
+    def relay(self, peer: Peer, request: m.Request) -> None:
+        relayed = copy(request)
+        relayed.ticket = next(self._tickets)
+        self._relayed[relayed.ticket] = peer, request.ticket, relayed
+        self._context.tell(relayed)
+
+    def answer(self, reply: m.Reply) -> None:
+        if found := self._relayed.pop(reply.ticket, None):
+            peer, reply.ticket, _ = found
+            peer.send(reply)
+
+    def closed(self, peer: Peer) -> bool:
+        """True if that was the coordinator."""
+        if self._relayed:
+            self._relayed = {t: found for t, found in self._relayed.items() if found[0] is not peer}
+        if peer is not self._context.coordinator:
+            return False
+        self._context.coordinator = None
+        return True

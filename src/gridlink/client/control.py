@@ -1,0 +1,167 @@
+"""What commands ask of a running run. Each raises `Timeout` if no coordinator answers in time."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from math import inf
+from typing import Any
+
+import msgspec
+
+from gridlink.client.environment import Directory
+from gridlink.client.port import Line, Port
+from gridlink.cluster.view import View
+from gridlink.errors import ConfigError, Timeout
+from gridlink.grids.grid import Grid
+from gridlink.plan import codec
+from gridlink.plan.gathering import unpack_registrations, whole_grid
+from gridlink.plan.schedule import Intake
+from gridlink.plan.summary import summarize, worst_storage
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.folder import RunFolder, write_whole
+from gridlink.wire.plan_report import PlanReport
+from gridlink.wire.status import Status
+
+_SECOND_OPINION = 0.5
+"""After this long without an answer, another broker is asked too."""
+
+
+def status(folder: RunFolder, timeout: float = 10) -> Status:
+    found: Status = _ask(folder, m.Inquire(1), timeout).status
+    return found
+
+
+def stop(folder: RunFolder, timeout: float = 60) -> None:
+    """Have every broker write what it holds to disk and exit. The last status is kept."""
+    last = status(folder, min(timeout, 5))
+    write_whole(folder.path / "status.json", msgspec.json.encode(last))
+    _ask(folder, m.Stop(1), timeout)
+
+
+def detach(folder: RunFolder, component: str, timeout: float = 10) -> None:
+    _ask(folder, m.Detach(1, component), timeout)
+
+
+def drain(folder: RunFolder, broker: str, timeout: float = 600) -> None:
+    """Returns when the broker holds nothing any more. It then exits."""
+    _ask(folder, m.Drain(1, broker), timeout)
+
+
+def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
+    view = _view(folder, timeout)
+    report = PlanReport(inputs={}, storage={})
+    for key, coupling in view.couplings.items():
+        bodies = _inspect(folder, view, coupling.consumer, "intake", key, timeout)
+        intakes = (codec.decode(body.data, Intake) for body in bodies or ())
+        report.inputs[key] = summarize(coupling, intakes) if bodies else None
+    for component, footprints in view.footprints.items():
+        fed = [coupling for coupling in view.couplings.values() if coupling.producer == component]
+        for shard, footprint in footprints.items():
+            worst = worst_storage(view.specs[component].outputs, footprint.piece_bytes, fed)
+            for holder in view.placements[shard].holders:
+                report.storage[holder.name] = report.storage.get(holder.name, 0) + worst
+    return report
+
+
+def grid(folder: RunFolder, component: str, grid_name: str = "", timeout: float = inf) -> Grid:
+    """A component's grid, from its ranks' registrations. It waits until they have all joined."""
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        view = _view(folder, max(10, folder.manifest().run.lost))
+        if component not in view.components:
+            raise ConfigError(f"The run has no component {component}.")
+        if fault := view.components[component].fault:
+            raise ConfigError(fault)
+        with suppress(Timeout):
+            if bodies := _inspect(folder, view, component, "registrations", component, 10):
+                ranks = [r for body in bodies for r in unpack_registrations(body.data).values()]
+                return whole_grid(ranks, grid_name)
+        time.sleep(0.2)
+    raise Timeout(f"{component} has not joined within {timeout:g} s.", component)
+
+
+def _view(folder: RunFolder, timeout: float) -> View:
+    view = View(folder.manifest().run)
+    view.apply(_ask(folder, m.Browse(1), timeout).records)
+    return view
+
+
+def _inspect(
+    folder: RunFolder, view: View, component: str, what: Any, name: str, timeout: float
+) -> list[Body] | None:
+    """An answer from each of the component's shards, or None if one has none yet."""
+    bodies = []
+    for shard in view.components[component].shards:
+        placement = view.serving(shard)
+        if placement is None or placement.tail is None:
+            return None
+        with _caller(folder) as caller:
+            caller.send(placement.tail.address, m.Inspect(shard, placement.epoch, 1, what, name))
+            if not caller.wait(timeout):
+                raise Timeout(f"Broker {placement.tail.name} has not answered in {timeout:g} s.")
+        if caller.body is None:
+            return None
+        bodies.append(caller.body)
+    return bodies or None
+
+
+def _ask(folder: RunFolder, request: m.Request, timeout: float) -> Any:
+    """Any broker passes a request on, and every request may be repeated."""
+    directory = Directory(folder, folder.manifest())
+    deadline, attempt, patience = time.monotonic() + timeout, 1, _SECOND_OPINION
+    with _caller(folder) as caller:
+        while (left := deadline - time.monotonic()) > 0:
+            if address := directory.address(attempt):
+                caller.send(address, request)
+            attempt += 1
+            if caller.wait(min(left, patience)):
+                return caller.reply
+            if caller.open:
+                patience *= 1.5
+            else:
+                time.sleep(0.02)
+    raise Timeout(
+        f"No coordinator of the run in {folder.path} has answered in {timeout:g} s. "
+        "If its brokers are not running, start them with `gridlink up`."
+    )
+
+
+class _Caller:
+    def __init__(self, port: Port) -> None:
+        self._port = port
+        self._lines: list[Line] = []
+        self.reply: m.Reply | None = None
+        self.body: Body | None = None
+
+    @property
+    def open(self) -> bool:
+        """Whether the last broker asked may still answer."""
+        return bool(self._lines) and not self._lines[-1].closed
+
+    def send(self, address: str, message: m.Message) -> None:
+        self._lines = [line for line in self._lines if not line.closed]
+        self._lines.append(self._port.dial(address, self._receive))
+        self._lines[-1].send(message)
+
+    def wait(self, seconds: float) -> bool:
+        end = time.monotonic() + seconds
+        self._port.wait(0)
+        while self.reply is None and self.open and (left := end - time.monotonic()) > 0:
+            self._port.wait(left)
+        if isinstance(self.reply, m.Failed):
+            raise self.reply.failure.error()
+        return self.reply is not None
+
+    def _receive(self, _: Line, message: Any, body: Body | None) -> None:
+        if isinstance(message, m.Reply) and self.reply is None:
+            self.reply, self.body = message, body
+
+
+@contextmanager
+def _caller(folder: RunFolder) -> Iterator[_Caller]:
+    port = Port(folder.token())
+    try:
+        yield _Caller(port)
+    finally:
+        port.close()

@@ -1,0 +1,138 @@
+"""The fast path: packets straight from a producer rank to a consumer rank.
+
+A packet may be lost, late or doubled, and a put never waits for one. The consumer dials, and
+brings the table by which its packets are to be packed. It counts on a route only while the route
+has announced every read so far; for any other read it turns to the holders.
+"""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from gridlink.client.port import Line, Port
+from gridlink.config.coupling import Coupling
+from gridlink.plan import codec
+from gridlink.plan.packing import Packer
+from gridlink.plan.schedule import Table
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body, Buffer
+
+_REDIAL = 1.0
+_MAX_SKIPPED = 64
+
+
+def callee(component: str, rank: int, life: int) -> str:
+    return f"{component}/{rank}/{life}"
+
+
+@dataclass
+class _Outgoing:
+    coupling: Coupling
+    packer: Packer
+    skipped: int = 0
+
+
+class Sender:
+    def __init__(self, rank: int) -> None:
+        self._rank = rank
+        self._routes: dict[str, dict[Line, _Outgoing]] = {}
+
+    def receive(self, line: Line, message: Any, body: Body | None) -> None:
+        for routes in self._routes.values():
+            routes.pop(line, None)
+        if not isinstance(message, m.Lane) or body is None:
+            return line.close()
+        try:
+            packer = Packer(message.coupling, codec.decode(body.data, Table))
+        except ValueError:
+            return line.close()
+        routes = self._routes.setdefault(message.coupling.input.output, {})
+        routes[line] = _Outgoing(message.coupling, packer)
+
+    def send(self, output: str, time: int, piece: Buffer | None) -> None:
+        """`piece` is given only if it is the very one that was saved for this step."""
+        routes = self._routes.get(output)
+        if not routes:
+            return
+        pieces = {} if piece is None else {self._rank: piece}
+        for line, route in list(routes.items()):
+            read = route.coupling.read_of(time)
+            if read is None:
+                continue
+            route.skipped = route.skipped + 1 if line.backlog else 0
+            try:
+                body = Body(route.packer.pack(pieces)) if pieces and not route.skipped else None
+            except (ValueError, KeyError):
+                route.skipped = _MAX_SKIPPED
+            if route.skipped < _MAX_SKIPPED:
+                line.send(m.Packet(read), body)
+            else:
+                self.receive(line, None, None)
+
+
+@dataclass
+class _Incoming:
+    table: Table
+    line: Line | None = None
+    life: int = 0
+    dialled: float = -_REDIAL
+    next: int | None = None
+    """The read that its next packet is for."""
+    packets: dict[int, Buffer] = field(default_factory=dict)
+
+
+class Receiver:
+    def __init__(self, port: Port, coupling: Coupling, lanes: dict[int, Table]) -> None:
+        self._port, self._coupling = port, coupling
+        self._routes = {rank: _Incoming(table) for rank, table in lanes.items()}
+        self._by_line: dict[Line, _Incoming] = {}
+        self._unread = 0
+
+    def connect(self, addresses: dict[int, tuple[int, str]]) -> None:
+        now, coupling = self._port.now(), self._coupling
+        for rank, (life, address) in addresses.items():
+            route = self._routes[rank]
+            connected = route.line is not None and not route.line.closed
+            if life < route.life or (
+                life == route.life and (connected or now < route.dialled + _REDIAL)
+            ):
+                continue
+            if route.line:
+                self._hang_up(route.line)
+            line = self._port.dial(address, self._receive, callee(coupling.producer, rank, life))
+            route.line, route.life, route.dialled = line, life, now
+            self._by_line[line] = route
+            line.send(m.Lane(coupling), Body.of(codec.encode(route.table)))
+
+    def expects(self, time: int) -> bool:
+        """Whether every route has sent its packet for this read, or is about to."""
+        for route in self._routes.values():
+            if route.next != time and time not in route.packets:
+                return False
+        return True
+
+    def has(self, time: int) -> bool:
+        for route in self._routes.values():  # noqa: SIM110
+            if time not in route.packets:
+                return False
+        return True
+
+    def packets(self, time: int) -> list[Buffer]:
+        return [route.packets[time] for route in self._routes.values()]
+
+    def passed(self, time: int) -> None:
+        self._unread = time + 1
+        for route in self._routes.values():
+            route.packets.pop(time, None)
+
+    def _receive(self, line: Line, message: Any, body: Body | None) -> None:
+        if not isinstance(message, m.Packet):
+            return self._hang_up(line)
+        route, spec = self._by_line[line], self._coupling.input
+        route.next = message.time + spec.every
+        if body and message.time >= self._unread and len(route.packets) <= spec.max_behind:
+            route.packets[message.time] = body.data
+
+    def _hang_up(self, line: Line) -> None:
+        line.close()
+        if route := self._by_line.pop(line, None):
+            route.line = route.next = None

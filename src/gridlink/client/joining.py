@@ -1,0 +1,166 @@
+"""`join` and `attach`: from a process and its cells to a link."""
+
+import os
+import socket
+from collections.abc import Mapping
+from functools import partial
+from typing import Any
+
+from numpy.typing import ArrayLike
+
+from gridlink.client.direct import Sender, callee
+from gridlink.client.environment import Directory, RunPlace, find_folder, find_rank
+from gridlink.client.frame import Frame
+from gridlink.client.inflow import Inflow, Out
+from gridlink.client.link import Link
+from gridlink.client.outflow import Outflow
+from gridlink.client.port import Port
+from gridlink.client.session import Session
+from gridlink.config.coupling import couplings
+from gridlink.config.spec import MAIN_GRID, ComponentSpec
+from gridlink.errors import ConfigError, GridlinkError
+from gridlink.grids.grid import Grid
+from gridlink.plan import codec
+from gridlink.plan.pieces import PieceWriter
+from gridlink.plan.registration import register
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.records import STOPPED
+
+Grids = Grid | Mapping[str, Grid] | None
+Cells = ArrayLike | Mapping[str, ArrayLike | None] | None
+
+_START_PATIENCE = 20.0
+"""The least time that brokers, which may be starting at the same moment, are given to answer."""
+
+
+def join(
+    component: str,
+    rank: int | None = None,
+    grid: Grids = None,
+    cells: Cells = None,
+    halo: Cells = None,
+    run: RunPlace = None,
+) -> Link:
+    """Join the run as one rank of a component. It never waits for other ranks.
+
+    `cells` are this rank's global indices into `grid`, and `halo` marks those that it reads but
+    does not own. A component with several grids gives each argument as a dict by grid name.
+    """
+    folder = find_folder(run)
+    manifest = folder.manifest()
+    spec = manifest.run.components.get(component)
+    if spec is None:
+        names = ", ".join(manifest.run.components)
+        raise ConfigError(
+            f'The run in {folder.path} has no component "{component}". It has {names}.'
+        )
+    rank = find_rank(component, spec.ranks, rank)
+    directory = Directory.of_rank(folder, manifest, component, rank)
+    return enter(Port(folder.token()), directory, component, spec, rank, grid, cells, halo)
+
+
+def attach(
+    name: str,
+    inputs: Mapping[str, Mapping[str, Any]],
+    *,
+    grid: Grids = None,
+    cells: Cells = None,
+    rank: int = 0,
+    ranks: int = 1,
+    run: RunPlace = None,
+) -> Link:
+    """Join a live run as a consumer that is not in the run file.
+
+    `inputs` has the keys of the run file's inputs. Reading begins at `link.next_time(input)`.
+    """
+    from gridlink.config.runfile import guest
+
+    folder = find_folder(run)
+    manifest = folder.manifest()
+    spec = guest(manifest.run, name, ranks, inputs)
+    rank = find_rank(name, ranks, rank)
+    directory = Directory.of_rank(folder, manifest, name, rank)
+    return enter(Port(folder.token()), directory, name, spec, rank, grid, cells, None, guest=True)
+
+
+def enter(
+    port: Port,
+    directory: Directory,
+    component: str,
+    spec: ComponentSpec,
+    rank: int,
+    grid: Grids,
+    cells: Cells,
+    halo: Cells,
+    guest: bool = False,
+) -> Link:
+    run = directory.manifest.run
+    try:
+        names = {use.grid for use in (*spec.outputs.values(), *spec.inputs.values())}  # type: ignore[attr-defined]
+        grids, rank_cells = _grids(spec, names, grid), _by_grid(cells, names)
+        registration = register(spec, grids, rank_cells, _by_grid(halo, names))
+        writers = {name: PieceWriter(output, registration) for name, output in spec.outputs.items()}
+        session = Session(port, directory, {name: w.capacity for name, w in writers.items()})
+        patience = max(session.patience, _START_PATIENCE)
+        if directory.stopped():
+            raise STOPPED.error()
+        if guest:
+            component = session.request(m.Admit(0, component, spec), patience).component
+        session.claim(component, rank, patience)
+        sender, address = Sender(rank), ""
+        if writers:
+            name = callee(component, rank, session.life)
+            address = port.listen(session.local_host(), name, sender.receive)
+        join = m.Join("", 0, 0, socket.gethostname(), os.getpid(), address)
+        call = session.submit(join, Body.of(codec.encode(registration)))
+        joined = session.wait(call, patience=patience).reply
+    except BaseException as error:
+        port.close()
+        if isinstance(error, GridlinkError):
+            error.args = (f"{component} rank {rank}: join(): {error}",)
+        raise
+    keep_first = spec.replay == "keep-first"
+    outputs = {
+        name: Outflow(session, sender, name, spec.outputs[name].every, writer, joined, keep_first)
+        for name, writer in writers.items()
+    }
+    inputs = {
+        coupling.name: Inflow(session, coupling, registration, joined, guest)
+        for coupling in couplings({**run.components, component: spec}).values()
+        if coupling.consumer == component
+    }
+    starting = {use.grid for use in spec.inputs.values() if use.initial}
+    kept = {name: (grids[name], rank_cells.get(name)) for name in starting}
+    return Link(
+        directory.folder, run, spec, session, outputs, inputs, partial(_initial, inputs, kept)
+    )
+
+
+def _by_grid(given: Any, names: set[str]) -> dict[str, Any]:
+    """A component that uses one grid need not name it."""
+    if given is None:
+        return {}
+    if isinstance(given, Mapping):
+        return dict(given)
+    return {next(iter(names)) if len(names) == 1 else MAIN_GRID: given}
+
+
+def _grids(spec: ComponentSpec, names: set[str], given: Grids) -> dict[str, Grid]:
+    grids: dict[str, Grid] = _by_grid(given, names)
+    for name in names - grids.keys():
+        if source := spec.grids.get(name):
+            grids[name] = Grid.from_file(source.file, **source.options)
+    return grids
+
+
+def _initial(
+    inputs: dict[str, Inflow], grids: dict[str, Any], name: str, time: int, out: Out | None
+) -> Frame:
+    from gridlink.client.initial import initial_frame
+
+    coupling = inputs[name].coupling
+    frame = initial_frame(coupling, *grids[coupling.input.grid], time)
+    for field, array in (out or {}).items():
+        array[...] = frame[field].data
+    return frame

@@ -1,0 +1,283 @@
+"""A rank's link to the run: put, get, checkpoint and close."""
+
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from types import TracebackType
+from typing import Any, Literal, Self, overload
+
+from numpy.typing import ArrayLike
+
+from gridlink.client import conversions
+from gridlink.client.frame import Frame
+from gridlink.client.inflow import Inflow, Out
+from gridlink.client.keeper import Keeper
+from gridlink.client.outflow import Outflow
+from gridlink.client.session import Call, Session
+from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.errors import GridlinkError, RunStopped, StepReleased, UsageError
+from gridlink.wire import messages as m
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.report import Failure
+from gridlink.wire.status import Timing
+
+_PASSED_ON = ("PeerLost", "PeerStalled", "Deadlock", "EndOfStream", "DataLost", "ConfigError")
+_TIMING_EVERY = 1.0
+
+
+class Receipt:
+    """Stands for a put that is on its way to the brokers."""
+
+    def __init__(self, finish: Callable[[], None]) -> None:
+        self.wait = finish
+        """Returns when the piece is saved, or raises what a plain put would have."""
+
+
+class Link:
+    """Made by `gridlink.join`. Calls from several threads take turns."""
+
+    def __init__(
+        self,
+        folder: RunFolder,
+        run: RunSpec,
+        spec: ComponentSpec,
+        session: Session,
+        outputs: dict[str, Outflow],
+        inputs: dict[str, Inflow],
+        initial: Callable[[str, int, Out | None], Frame],
+    ) -> None:
+        self.folder, self.run, self.spec = folder, run, spec
+        self.component, self.rank = session.component, session.rank
+        self.couplings = {name: inflow.coupling for name, inflow in inputs.items()}
+        self._session, self._port = session, session.port
+        self._outputs, self._inputs, self._initial = outputs, inputs, initial
+        self._closed = False
+        self._in_calls = self._timed_at = 0.0
+        self._first: tuple[float, int] | None = None
+        self._last = 0.0, 0
+        self._keeper = Keeper(session, self._busy)
+        self._lock = self._keeper.lock
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
+    ) -> None:
+        if error is None or (isinstance(error, SystemExit) and not error.code):
+            self.close()
+        else:
+            self.abort(error)
+
+    def due(self, name: str, t: Any) -> bool:
+        """Whether an input or output has a step at this time."""
+        try:
+            time = t if type(t) is int else conversions.model_time(self.run, t)
+            if outflow := self._outputs.get(name):
+                return time >= 0 and time % outflow.period == 0
+            coupling = self._find(
+                name, {**self._inputs, **self._outputs}, "input or output"
+            ).coupling
+        except GridlinkError as error:
+            raise self._placed(error, "due", name, t) from None
+        early = bool(coupling.input.initial) and time >= 0 and time % coupling.input.every == 0
+        return early or bool(coupling.exists(time))
+
+    @overload
+    def put(self, output: str, t: Any, fields: Any, wait: Literal[True] = True) -> None: ...
+    @overload
+    def put(self, output: str, t: Any, fields: Any, wait: Literal[False]) -> Receipt: ...
+
+    def put(
+        self, output: str, t: Any, fields: Mapping[str, ArrayLike], wait: bool = True
+    ) -> Receipt | None:
+        """Save this rank's piece of one step. The arrays may be reused as soon as it returns.
+
+        With `wait=False` it returns before the acknowledgement. The output's next put, a
+        checkpoint and close all wait for that, and raise its error if it has one.
+        """
+        with self._lock:
+            began = self._port.now()
+            outflow = self._outputs.get(output)
+            if outflow and outflow.pending:
+                self._finish(output, outflow.pending)
+            try:
+                if outflow is None or self._closed:
+                    outflow = self._find(output, self._outputs, "output")
+                time = t if type(t) is int else conversions.model_time(self.run, t)
+                call = outflow.begin(
+                    time, fields if type(fields) is dict else conversions.as_arrays(fields)
+                )
+                if wait:
+                    outflow.finish()
+            except GridlinkError as error:
+                raise self._placed(error, "put", output, t) from None
+            self._account(began, time)
+        if wait and not self._port.backlogs:
+            return None
+        self._keeper.wake()
+        return None if wait else Receipt(lambda: self._finish(output, call))
+
+    def get(
+        self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
+    ) -> Frame:
+        """This rank's cells of one read. Fields named in `out` are written into those arrays."""
+        with self._lock:
+            began = self._port.now()
+            try:
+                inflow = self._inputs.get(input)
+                if inflow is None or self._closed:
+                    inflow = self._find(input, self._inputs, "input")
+                time = t if type(t) is int else conversions.model_time(self.run, t)
+                coupling = inflow.coupling
+                if coupling.input.initial and time < coupling.first and self.due(input, time):
+                    return self._initial(input, time, out)
+                frame = inflow.get(time, timeout, out)
+            except GridlinkError as error:
+                raise self._placed(error, "get", input, t) from None
+            self._account(began, time)
+        if self._port.backlogs:
+            self._keeper.wake()
+        return frame
+
+    def checkpoint(self, t: Any) -> None:
+        """Say that this rank can restart at `t`. It returns when that is on two disks."""
+        with self._lock:
+            self._finish_puts()
+            session = self._session
+            try:
+                time = t if type(t) is int else conversions.model_time(self.run, t)
+                self._check_checkpoint(time)
+                if time > session.restart_time:
+                    session.wait(session.submit(m.Checkpoint("", 0, 0, time)))
+                    mark = m.Mark(0, self.component, self.rank, session.life, time)
+                    complete = session.request(mark).restart_time
+                    session.restart_time = max(session.restart_time, complete)
+            except GridlinkError as error:
+                raise self._placed(error, "checkpoint", None, t) from None
+
+    @property
+    def restart_time(self) -> int:
+        """The component's last complete checkpoint, or 0."""
+        with self._lock:
+            if not self._closed:
+                self._port.wait(0)
+            return self._session.restart_time
+
+    def next_time(self, name: str) -> int:
+        """An output's first unsaved put, or an input's first read that is unread and still kept."""
+        with self._lock:
+            try:
+                flow = self._find(name, {**self._inputs, **self._outputs}, "input or output")
+                return int(flow.unsaved if isinstance(flow, Outflow) else flow.next_time())
+            except GridlinkError as error:
+                raise self._placed(error, "next_time", name, None) from None
+
+    @property
+    def timing(self) -> Timing:
+        if self._first is None:
+            return Timing()
+        flows: list[Inflow | Outflow] = [*self._inputs.values(), *self._outputs.values()]
+        waiting = min(self._in_calls, sum(flow.waited for flow in flows))
+        computing = self._last[0] - self._first[0] - self._in_calls
+        return Timing(computing, waiting, self._in_calls - waiting, self._last[1] - self._first[1])
+
+    def close(self) -> None:
+        """This rank makes no more calls. What it saved stays readable."""
+        with self._lock:
+            if self._closed:
+                return
+            session = self._session
+            try:
+                self._finish_puts()
+                session.post(m.Timed("", 0, 0, self.timing))
+                with suppress(RunStopped, StepReleased):
+                    session.wait(session.submit(m.Close("", 0, 0)))
+                    if self.component not in self.run.components and self.spec.ranks == 1:
+                        session.request(m.Detach(0, self.component))
+            except BaseException as error:
+                self.abort(error)
+                raise
+            self._end()
+
+    def abort(self, error: BaseException | None = None) -> None:
+        """Leave as a crash does, at once. Ranks that wait for this one are told of the error."""
+        with self._lock:
+            if not self._closed:
+                if error is not None:
+                    self._session.tell_both(m.Abort("", 0, 0, _parting(error)))
+                self._end()
+
+    def _end(self) -> None:
+        self._closed = True
+        self._keeper.stop()
+        self._port.close()
+
+    def _busy(self) -> bool:
+        pending = (outflow.pending for outflow in self._outputs.values())
+        return bool(self._port.backlogs) or any(call and call.reply is None for call in pending)
+
+    def _finish(self, output: str, call: Call) -> None:
+        with self._lock:
+            outflow = self._outputs[output]
+            try:
+                if outflow.pending is call:
+                    self._find(output, self._outputs, "output")
+                    outflow.finish()
+                elif not isinstance(call.reply, m.Saved):
+                    raise UsageError("it failed, as an earlier call has reported.")
+            except GridlinkError as error:
+                raise self._placed(error, "put", output, call.message.time) from None
+
+    def _finish_puts(self) -> None:
+        for output, outflow in self._outputs.items():
+            if outflow.pending:
+                self._finish(output, outflow.pending)
+
+    def _check_checkpoint(self, time: int) -> None:
+        every = self.spec.checkpoint_every
+        if self._closed:
+            raise UsageError("the link is closed.")
+        if not every:
+            raise UsageError(f"the run file gives {self.component} no checkpoint_every.")
+        if time < 0 or time % every:
+            raise UsageError(f"checkpoints are taken at multiples of checkpoint_every, {every}.")
+        inputs = (spec for other in self.run.components.values() for spec in other.inputs.values())
+        read = {spec.output for spec in inputs if spec.producer == self.component}
+        owed = [(self._outputs[name].unsaved, "put", name) for name in read]
+        owed += [(inflow.made_before, "get", name) for name, inflow in self._inputs.items()]
+        if owed and min(owed)[0] < time:
+            first, call, name = min(owed)
+            raise UsageError(f'{call}("{name}", t={first}) has to come first.')
+
+    def _account(self, began: float, time: int) -> None:
+        now = self._port.now()
+        self._in_calls += now - began
+        self._last = now, time
+        if now >= self._timed_at:
+            self._first = self._first or (began, time)
+            self._timed_at = now + _TIMING_EVERY
+            self._session.post(m.Timed("", 0, 0, self.timing))
+
+    def _find(self, name: str, known: Mapping[str, Any], kind: str) -> Any:
+        if self._closed:
+            raise UsageError("the link is closed.")
+        if name not in known:
+            raise UsageError(
+                f"{self.component} has no such {kind}. It has: {', '.join(known) or 'none'}."
+            )
+        return known[name]
+
+    def _placed(self, error: GridlinkError, call: str, name: str | None, t: Any) -> GridlinkError:
+        """The same error, saying whose call it was."""
+        arguments = [f'"{name}"'] * (name is not None) + [f"t={t}"] * (t is not None)
+        placed = f"{self.component} rank {self.rank}: {call}({', '.join(arguments)}): {error}"
+        error.args = (placed,)
+        return error
+
+
+def _parting(error: BaseException) -> Failure:
+    """Only an error whose root cause lies with another rank is passed on as it is."""
+    kind, text = type(error).__name__, str(error)[:2000]
+    if isinstance(error, GridlinkError) and kind in _PASSED_ON:
+        return Failure(kind, text, error.component, error.rank, error.time)
+    return Failure(kind, text)

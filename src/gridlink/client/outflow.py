@@ -1,0 +1,112 @@
+"""One output of one rank: the order of its puts, their credit, and their acknowledgement."""
+
+import logging
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from gridlink.client.direct import Sender
+from gridlink.client.session import Call, Session
+from gridlink.errors import DataLost, ReplayMismatch, UsageError
+from gridlink.plan.pieces import PieceWriter
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+
+log = logging.getLogger("gridlink")
+
+
+class Outflow:
+    def __init__(
+        self,
+        session: Session,
+        sender: Sender,
+        name: str,
+        period: int,
+        writer: PieceWriter,
+        joined: m.Joined,
+        keep_first: bool,
+    ) -> None:
+        self._session, self._sender, self._writer = session, sender, writer
+        self._name, self.period, self._keep_first = name, period, keep_first
+        self._recovered = joined.recovered
+        self.unsaved = self._held_from = joined.outputs[name]
+        self._expected: int | None = None
+        self.pending: Call | None = None
+        self.waited = 0.0
+
+    def begin(self, time: int, fields: Mapping[str, ArrayLike]) -> Call:
+        """Send the piece, once there is credit for it."""
+        if time != self._expected:
+            self._check_order(time)
+        session, name = self._session, self._name
+        slots = session.slots
+        slot, memory = (slots and slots.take(name)) or (
+            -1,
+            np.empty(self._writer.capacity, np.uint8),
+        )
+        try:
+            piece = memory[: self._writer.write(fields, memory)]
+            if time >= self._held_from:
+                self._await_credit(time)
+        except BaseException:
+            if slots and slot >= 0:
+                slots.give_back(slot)
+            raise
+        put = m.Put("", 0, 0, name, time, slot if slots is session.slots else -1)
+        self.pending = call = session.submit(put, Body(piece))
+        call.answered = self._answered
+        return call
+
+    def finish(self) -> None:
+        """Wait for the acknowledgement of the put in flight."""
+        call, self.pending = self.pending, None
+        assert call is not None
+        time = call.message.time
+        outcome = self._session.wait(call).reply.outcome
+        self._expected = time + self.period
+        if outcome == "differs":
+            text = (
+                "its values differ from those saved for this step before the restart, which stand"
+            )
+            if not self._keep_first:
+                session = self._session
+                remedy = 'If the model does not restart exactly, set replay = "keep-first".'
+                raise ReplayMismatch(f"{text}. {remedy}", session.component, session.rank, time)
+            who = self._session.component, self._session.rank
+            log.warning('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, text)
+
+    def _answered(self, call: Call) -> None:
+        saved, time, body = call.reply, call.message.time, call.body
+        call.body = None
+        if isinstance(saved, m.Saved) and body:
+            self._held_from = saved.held_from
+            self.unsaved = max(self.unsaved, time + self.period)
+            self._sender.send(self._name, time, body.data if saved.outcome == "same" else None)
+
+    def _await_credit(self, time: int) -> None:
+        session = self._session
+        began = session.port.now()
+        try:
+            want = session.submit(m.Want("", 0, 0, self._name, time))
+            self._held_from = session.wait(want).reply.held_from
+        finally:
+            self.waited += session.port.now() - began
+
+    def _check_order(self, time: int) -> None:
+        if time < 0 or time % self.period:
+            raise UsageError(
+                f"this output is put at 0, {self.period}, {2 * self.period} and so on."
+            )
+        if self._expected is not None:
+            raise UsageError(f"puts go in order, and the next is at t={self._expected}.")
+        if time > self.unsaved and self._recovered:
+            raise DataLost(
+                f"the steps from t={self.unsaved} were lost when all the brokers stopped. Restart "
+                f"from link.restart_time, {self._session.restart_time}.",
+                self._session.component,
+                self._session.rank,
+                self.unsaved,
+            )
+        if time > self.unsaved:
+            raise UsageError(f"it would skip the put at t={self.unsaved}, which is not saved yet.")

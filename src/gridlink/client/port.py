@@ -1,0 +1,173 @@
+"""A rank's sockets. Nothing here blocks but `wait`, which serves them all."""
+
+import os
+import select
+import socket
+import time
+from collections.abc import Callable
+from typing import Any
+
+from gridlink.wire import segment, sockets
+from gridlink.wire.body import Body, Buffer
+from gridlink.wire.channel import Channel
+from gridlink.wire.messages import PROTOCOL, Hello, Message
+
+Handler = Callable[["Line", Any, Body | None], None]
+"""Is given each message, and None when the other end or the network has closed the line."""
+
+MAX_CALLERS = 256
+"""Consumer ranks past this many are served by the holders."""
+
+
+class Line:
+    def __init__(self, port: "Port", channel: Channel | None, handler: Handler) -> None:
+        self._port, self._channel, self.handler = port, channel, handler
+        self.closed = channel is None
+        self.memory: Buffer | None = None
+        """The segment that the other end shares."""
+        self.backlog = False
+        self.unanswered = 0
+        """Pings."""
+
+    @property
+    def local_host(self) -> str:
+        assert self._channel
+        return str(self._channel.sock.getsockname()[0])
+
+    def post(self, message: Message) -> None:
+        """Send it with the next message."""
+        if self._channel:
+            self._channel.queue(message)
+
+    def send(self, message: Message, body: Body | None = None) -> None:
+        if self._channel:
+            self._channel.queue(message, body)
+            if not self.backlog:
+                self.flush()
+
+    def flush(self) -> None:
+        channel = self._channel
+        assert channel
+        try:
+            backlog = not channel.flush()
+        except OSError:
+            channel.unsent.clear()  # Reading finds the end, after the other side's last words.
+            backlog = False
+        if backlog != self.backlog:
+            self.backlog = backlog
+            self._port.watch(channel.sock, backlog)
+
+    def read(self) -> None:
+        assert self._channel
+        try:
+            received = self._channel.receive()
+        except OSError:
+            self.close()
+            return self.handler(self, None, None)
+        self.unanswered = 0
+        for message, body in received:
+            if not self.closed:
+                self.handler(self, message, body)
+
+    def close(self) -> None:
+        if channel := self._channel:
+            self._channel, self.closed, self.backlog = None, True, False
+            self._port.forget(channel.sock)
+            channel.close()
+
+    @property
+    def greeted(self) -> bool:
+        return self._channel is not None and self._channel.expect is None
+
+
+class Port:
+    def __init__(self, token: str) -> None:
+        self.now = time.monotonic
+        self._token = token
+        self._epoll = select.epoll()
+        self._lines: dict[int, Line] = {}
+        self._listener: tuple[socket.socket, Hello, Handler] | None = None
+        self._callers: list[Line] = []
+        self.backlogs: set[int] = set()
+
+    def fileno(self) -> int:
+        """It is readable when `wait` has something to do."""
+        return self._epoll.fileno()
+
+    def dial(self, address: str, handler: Handler, callee: str = "", share: int = 0) -> Line:
+        """With `share`, the line brings a segment of that many bytes to a broker on this host."""
+        hello = Hello(PROTOCOL, self._token, callee)
+        try:
+            channel = Channel(sockets.dial(address, watchful=not callee))
+        except OSError:
+            return Line(self, None, handler)
+        line = self._add(channel, handler)
+        if not share:
+            line.send(hello)
+            return line
+        descriptor, line.memory = segment.create(share)
+        try:
+            channel.greet(hello, descriptor)
+        except OSError:
+            line.close()
+        finally:
+            os.close(descriptor)
+        return line
+
+    def listen(self, host: str, name: str, handler: Handler) -> str:
+        """Accept lines that ask for this name. Returns the address."""
+        listener = sockets.listen(f"{host}:0")
+        self._listener = listener, Hello(PROTOCOL, self._token, name), handler
+        self._epoll.register(listener, select.EPOLLIN)
+        return sockets.address_of(listener)
+
+    def wait(self, timeout: float) -> bool:
+        """Serve the sockets that are ready, or the first that becomes so. False if none did."""
+        events = self._epoll.poll(timeout, 64)
+        for descriptor, event in events:
+            line = self._lines.get(descriptor)
+            if line is None:
+                self._accept()
+                continue
+            if event & select.EPOLLOUT:
+                line.flush()
+            if event != select.EPOLLOUT:
+                line.read()
+        return bool(events)
+
+    def watch(self, sock: socket.socket, writable: bool) -> None:
+        self._epoll.modify(sock, select.EPOLLIN | (select.EPOLLOUT if writable else 0))
+        (self.backlogs.add if writable else self.backlogs.discard)(sock.fileno())
+
+    def forget(self, sock: socket.socket) -> None:
+        self._epoll.unregister(sock)
+        self.backlogs.discard(sock.fileno())
+        del self._lines[sock.fileno()]
+
+    def close(self) -> None:
+        for line in list(self._lines.values()):
+            line.close()
+        if self._listener:
+            self._listener[0].close()
+        self._epoll.close()
+
+    def _add(self, channel: Channel, handler: Handler) -> Line:
+        line = self._lines[channel.sock.fileno()] = Line(self, channel, handler)
+        self._epoll.register(channel.sock, select.EPOLLIN)
+        return line
+
+    def _accept(self) -> None:
+        if self._listener is None:
+            return
+        listener, hello, handler = self._listener
+        try:
+            sock = sockets.accept(listener, watchful=False)
+        except OSError:
+            return
+        self._callers = [line for line in self._callers if not line.closed]
+        if len(self._callers) >= MAX_CALLERS:
+            stranger = next((line for line in self._callers if not line.greeted), None)
+            if stranger is None:
+                return sock.close()
+            stranger.close()
+        self._callers.append(self._add(Channel(sock, hello), handler))

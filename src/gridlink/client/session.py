@@ -1,0 +1,313 @@
+"""A rank's calls to its holders and to the coordinator, carried through any failover.
+
+Every call may be repeated without harm. So when the shard moves to a new epoch, or a line breaks,
+the session attaches to the holders anew and sends every unanswered call again.
+"""
+
+import logging
+from collections.abc import Callable, Mapping
+from itertools import count
+from math import inf
+from typing import Any
+
+from gridlink.client.environment import Directory
+from gridlink.client.port import Line, Port
+from gridlink.wire import messages as m
+from gridlink.wire import segment
+from gridlink.wire.body import Body
+from gridlink.wire.folder import local_address
+from gridlink.wire.records import STOPPED, Placement
+from gridlink.wire.report import Failure
+from gridlink.wire.segment import Slots
+
+log = logging.getLogger("gridlink")
+
+TICK = 0.25
+"""Patience is counted in ticks that were really waited, so a rank that was frozen loses none."""
+_PING_TICKS = 4
+_GUIDE_TICKS = 8
+_GUIDES = 3
+_LOG_TICKS = 20
+_LEAST_PATIENCE = 3.0
+
+
+class Call:
+    __slots__ = ("answered", "attachment", "body", "line", "message", "reply", "taken", "why")
+
+    def __init__(self, message: Any, body: Body | None, attachment: int) -> None:
+        self.message, self.body, self.attachment = message, body, attachment
+        self.line: Line | None = None
+        self.reply: Any = None
+        self.taken = False
+        """A broker has said that it is in hand."""
+        self.why = ""
+        self.answered: Callable[[Call], None] | None = None
+
+
+class Session:
+    def __init__(self, port: Port, directory: Directory, capacities: Mapping[str, int]) -> None:
+        """`capacities` gives the most bytes in a piece of each output."""
+        self.port, self._directory, self._capacities = port, directory, capacities
+        self.patience = max(directory.manifest.run.lost, _LEAST_PATIENCE)
+        self.component, self.rank, self.shard = "", 0, ""
+        self.life = self.generation = self.restart_time = 0
+        self.slots: Slots | None = None
+        self.schedules: dict[str, Body] = {}
+        self.fatal: Failure | None = None
+        self._placement: Placement | None = None
+        self._attachment = self._epoch = 0
+        self.attached = False
+        self._lines: tuple[Line, Line] | None = None
+        """To the tail and the head."""
+        self._unconfirmed: set[Line] = set()
+        self._former: tuple[Line, ...] = ()
+        self._guides: list[Line] = []
+        """Lines to any brokers, to learn where the shard is."""
+        self._guide_attempts = count()
+        self._uneasy = 0
+        self._tickets = count(1)
+        self._calls: dict[int, Call] = {}
+        self._done: dict[str, m.Done] = {}
+
+    def request(self, request: m.Request, patience: float | None = None) -> Any:
+        """Ask the coordinator."""
+        return self.wait(self.submit(request), patience=patience).reply
+
+    def claim(self, component: str, rank: int, patience: float) -> None:
+        """Begin a life."""
+        self.component, self.rank = component, rank
+        self._directory.home_card()
+        claim = m.Claim(0, component, rank, self._directory.home or "remote", 0)
+        while not (claimed := self.request(claim, patience)).granted:
+            claim = m.Claim(0, component, rank, claim.home, claimed.life)
+        self.life, self.shard, self.generation = claimed.life, claimed.shard, claimed.generation
+        self.restart_time = claimed.restart_time
+        for guide in self._guides:
+            guide.send(m.Locate(self.shard))
+
+    def local_host(self) -> str:
+        """This machine's address, as the brokers see it."""
+        return next((line.local_host for line in self._guides if not line.closed), "127.0.0.1")
+
+    def submit(self, message: m.Call | m.Request, body: Body | None = None) -> Call:
+        message.ticket = next(self._tickets)
+        call = self._calls[message.ticket] = Call(message, body, self._attachment)
+        if not self.fatal:
+            self._send(call)
+        return call
+
+    def done(self, done: m.Done) -> None:
+        self._done[done.input] = done
+        if self.attached and self._lines:
+            self._lines[1].send(self._addressed(done))
+
+    def post(self, message: m.Call) -> None:
+        """Send it with the next call, if it can be."""
+        if self.attached and self._lines:
+            self._lines[1].post(self._addressed(message))
+
+    def tell_both(self, message: m.Call) -> None:
+        for line in self._lines or ():
+            line.send(self._addressed(message))
+
+    def drop(self, call: Call) -> None:
+        if self._calls.pop(call.message.ticket, None) and isinstance(call.message, m.Call):
+            self.tell_both(m.Cancel("", 0, call.message.ticket))
+
+    def wait(
+        self,
+        call: Call,
+        deadline: float = inf,
+        patience: float | None = None,
+        until: Callable[[], bool] | None = None,
+    ) -> Call:
+        """Wait for the answer, or until the condition holds. Raises the errors that calls can."""
+        port = self.port
+        now = port.now()
+        tick_at, ticks, unserved, logged = now + TICK, 0, 0, ""
+        try:
+            while call.reply is None and not (until and until()):
+                if self.fatal:
+                    raise self.fatal.error()
+                if now >= deadline:
+                    because = f": {call.why}" if call.why else "."
+                    raise Failure("Timeout", f"the timeout ran out{because}").error()
+                port.wait(min(tick_at, deadline) - now)
+                if call.reply is None and (now := port.now()) >= tick_at:
+                    tick_at, ticks = now + TICK, ticks + 1
+                    self.tend(ping=ticks % _PING_TICKS == 0)
+                    unserved = 0 if call.taken and not self._uneasy else unserved + 1
+                    if unserved * TICK > (patience or self.patience):
+                        raise self._unserved(call, unserved * TICK).error()
+                    if call.why != logged and ticks >= _LOG_TICKS and ticks % _PING_TICKS == 0:
+                        log.warning("%s rank %d: %s", self.component, self.rank, logged := call.why)
+        except BaseException:
+            self.drop(call)
+            raise
+        if isinstance(call.reply, m.Failed):
+            raise call.reply.failure.error()
+        return call
+
+    def tend(self, ping: bool = False) -> None:
+        """Mend what is broken. To be called now and then."""
+        if self.fatal:
+            return
+        lines = self._lines or ()
+        if ping:
+            for line in lines:
+                line.unanswered += 1
+                line.send(m.Ping())
+        if self.attached and all(line.unanswered < 2 for line in lines):
+            self._uneasy = 0
+            return self._dismiss_guides()
+        self._uneasy += 1
+        if self._directory.stopped():
+            self.fatal = STOPPED
+            return
+        if self._uneasy % _GUIDE_TICKS == 0 or all(guide.closed for guide in self._guides):
+            self._find_guide()
+        if any(line.closed for line in lines):
+            self._attach()
+        self._send_unsent()
+
+    def _addressed(self, message: Any) -> Any:
+        message.shard, message.epoch = self.shard, self._epoch
+        return message
+
+    def _send(self, call: Call) -> None:
+        message, lines = call.message, self._lines if self.attached else None
+        if isinstance(message, m.Request):
+            if not lines and all(guide.closed for guide in self._guides):
+                self._find_guide()
+            guides = (guide for guide in reversed(self._guides) if not guide.closed)
+            call.line = next(guides, lines[0] if lines else None)
+        elif lines:
+            call.line = lines[not isinstance(message, m.Probe)]
+            message.shard, message.epoch = self.shard, self._epoch
+            if call.attachment != self._attachment and isinstance(message, m.Put):
+                message.slot = -1
+        if call.line:
+            call.line.send(message, call.body)
+
+    def _send_unsent(self) -> None:
+        for call in list(self._calls.values()):
+            if call.line is None or call.line.closed:
+                call.line, call.taken = None, False
+                self._send(call)
+
+    def _find_guide(self) -> None:
+        self._guides = [guide for guide in self._guides if not guide.closed]
+        if len(self._guides) == _GUIDES:
+            self._guides.pop(0).close()
+        if address := self._directory.address(next(self._guide_attempts)):
+            self._guides.append(guide := self.port.dial(address, self._receive))
+            if self.shard:
+                guide.send(m.Locate(self.shard))
+
+    def _dismiss_guides(self) -> None:
+        if self._guides:
+            for guide in self._guides:
+                guide.close()
+            self._guides = []
+            self._send_unsent()
+
+    def _attach(self) -> None:
+        """The old lines stay open meanwhile, as the sign that this rank lives."""
+        placement = self._placement
+        if not (placement and placement.active and placement.tail and placement.head):
+            return
+        for line in self._lines or ():
+            if line not in self._former:
+                line.close()
+        self.attached, self._epoch, self.slots = False, placement.epoch, None
+        self._attachment += 1
+        tail, receive = placement.tail, self._receive
+        if tail.machine == self._directory.machine():
+            share = segment.size_for(self._capacities) if self._capacities else 0
+            to_tail = self.port.dial(local_address(tail.life), receive, share=share)
+        else:
+            to_tail = Line(self.port, None, receive)
+        if to_tail.closed:
+            to_tail = self.port.dial(tail.address, receive)
+        self._lines = to_tail, self.port.dial(placement.head.address, receive)
+        self._unconfirmed = set(self._lines)
+        who = self.component, self.rank, self.life, self._attachment, self.generation
+        for line in self._lines:
+            line.post(m.Locate(self.shard))
+            line.send(m.Attach(self.shard, self._epoch, -1, *who))
+
+    def _confirmed(self, line: Line) -> None:
+        self._unconfirmed.discard(line)
+        lines, placement = self._lines, self._placement
+        if self._unconfirmed or not lines or any(line.closed for line in lines):
+            return
+        if placement is None or placement.epoch != self._epoch:
+            return
+        for former in self._former:
+            former.close()
+        self.attached, self._former, self._uneasy = True, lines, 0
+        if lines[0].memory is not None:
+            self.slots = Slots(lines[0].memory, self._capacities)
+        for done in self._done.values():
+            self.done(done)
+        for call in self._calls.values():
+            if isinstance(call.message, m.Call):
+                call.line, call.attachment = None, -1
+        self._dismiss_guides()
+        self._send_unsent()
+
+    def _receive(self, line: Line, message: Any, body: Body | None) -> None:
+        if isinstance(message, m.Reply):
+            self._answer(line, message, body)
+        elif isinstance(message, m.Moved):
+            self._move(message.placement)
+        elif isinstance(message, m.Checkpointed):
+            self.restart_time = max(self.restart_time, message.time)
+        elif message is None and self._lines and line in self._lines:
+            self.attached, self.slots = False, None
+
+    def _answer(self, line: Line, reply: Any, body: Body | None) -> None:
+        call = self._calls.get(reply.ticket)
+        if isinstance(reply, m.Saved) and self.slots and self._lines and line is self._lines[0]:
+            for slot in reply.freed:
+                self.slots.give_back(slot)
+        if call is None:
+            if reply.ticket == -1 and line in self._unconfirmed:
+                self._confirmed(line)
+            elif reply.ticket == 0 and isinstance(reply, m.Failed):
+                self.fatal = self.fatal or reply.failure
+        elif isinstance(reply, m.Notice):
+            call.taken, call.why = True, reply.text or call.why
+        elif isinstance(reply, m.Schedule) and body:
+            self.schedules[reply.input] = body
+        else:
+            del self._calls[reply.ticket]
+            call.reply = reply
+            if body:
+                call.body = body
+            if call.answered:
+                call.answered(call)
+
+    def _move(self, placement: Placement) -> None:
+        known = self._placement
+        if known and (placement.epoch, placement.active) <= (known.epoch, known.active):
+            return
+        self._placement, self.attached, self.slots = placement, False, None
+        if placement.lost and placement.generation >= self.generation:
+            text = f"this rank's saved steps are gone: {placement.lost}."
+            self.fatal = self.fatal or Failure("DataLost", text, self.component, self.rank)
+        self._attach()
+
+    def _unserved(self, call: Call, seconds: float) -> Failure:
+        placement, message = self._placement, call.message
+        holders = " and ".join(holder.name for holder in placement.holders) if placement else ""
+        if isinstance(message, m.Request):
+            who = f"the coordinator of the run in {self._directory.folder.path} has"
+        else:
+            who = f"this rank's two brokers{f' ({holders})' if holders else ''} have"
+        text = (
+            f"{who} not answered for {seconds:.0f} s. Fewer than two brokers may be running, or a "
+            "disk may be full: see `gridlink status`, and start missing brokers with `gridlink up`."
+        )
+        kind = "PeerLost" if isinstance(message, m.Ask | m.Probe) else "NotSaved"
+        return Failure(kind, text, self.component, self.rank, getattr(message, "time", None))

@@ -1,0 +1,322 @@
+"""Follows each wait to its root cause, from one survey of all the brokers.
+
+The brokers' reports are not from one instant. So each claim that one rank holds up another is
+checked against that rank's own state, and a cycle counts as a deadlock only if every rank in it
+was already in the same call at the survey before.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from math import inf
+
+from gridlink.cluster.roster import Roster
+from gridlink.cluster.view import View
+from gridlink.config.coupling import Coupling
+from gridlink.wire.report import Failure, Holdup, RankReport, Wait
+from gridlink.wire.status import CauseKind
+
+Rank = tuple[str, int]
+Call = tuple[str, int, int, int]
+"""Component, rank, life and ticket."""
+
+GRAVITY: list[CauseKind] = [
+    "deadlock",
+    "lost",
+    "brokers",
+    "absent",
+    "closed",
+    "behind",
+    "computing",
+]
+_UNEXPLAINED = 10.0
+"""The least time that brokers are given to pass on what they have."""
+
+
+@dataclass(eq=False)
+class Root:
+    kind: CauseKind
+    component: str
+    rank: int
+    time: int
+    state: str
+    """Completes "…, which"."""
+    failure: Failure | None = None
+    left: float = inf
+    """Seconds until those who wait raise `failure`."""
+    waiters: list[Rank] = field(default_factory=list)
+
+    @property
+    def due(self) -> bool:
+        return self.left <= 0
+
+
+@dataclass
+class Findings:
+    """All that one survey shows."""
+
+    ranks: dict[Rank, RankReport]
+    holdups: list[Holdup]
+    unserved: dict[str, float]
+    """For how long each shard has been without two working holders."""
+
+
+class Inquest:
+    def __init__(self, view: View, roster: Roster, findings: Findings, earlier: "Memory") -> None:
+        self._view, self._roster, self._earlier = view, roster, earlier
+        self._ranks, self._unserved = findings.ranks, findings.unserved
+        self._waits = {key: report.wait for key, report in self._ranks.items() if report.wait}
+        self._needs: dict[object, list[object]] = {key: [] for key in self._waits}
+        self._roots: dict[object, Root] = {}
+        self._unregistered: dict[str, list[Rank]] = {}
+        self.memory = Memory({self._call(key) for key in self._waits})
+        for holdup in findings.holdups:
+            if coupling := view.couplings.get(holdup.coupling):
+                self._link(coupling, holdup)
+        for key, wait in self._waits.items():
+            self._link_shards(key, wait)
+
+    def roots(self) -> list[Root]:
+        """Each with the ranks whose waits it decides."""
+        needed_by: dict[object, list[object]] = defaultdict(list)
+        for node, needs in self._needs.items():
+            for need in needs:
+                needed_by[need].append(node)
+        claimed: set[object] = set()
+
+        def claim(root: Root, start: Iterable[object]) -> None:
+            reached = [node for node in start if node not in claimed]
+            claimed.update(reached)
+            for node in reached:
+                if isinstance(node, tuple):
+                    root.waiters.append(node)
+                fresh = [other for other in needed_by[node] if other not in claimed]
+                claimed.update(fresh)
+                reached += dict.fromkeys(fresh)
+
+        found = []
+        stuck = self._stuck(needed_by)
+        for node in stuck:
+            if node not in claimed:
+                cycle = _cycle_from(node, lambda at: next(n for n in self._needs[at] if n in stuck))
+                found.append(self._deadlock([rank for rank in cycle if isinstance(rank, tuple)]))
+                claim(found[-1], cycle)
+        for root in sorted(self._roots.values(), key=_urgency):
+            claim(root, [root])
+            found.append(root)
+        return [root for root in found if root.waiters]
+
+    def _call(self, key: Rank) -> Call:
+        return *key, self._ranks[key].life, self._waits[key].ticket
+
+    def _link(self, coupling: Coupling, holdup: Holdup) -> None:
+        puts = holdup.call == "put"
+        component = coupling.producer if puts else coupling.consumer
+        call = holdup.call, coupling.input.output if puts else coupling.name, holdup.time
+        waiters = [
+            (component, rank)
+            for rank in holdup.waiters
+            if (wait := self._waits.get((component, rank)))
+            and (wait.call, wait.name, wait.time) == call
+        ]
+        if not waiters:
+            return
+        seconds = max(self._waits[waiter].seconds for waiter in waiters)
+        time = holdup.time if puts else coupling.window(holdup.time)[1]
+        needs: list[object] = [
+            key if key in self._waits else self._root(key, coupling, puts, time, seconds)
+            for key in self._blockers(coupling, holdup, time)
+        ]
+        if not needs and not holdup.blockers:
+            state = f"is still being given its schedule for {coupling.name!r}"
+            planning = Root("computing", coupling.consumer, 0, holdup.time, state)
+            needs = [self._roots.setdefault(coupling.key, planning)]
+        if needs:
+            group = object()
+            self._needs[group] = needs
+            for waiter in waiters:
+                self._needs[waiter].append(group)
+
+    def _blockers(self, coupling: Coupling, holdup: Holdup, time: int) -> list[Rank]:
+        producer, consumer = coupling.producer, coupling.consumer
+        if not holdup.blockers:
+            return self._missing(producer) + self._missing(consumer)
+        if holdup.call == "get":
+            output = coupling.input.output
+            return [
+                (producer, rank)
+                for rank in holdup.blockers
+                if not (report := self._ranks.get((producer, rank)))
+                or report.outputs.get(output, 0) <= time
+            ]
+        behind = [
+            (consumer, rank)
+            for rank in holdup.blockers
+            if not (report := self._ranks.get((consumer, rank)))
+            or coupling.held_from(report.inputs.get(coupling.name, 0)) <= time
+        ]
+        if self._overdue(coupling, time):
+            ranks = self._roster.ranks(consumer)
+            marked = ranks.marks[min(ranks.marks)] if ranks.marks else set()
+            behind += [(consumer, rank) for rank in range(len(ranks.lives)) if rank not in marked]
+        return behind
+
+    def _overdue(self, coupling: Coupling, time: int) -> bool:
+        checkpoint = self._view.components[coupling.consumer].checkpoint
+        return coupling.checkpoint_every > 0 and coupling.overdue_from(checkpoint) <= time
+
+    def _missing(self, component: str) -> list[Rank]:
+        if component not in self._unregistered:
+            keys = ((component, rank) for rank in range(self._view.specs[component].ranks))
+            self._unregistered[component] = [
+                key for key in keys if not (key in self._ranks and self._ranks[key].registered)
+            ]
+        return self._unregistered[component]
+
+    def _link_shards(self, key: Rank, wait: Wait) -> None:
+        """A wait that no rank explains lies with the brokers."""
+        coupling = self._view.couplings.get(f"{key[0]}.{wait.name}")
+        other = coupling.producer if coupling else None
+        for shard in wait.shards:
+            if shard in self._unserved:
+                self._needs[key].append(self._shard_root(shard, other, wait.time))
+        if not self._needs[key]:
+            call = self._call(key)
+            since = self.memory.unexplained[call] = self._earlier.unexplained.get(
+                call, wait.seconds
+            )
+            shard = wait.shards[0] if wait.shards else self._roster.ranks(key[0]).shards[key[1]]
+            root = self._shard_root(shard, other, wait.time)
+            root.left = min(
+                root.left, max(self._view.spec.lost, _UNEXPLAINED) - wait.seconds + since
+            )
+            self._needs[key].append(root)
+
+    def _shard_root(self, shard: str, component: str | None, time: int) -> Root:
+        if (shard, component) not in self._roots:
+            components = self._view.components
+            there = (name for name, record in components.items() if shard in record.shards)
+            name = (
+                component
+                if component and shard in components[component].shards
+                else next(there, "")
+            )
+            rank = self._roster.ranks(name).shards.index(shard) if name else 0
+            self._roots[shard, component] = self._unreachable((name, rank), shard, time)
+        return self._roots[shard, component]
+
+    def _unreachable(self, key: Rank, shard: str, time: int) -> Root:
+        if why := self._view.placements[shard].lost:
+            return _failing("brokers", key, time, f"has lost its steps: {why}", "DataLost", 0)
+        left = self._view.spec.lost - self._unserved.get(shard, -inf)
+        names = " and ".join(holder.name for holder in self._view.placements[shard].holders)
+        state = f"cannot be reached through its brokers ({names or 'there are fewer than two'})"
+        return _failing("brokers", key, time, state, "PeerLost", left)
+
+    def _root(self, key: Rank, coupling: Coupling, puts: bool, time: int, waited: float) -> Root:
+        root = self._roots.get((key, puts))
+        if root is None:
+            root = self._roots[key, puts] = self._judge(key, coupling, puts, time)
+        if root.kind == "absent":
+            root.left = min(root.left, self._view.spec.stalled - waited)
+        return root
+
+    def _judge(self, key: Rank, coupling: Coupling, puts: bool, time: int) -> Root:
+        spec, report = self._view.spec, self._ranks.get(key)
+        shard = self._roster.ranks(key[0]).shards[key[1]]
+        if shard in self._unserved and (report is None or not report.away):
+            return self._unreachable(key, shard, time)
+        if report is None or not report.joined:
+            return _failing("absent", key, time, "has not joined", "PeerStalled", inf)
+        where = f"process {report.pid} on {report.host}"
+        if report.closed:
+            return Root("closed", *key, time, "has closed")
+        if report.away != 0:
+            return self._departed(key, report, time, where)
+        if not puts:
+            time = report.outputs.get(coupling.input.output, time)
+            state = f'is alive ({where}) but has not put "{coupling.input.output}" at t={time}'
+            return _failing(
+                "computing", key, time, state, "PeerStalled", spec.stalled - report.idle
+            )
+        unread = report.inputs.get(coupling.name, 0)
+        state = f'is {coupling.input.max_behind} reads of "{coupling.name}" behind, at t={unread}'
+        if coupling.held_from(unread) > time:
+            state = "is two intervals overdue with its checkpoint"
+        return Root("behind", *key, unread, f"{state} ({where})")
+
+    def _departed(self, key: Rank, report: RankReport, time: int, where: str) -> Root:
+        left = self._view.spec.lost - (report.idle if report.away is None else report.away)
+        parting = report.parting
+        if parting and parting.component is not None and not self._recovered(parting, key):
+            state = f"left because of {parting.kind}: {parting.text}"
+            return Root("lost", *key, time, state, parting, 0)
+        how = f"left on {parting.kind}: {parting.text}" if parting else "is gone"
+        return _failing("lost", key, time, f"has no process ({where} {how})", "PeerLost", left)
+
+    def _recovered(self, cause: Failure, key: Rank) -> bool:
+        """Whether the rank on whose account another left has since come back."""
+        report = self._ranks.get((cause.component or "", cause.rank or 0))
+        back = bool(report and report.away == 0 and report.idle < (self._ranks[key].away or 0))
+        return back and cause.kind in ("PeerLost", "PeerStalled", "EndOfStream")
+
+    def _stuck(self, needed_by: dict[object, list[object]]) -> dict[object, None]:
+        """The nodes from which a confirmed cycle can be reached."""
+        confirmed = {
+            node
+            for node in self._needs
+            if not isinstance(node, tuple) or self._call(node) in self._earlier.calls
+        }
+        counts = Counter({n: sum(need in confirmed for need in self._needs[n]) for n in confirmed})
+        free = [node for node in confirmed if not counts[node]]
+        for node in free:
+            for other in needed_by[node]:
+                if other in confirmed:
+                    counts[other] -= 1
+                    if not counts[other]:
+                        free.append(other)
+        return {node: None for node in self._needs if counts[node] > 0}
+
+    def _deadlock(self, cycle: list[Rank]) -> Root:
+        first = cycle.index(min(cycle))
+        cycle = cycle[first:] + cycle[:first]
+        steps = [f"{key[0]} rank {key[1]} in {call_text(self._waits[key])}" for key in cycle[:8]]
+        chain = ", which waits for ".join([*steps[1:], f"{cycle[0][0]} rank {cycle[0][1]}"])
+        text = (
+            f"deadlock: {steps[0]} waits for {chain}. Put before getting, give one input a lag, "
+            "or raise max_behind."
+        )
+        time = self._waits[cycle[0]].time
+        return Root(
+            "deadlock", *cycle[0], time, text, Failure("Deadlock", text, *cycle[0], time), 0
+        )
+
+
+@dataclass
+class Memory:
+    """What one survey leaves for the next."""
+
+    calls: set[Call] = field(default_factory=set)
+    unexplained: dict[Call, float] = field(default_factory=dict)
+    """How long each such call had waited when no rank could be blamed any more."""
+
+
+def call_text(wait: Wait) -> str:
+    return f'{wait.call}("{wait.name}", t={wait.time})'
+
+
+def _failing(kind: CauseKind, key: Rank, time: int, state: str, error: str, left: float) -> Root:
+    text = f"it waits for {key[0]} rank {key[1]}, which {state}."
+    return Root(kind, *key, time, state, Failure(error, text, *key, time), left)
+
+
+def _urgency(root: Root) -> tuple[float, int, str, int]:
+    return min(root.left, 1e-9), GRAVITY.index(root.kind), root.component, root.rank
+
+
+def _cycle_from(node: object, step: Callable[[object], object]) -> list[object]:
+    path: dict[object, int] = {}
+    while node not in path:
+        path[node] = len(path)
+        node = step(node)
+    return list(path)[path[node] :]

@@ -1,0 +1,290 @@
+"""The coordinator: membership, placement, and the run's start and stop. No step goes through it."""
+
+import logging
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from gridlink.cluster.membership import TICK, Broker, Membership
+from gridlink.cluster.placement import Placer
+from gridlink.cluster.records import Records
+from gridlink.cluster.roster import Roster, refusal
+from gridlink.cluster.survey import Surveyor
+from gridlink.cluster.view import PUBLIC, View
+from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
+from gridlink.wire.env import Alarm, Env, Peer
+from gridlink.wire.folder import Card
+from gridlink.wire.records import NEVER, STOPPED, Placement
+from gridlink.wire.report import Failure
+
+log = logging.getLogger(__name__)
+
+_COLD_TICKS = 20
+"""How long a coordinator that knows only new lives waits for an old one to speak up."""
+
+
+class Coordinator:
+    def __init__(self, env: Env, spec: RunSpec, card: Card, records: Records) -> None:
+        self._env, self._records = env, records
+        self.view = View(spec)
+        self.view.apply(records.committed)
+        self._brokers = Membership(records)
+        self._roster = Roster(self.view, records, self._brokers, self._publish)
+        self._surveyor = Surveyor(env, self.view, self._brokers, self._roster, card.name)
+        self._ready: dict[str, dict[int, m.Ready]] = {}
+        self._broken: dict[str, int] = {}
+        self._deferred: list[tuple[Broker, m.Request]] = []
+        self._stopped: Failure | bool = False
+        self._review_alarm = Alarm(env, self._review)
+        self._tick_alarm = Alarm(env, self._tick)
+        self._tick_alarm.set(TICK)
+        records.publish = self._broadcast
+        own = self._brokers.known.get(card.name)
+        if self._brokers.known and (own is None or own.card.life != card.life):
+            self._publish("run", replace(self.view.run, waking=True))
+            if self.view.run.stopping:
+                self._begin_generation()
+
+    def end(self) -> None:
+        self._records.end()
+        self._review_alarm.cancel()
+        self._tick_alarm.cancel()
+
+    def receive(self, peer: Peer, message: Any) -> None:
+        if isinstance(message, m.Enlist):
+            return self._enlist(peer, message)
+        broker = self._brokers.by_peer.get(peer)
+        if broker is None:
+            return
+        self._brokers.hear(broker)
+        if isinstance(message, m.Beat):
+            self._brokers.changed |= message.health.disk_error != broker.health.disk_error
+            broker.health, broker.waiting = message.health, message.waiting
+        elif isinstance(message, m.Request):
+            self._request(broker, message)
+        elif isinstance(message, m.Surveyed):
+            self._surveyor.collect(broker, message)
+        elif isinstance(message, m.Ready):
+            self._holder_ready(broker, message)
+        elif isinstance(message, m.Broken):
+            self._broken[message.shard] = max(message.epoch, self._broken.get(message.shard, 0))
+            self._brokers.changed = True
+        elif isinstance(message, m.Suspect):
+            self._brokers.suspect(broker, message.life)
+        elif isinstance(message, m.Sketch):
+            self._roster.sketch(message)
+        elif isinstance(message, m.Fault):
+            self._roster.fault(message)
+        elif isinstance(message, m.Stored):
+            broker.disks, broker.stored = message.disks, True
+            self._brokers.changed = True
+        if self._brokers.changed:
+            self._review_alarm.set(self._records.pace)
+
+    def closed(self, peer: Peer) -> None:
+        self._brokers.closed(peer)
+        self._review_alarm.set()
+
+    def _publish(self, key: str, record: Any) -> None:
+        self.view.set(key, record)
+        self._records.write(key, record)
+
+    def _broadcast(self, batch: dict[str, bytes]) -> None:
+        if public := _public(batch):
+            update = m.Update(public)
+            for broker in self._brokers.by_name.values():
+                if broker.admitted:
+                    broker.peer.send(update)
+
+    def _enlist(self, peer: Peer, enlist: m.Enlist) -> None:
+        """The commit of its record proves that this coordinator's records are the latest."""
+        run = self.view.run
+        broker = self._brokers.enlist(peer, enlist, run.generation + run.waking)
+        if broker is None:
+            return peer.send(m.Retire())
+        if run.waking and self._brokers.known[broker.holder.name].generation <= run.generation:
+            self._publish("run", replace(run, waking=False))
+        self._records.pace = len(self._brokers.known) * 5e-5
+
+        def admit() -> None:
+            broker.admitted = self._brokers.changed = True
+            peer.send(m.Update(_public(self._records.committed)))
+            self._review_alarm.set(self._records.pace)
+
+        self._records.after(admit)
+
+    def _request(self, broker: Broker, request: m.Request) -> None:
+        run, roster = self.view.run, self._roster
+        reply: m.Reply
+        if isinstance(request, m.Inquire):
+            return self._surveyor.inquire(lambda s: broker.peer.send(m.Told(request.ticket, s)))
+        if run.waking:
+            return self._deferred.append((broker, request))
+        if isinstance(request, m.Stop):
+            self._publish("run", replace(run, stopping=True))
+            self._brokers.changed = True
+            return self._deferred.append((broker, request))
+        if run.stopping:
+            reply = m.Failed(request.ticket, STOPPED)
+        elif isinstance(request, m.Claim):
+            reply = roster.claim(request)
+        elif isinstance(request, m.Mark):
+            reply = roster.mark(request)
+        elif isinstance(request, m.Admit):
+            reply = roster.admit(request)
+        elif isinstance(request, m.Detach):
+            reply = roster.detach(request)
+        elif isinstance(request, m.Drain):
+            if (why_not := self._start_drain(request.broker)) is None:
+                return self._deferred.append((broker, request))
+            reply = refusal(request, why_not)
+        else:
+            reply = m.Browsed(request.ticket, _public(self._records.committed))
+        self._records.after(partial(broker.peer.send, reply))
+
+    def _start_drain(self, name: str) -> str | None:
+        brokers = self._brokers
+        if name not in brokers.known:
+            return f"The run has no broker {name}. It has {', '.join(brokers.known)}."
+        if sum(b.holder.name != name and brokers.fit(b.holder) for b in brokers.live()) < 2:
+            return f"Without {name}, fewer than two brokers would be left. Add one first."
+        brokers.drain(name)
+        return None
+
+    def _holder_ready(self, broker: Broker, ready: m.Ready) -> None:
+        placement = self.view.placements.get(ready.shard)
+        if placement is None or placement.active or placement.epoch != ready.epoch:
+            return
+        reports = self._ready.setdefault(ready.shard, {})
+        reports[broker.holder.life] = ready
+        if self.view.run.stopping or not all(h.life in reports for h in placement.holders):
+            return
+        active = replace(
+            placement,
+            active=True,
+            complete=placement.holders,
+            complete_in=placement.generation,
+            synced=placement.durable,
+            floor=(placement.epoch, 0) if ready.stored else (0, 0),
+            closed_at=NEVER,
+        )
+        self._place(active)
+        self._brokers.changed = True
+
+    def _place(self, placement: Placement) -> None:
+        self._ready.pop(placement.shard, None)
+        self._publish(f"placement/{placement.shard}", placement)
+
+    def _tick(self) -> None:
+        self._tick_alarm.set(TICK)
+        self._brokers.tick()
+        self._surveyor.tick()
+        if self._brokers.changed or self._brokers.ticks % 10 == 0 or self.view.run.waking:
+            self._review()
+
+    def _review(self) -> None:
+        view, brokers = self.view, self._brokers
+        brokers.changed = False
+        waited = brokers.ticks * TICK >= view.spec.lost
+        if view.run.waking and self._is_cold(waited):
+            self._begin_generation()
+        if view.run.waking:
+            return
+        if view.run.stopping:
+            return self._finish_stopping()
+        if self._gathering():
+            return
+        placer = Placer(view, brokers, waited)
+        for shard, old in list(view.placements.items()):
+            if new := placer.review(old, self._broken.get(shard) == old.epoch):
+                if new.lost:
+                    log.error("shard %s is lost: %s", shard, new.lost)
+                elif old.complete:
+                    log.info("shard %s moves to %s", shard, [holder.name for holder in new.holders])
+                self._place(new)
+        self._retire_drained()
+
+    def _all_back(self) -> bool:
+        brokers = self._brokers
+        return all(record.draining or brokers.named(n) for n, record in brokers.known.items())
+
+    def _gathering(self) -> bool:
+        """After a cold start, shards wait a little for their own brokers, so as to move once."""
+        generation = self.view.run.generation
+        behind = any(
+            p.complete_in < generation and p.complete for p in self.view.placements.values()
+        )
+        return behind and self._brokers.ticks < _COLD_TICKS and not self._all_back()
+
+    def _is_cold(self, waited: bool) -> bool:
+        brokers = self._brokers
+        if self._all_back():
+            return True
+        pairs = [p.complete for p in self.view.placements.values() if p.complete]
+        emptied = not pairs or any(all(map(brokers.gone, pair)) for pair in pairs)
+        return brokers.ticks >= _COLD_TICKS and (emptied or waited)
+
+    def _begin_generation(self) -> None:
+        """Ranks may go on through a cold start only if all their puts were synced."""
+        run = self.view.run
+        new = replace(run, generation=run.generation + 1, waking=False, stopping=False)
+        if run.stopping or any(p.complete and not p.synced for p in self.view.placements.values()):
+            new = replace(new, fence=new.generation, fenced_by="down" if run.stopping else "crash")
+        self._publish("run", new)
+
+    def _retire_drained(self) -> None:
+        deferred, self._deferred = self._deferred, []
+        for broker, request in deferred:
+            if not isinstance(request, m.Drain) or not self._draining(request.broker):
+                self._request(broker, request)
+            elif self._holds_any(request.broker):
+                self._deferred.append((broker, request))
+            else:
+                self._records.after(partial(broker.peer.send, m.Okay(request.ticket)))
+        for broker in self._brokers.live():
+            if self._draining(broker.holder.name) and not self._holds_any(broker.holder.name):
+                self._records.after(partial(broker.peer.send, m.Retire()))
+
+    def _draining(self, name: str) -> bool:
+        return name in self._brokers.known and self._brokers.known[name].draining
+
+    def _holds_any(self, name: str) -> bool:
+        placements = self.view.placements.values()
+        return any(h.name == name for p in placements for h in (*p.holders, *p.complete))
+
+    def _finish_stopping(self) -> None:
+        brokers = self._brokers
+        if self._stopped is False:
+            awaited = any(
+                brokers.awaited(h) for p in self.view.placements.values() for h in p.complete
+            )
+            if awaited or not all(b.stored or b.health.disk_error for b in brokers.live()):
+                return
+            unsaved = [p.shard for p in list(self.view.placements.values()) if not self._close(p)]
+            text = f"No broker could write the steps of the ranks on {', '.join(unsaved)} to disk."
+            self._stopped = Failure("NotSaved", text) if unsaved else True
+        deferred, self._deferred = self._deferred, []
+        for broker, request in deferred:
+            failure = self._stopped if isinstance(request, m.Stop) else STOPPED
+            ticket = request.ticket
+            reply = m.Okay(ticket) if isinstance(failure, bool) else m.Failed(ticket, failure)
+            self._records.after(partial(broker.peer.send, reply))
+        for broker in brokers.by_name.values():
+            self._records.after(partial(broker.peer.send, m.Retire()))
+
+    def _close(self, placement: Placement) -> bool:
+        """Record how far a stopped shard got. False if that is on no disk."""
+        brokers = [
+            self._brokers.by_name[h.name] for h in placement.complete if self._brokers.alive(h)
+        ]
+        stamps = [b.disks[placement.shard].stamp for b in brokers if b.stored]
+        if stamps:
+            self._place(replace(placement, floor=min(stamps), closed_at=min(stamps)))
+        safe = placement.synced or placement.closed_at != NEVER or not placement.complete
+        return bool(stamps or safe or placement.lost)
+
+
+def _public(records: dict[str, bytes]) -> dict[str, bytes]:
+    return {key: value for key, value in records.items() if key.startswith(PUBLIC)}

@@ -1,0 +1,126 @@
+"""A seed's part in choosing the coordinator.
+
+The key `leader` names the coordinator, and guards every write that it makes. So a coordinator
+that was paused or cut off can change nothing once another has swapped that key, and a wrong guess
+about who is alive costs only time.
+"""
+
+import logging
+from itertools import count
+from typing import Any
+
+import msgspec
+
+from gridlink.cluster.coordinator import Coordinator
+from gridlink.cluster.records import LEADER, Records
+from gridlink.cluster.store import Store
+from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
+from gridlink.wire.env import Alarm, Env, Peer
+from gridlink.wire.folder import Card
+
+log = logging.getLogger(__name__)
+
+PULSE = 0.25
+"""How often the coordinator shows, in the store, that it lives."""
+PATIENCE = 1.2
+_PULSE_KEY = "pulse"
+
+
+class Candidate:
+    def __init__(self, env: Env, spec: RunSpec, card: Card, store: Store) -> None:
+        self._env, self._spec, self._card, self._store = env, spec, card, store
+        self.coordinator: Coordinator | None = None
+        self._seekers: dict[Peer, None] = {}
+        self._term = 0
+        self._ballot = b""
+        self._pulses = count()
+        self._seen: bytes | None = None
+        self._seen_since = env.now()
+        self._ended_term = -1
+        self._busy = False
+        self._complaint = ""
+        self._alarm = Alarm(env, self._poll)
+        self._alarm.set()
+
+    def receive(self, peer: Peer, message: Any) -> bool:
+        """True if the message was for the coordinator's role, even if this seed has not got it."""
+        if isinstance(message, m.Seek):
+            self._seekers[peer] = None
+            if self.coordinator:
+                peer.send(m.Lead(self._term))
+        elif peer not in self._seekers:
+            return False
+        elif self.coordinator:
+            self.coordinator.receive(peer, message)
+        return True
+
+    def closed(self, peer: Peer, ended_term: int | None) -> None:
+        """`ended_term` is given if this broker's connection with that term's leader has ended."""
+        self._seekers.pop(peer, None)
+        if self.coordinator:
+            self.coordinator.closed(peer)
+        elif ended_term is not None:
+            self._ended_term = ended_term
+            self._alarm.set()
+
+    def _poll(self) -> None:
+        if self._busy:
+            return
+        self._busy = True
+        store, ballot = self._store, self._ballot
+        if self.coordinator:
+            pulse = {_PULSE_KEY: self._pulse(self._term, ballot)}
+            self._env.work(
+                "store", lambda: store.swap(LEADER, ballot, pulse), self._kept, self._idle
+            )
+        else:
+            self._env.work("store", lambda: store.get(_PULSE_KEY), self._observe, self._idle)
+
+    def _pulse(self, term: int, ballot: bytes) -> bytes:
+        return msgspec.msgpack.encode((term, ballot, next(self._pulses)))
+
+    def _idle(self, error: Exception | None = None) -> None:
+        complaint = str(error) if error else ""
+        if complaint and complaint != self._complaint:
+            log.info("the metadata store does not answer: %s", complaint)
+        self._complaint, self._busy = complaint, False
+        self._alarm.set(PULSE / 2 if error else PULSE)
+
+    def _kept(self, still_leader: bool) -> None:
+        if not still_leader:
+            self._abdicate()
+        self._idle()
+
+    def _observe(self, pulse: bytes | None) -> None:
+        now = self._env.now()
+        if pulse != self._seen:
+            self._seen, self._seen_since = pulse, now
+        term, standing, _ = msgspec.msgpack.decode(pulse) if pulse else (0, None, 0)
+        if pulse and term != self._ended_term and now - self._seen_since < PATIENCE:
+            return self._idle()
+        ballot = msgspec.msgpack.encode((term + 1, self._card.name, self._card.life))
+        store, writes = self._store, {LEADER: ballot, _PULSE_KEY: self._pulse(term + 1, ballot)}
+
+        def stand() -> dict[str, bytes] | None:
+            return store.read_all() if store.swap(LEADER, standing, writes) else None
+
+        def counted(values: dict[str, bytes] | None) -> None:
+            self._idle()
+            if values is not None:
+                self._lead(term + 1, ballot, values)
+
+        self._env.work("store", stand, counted, self._idle)
+
+    def _lead(self, term: int, ballot: bytes, values: dict[str, bytes]) -> None:
+        log.info("%s is the coordinator in term %d", self._card.name, term)
+        self._term, self._ballot = term, ballot
+        records = Records(self._env, self._store, ballot, values, self._abdicate)
+        self.coordinator = Coordinator(self._env, self._spec, self._card, records)
+        for peer in self._seekers:
+            peer.send(m.Lead(term))
+
+    def _abdicate(self) -> None:
+        if self.coordinator:
+            self.coordinator.end()
+            self.coordinator, self._seen = None, None

@@ -1,0 +1,167 @@
+"""Which brokers the coordinator knows, and which of them it takes to be alive.
+
+Time is counted in the coordinator's own ticks, so that its own pauses convict nobody.
+"""
+
+import logging
+import re
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from gridlink.cluster.records import Records
+from gridlink.wire import messages as m
+from gridlink.wire.env import Peer
+from gridlink.wire.folder import Card
+from gridlink.wire.records import DiskState, Holder
+from gridlink.wire.report import Health
+
+log = logging.getLogger(__name__)
+
+TICK = 0.1
+_PROBE_TICKS = 4
+"""For a suspect to answer in."""
+_SILENT_TICKS = 50
+_GRACE_TICKS = 30
+"""For brokers that nobody suspects to find a new coordinator in."""
+_QUARREL_TICKS = 15
+_ESTRANGED_TICKS = 150
+
+
+class BrokerRecord(Struct):
+    card: Card
+    generation: int
+    draining: bool = False
+    past: list[int] = []
+    """Its last few lives."""
+
+
+@dataclass(eq=False)
+class Broker:
+    holder: Holder
+    peer: Peer
+    disks: dict[str, DiskState]
+    health: Health
+    heard: int
+    admitted: bool = False
+    """Its record is committed, and it has been sent the run's records."""
+    probed: int | None = None
+    silent: bool = False
+    waiting: bool = False
+    stored: bool = False
+
+
+class Membership:
+    def __init__(self, records: Records) -> None:
+        self._records = records
+        self.known: dict[str, BrokerRecord] = records.load("broker/", BrokerRecord)
+        self.by_peer: dict[Peer, Broker] = {}
+        self.by_name: dict[str, Broker] = {}
+        self.ticks = 0
+        self.changed = True
+        self._missed: set[int] = set()
+        self._quarrels: dict[frozenset[int], tuple[int, int]] = {}
+        """The first and last tick at which one of two live brokers suspected the other."""
+
+    def enlist(self, peer: Peer, enlist: m.Enlist, generation: int) -> Broker | None:
+        """None if a later life has taken the broker's name."""
+        card = enlist.card
+        record = self.known.get(card.name)
+        if record and card.life in record.past:
+            return None
+        if record is None or record.card.life != card.life:
+            past = [*record.past[-7:], record.card.life] if record else []
+            record = self.known[card.name] = BrokerRecord(card, generation, past=past)
+        self._records.write(f"broker/{card.name}", record)
+        if earlier := self.by_name.get(card.name):
+            self.by_peer.pop(earlier.peer, None)
+            if earlier.peer is not peer:
+                earlier.peer.close()
+        holder = Holder(card.name, card.life, card.address, card.machine)
+        broker = Broker(holder, peer, enlist.disks, enlist.health, self.ticks)
+        self.by_peer[peer] = self.by_name[card.name] = broker
+        self.changed = True
+        return broker
+
+    def closed(self, peer: Peer) -> None:
+        if broker := self.by_peer.pop(peer, None):
+            del self.by_name[broker.holder.name]
+            self._missed.add(broker.holder.life)
+            self.changed = True
+
+    def hear(self, broker: Broker) -> None:
+        self.changed |= broker.silent
+        broker.heard, broker.probed, broker.silent = self.ticks, None, False
+
+    def suspect(self, accuser: Broker, life: int) -> None:
+        accused = next((b for b in self.by_name.values() if b.holder.life == life), None)
+        if accused is None:
+            self.changed |= life not in self._missed
+            self._missed.add(life)
+        elif accused.probed is None:
+            accused.probed = self.ticks
+            accused.peer.send(m.Ping())
+            pair = frozenset((accuser.holder.life, life))
+            first, last = self._quarrels.get(pair, (self.ticks, self.ticks))
+            if self.ticks - last > _QUARREL_TICKS:
+                first = self.ticks
+            self._quarrels[pair] = first, self.ticks
+            self.changed |= self.ticks - first >= _QUARREL_TICKS
+
+    def drain(self, name: str) -> None:
+        self.known[name].draining = self.changed = True
+        self._records.write(f"broker/{name}", self.known[name])
+
+    def tick(self) -> None:
+        self.ticks += 1
+        ticks = self.ticks
+        for broker in self.by_name.values():
+            unanswered = broker.probed is not None and ticks - broker.probed > _PROBE_TICKS
+            if not broker.silent and (unanswered or ticks - broker.heard > _SILENT_TICKS):
+                log.warning("broker %s has gone silent", broker.holder.name)
+                broker.silent = self.changed = True
+        if self._quarrels:
+            self._quarrels = {
+                pair: span
+                for pair, span in self._quarrels.items()
+                if ticks - span[1] < _ESTRANGED_TICKS
+            }
+
+    def live(self) -> list[Broker]:
+        return [broker for broker in self.by_name.values() if broker.admitted and not broker.silent]
+
+    def named(self, name: str) -> Broker | None:
+        broker = self.by_name.get(name)
+        return broker if broker and broker.admitted and not broker.silent else None
+
+    def alive(self, holder: Holder) -> bool:
+        broker = self.named(holder.name)
+        return broker is not None and broker.holder.life == holder.life
+
+    def fit(self, holder: Holder) -> bool:
+        """Whether it should be given shards."""
+        if not self.alive(holder) or self.known[holder.name].draining:
+            return False
+        return not self.by_name[holder.name].health.disk_error
+
+    def gone(self, holder: Holder) -> bool:
+        """Whether this life is known to be over, and its memory with it."""
+        return self.known[holder.name].card.life != holder.life
+
+    def awaited(self, holder: Holder) -> bool:
+        """Whether it may simply not have reached this coordinator yet."""
+        if self.gone(holder):
+            return False
+        if broker := self.by_name.get(holder.name):
+            return not broker.admitted
+        return self.ticks < _GRACE_TICKS and holder.life not in self._missed
+
+    def estranged(self, one: Holder, other: Holder) -> bool:
+        """Whether these two have been unable to reach each other, though both are alive."""
+        first, last = self._quarrels.get(frozenset((one.life, other.life)), (0, 0))
+        return last - first >= _QUARREL_TICKS
+
+
+def natural_order(name: str) -> list[tuple[str, int]]:
+    """Sorts b2 before b10."""
+    return [(text, int(digits or 0)) for text, digits in re.findall(r"(\D*)(\d*)", name)]

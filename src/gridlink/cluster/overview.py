@@ -1,0 +1,124 @@
+"""The run's status, from a survey."""
+
+from gridlink.cluster.causes import Findings, call_text
+from gridlink.cluster.membership import Membership, natural_order
+from gridlink.cluster.roster import Roster
+from gridlink.cluster.view import View
+from gridlink.config.coupling import Coupling
+from gridlink.wire.report import Health, RankReport
+from gridlink.wire.status import (
+    BrokerStatus,
+    Cause,
+    ComponentStatus,
+    InputStatus,
+    RankState,
+    RankStatus,
+    Status,
+)
+
+
+def overview(
+    view: View,
+    brokers: Membership,
+    roster: Roster,
+    coordinator: str,
+    findings: Findings,
+    causes: list[Cause],
+) -> Status:
+    status = Status(run=view.spec.name, generation=view.run.generation, causes=causes)
+    names = sorted(brokers.known, key=natural_order)
+    status.brokers = [_broker(brokers, name, name == coordinator) for name in names]
+    holders = {
+        shard: [holder.name for holder in placement.complete if brokers.alive(holder)]
+        for shard, placement in view.placements.items()
+    }
+    by_component = {}
+    for name, spec in view.specs.items():
+        record = view.components[name]
+        if record.guest and record.detached:
+            continue
+        reports = [findings.ranks.get((name, rank)) for rank in range(spec.ranks)]
+        by_component[name] = ranks = [
+            _rank(name, rank, holders.get(shard, []), report)
+            for rank, (shard, report) in enumerate(
+                zip(roster.ranks(name).shards, reports, strict=True)
+            )
+        ]
+        status.ranks += ranks
+        times = [report.time for report in reports if report and report.time is not None]
+        status.components.append(
+            ComponentStatus(
+                name=name,
+                ranks=spec.ranks,
+                joined=sum(rank.state != "absent" for rank in ranks),
+                time=min(times, default=None),
+                restart_time=record.checkpoint,
+                detached=record.detached,
+                guest=record.guest is not None,
+            )
+        )
+    status.inputs = [_input(coupling, by_component) for coupling in view.couplings.values()]
+    return status
+
+
+def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:
+    record, broker = brokers.known[name], brokers.named(name)
+    card, health = record.card, broker.health if broker else Health()
+    return BrokerStatus(
+        name=name,
+        pid=card.pid,
+        data_dir=card.data_dir,
+        state="down" if broker is None else "draining" if record.draining else "up",
+        host=card.host,
+        machine=card.machine,
+        address=card.address,
+        coordinator=coordinator,
+        memory_bytes=health.memory_bytes,
+        disk_bytes=health.disk_bytes,
+        disk_error=health.disk_error,
+    )
+
+
+def _rank(component: str, rank: int, holders: list[str], report: RankReport | None) -> RankStatus:
+    if report is None:
+        return RankStatus(component=component, rank=rank, holders=holders)
+    return RankStatus(
+        component=component,
+        rank=rank,
+        state=_state(report),
+        holders=holders,
+        host=report.host,
+        pid=report.pid,
+        life=report.life,
+        outputs=report.outputs,
+        inputs=report.inputs,
+        call=call_text(report.wait) if report.wait else "",
+        timing=report.timing,
+    )
+
+
+def _state(report: RankReport) -> RankState:
+    if not report.joined:
+        return "absent"
+    if report.closed:
+        return "closed"
+    if report.away != 0:
+        return "lost"
+    return "waiting" if report.wait else "running"
+
+
+def _input(coupling: Coupling, ranks: dict[str, list[RankStatus]]) -> InputStatus:
+    """A rank that nobody needs may be far ahead of the rest, so the slowest producer counts."""
+    spec = coupling.input
+    unsaved = min(rank.outputs.get(spec.output, 0) for rank in ranks[coupling.producer])
+    readers = [rank for rank in ranks[coupling.consumer] if rank.state != "closed"]
+    unread = min((rank.inputs.get(coupling.name, coupling.first) for rank in readers), default=None)
+    behind = 0 if unread is None else -((unread - spec.lag - unsaved) // spec.every)
+    return InputStatus(
+        consumer=coupling.consumer,
+        input=coupling.name,
+        producer=coupling.producer,
+        output=spec.output,
+        behind=max(0, behind),
+        max_behind=spec.max_behind,
+    )

@@ -1,0 +1,187 @@
+"""Decides where each shard lives. It reads the coordinator's knowledge and changes nothing.
+
+Every new epoch is seeded from a complete holder, which is one of its two. If no complete holder
+answers, the shard waits. Disks are turned to only when their memory is known to be gone.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from functools import cached_property
+from typing import Literal
+
+from msgspec.structs import replace
+
+from gridlink.cluster.membership import Membership, natural_order
+from gridlink.cluster.view import View
+from gridlink.wire.records import DiskState, Holder, Placement
+
+MOVES_AT_ONCE = 4
+"""The most shards that are moved at a time when nothing has failed."""
+
+Start = Literal["memory", "empty", "disk", "rollback"]
+
+
+class Placer:
+    """For one pass over the shards."""
+
+    def __init__(self, view: View, brokers: Membership, waited: bool) -> None:
+        """`waited` says that a cold start has given missing brokers their time to return."""
+        self._view, self._brokers, self._waited = view, brokers, waited
+        placements = view.placements.values()
+        self._load = Counter(h.name for p in placements for h in _guests(p))
+        self._moving = sum(not p.active and not p.lost for p in placements)
+
+    def review(self, old: Placement, broken: bool) -> Placement | None:
+        """The shard's next epoch, if it needs one and one can be had."""
+        brokers = self._brokers
+        current = old.generation == self._view.run.generation
+        if (old.lost and current) or any(map(brokers.awaited, (*old.holders, *old.complete))):
+            return None
+        working = current and not broken and self._works(old)
+        if working and all(map(brokers.fit, old.holders)) and not self._could_improve(old):
+            return None
+        if working and self._moving >= MOVES_AT_ONCE and old.active:
+            return None
+        start, sources = self._sources(old)
+        if isinstance(sources, str):
+            generation = self._view.run.generation
+            gone = replace(old, head=None, tail=None, source=None, active=False, lost=sources)
+            return replace(gone, epoch=old.epoch + 1, generation=generation)
+        for source in sources:
+            if partner := self._partner(old, source):
+                if working and {source, partner} == set(old.holders):
+                    continue
+                return self._next(old, source, partner, start)
+        if not working and self._works(old) and (kept := [h for h in sources if h in old.holders]):
+            other = next(holder for holder in old.holders if holder != kept[0])
+            return self._next(old, kept[0], other, start)
+        return None
+
+    def _works(self, placement: Placement) -> bool:
+        holders = placement.holders
+        alive = bool(holders) and all(map(self._brokers.alive, holders))
+        return alive and not self._brokers.estranged(*holders)
+
+    def _could_improve(self, placement: Placement) -> bool:
+        if not placement.active:
+            return False
+        home = self._home(placement)
+        return (
+            not self._suit(*placement.holders)
+            or (home is not None and home not in placement.holders)
+            or (home is not None and any(self._overloaded(h) for h in _guests(placement)))
+        )
+
+    def _overloaded(self, holder: Holder) -> bool:
+        return self._load[holder.name] > 1 and self._load[holder.name] > self._lightest + 1
+
+    @cached_property
+    def _lightest(self) -> int:
+        return min((self._load[holder.name] for holder in self._fit), default=0)
+
+    @cached_property
+    def _fit(self) -> list[Holder]:
+        fit = (broker.holder for broker in self._brokers.live() if self._brokers.fit(broker.holder))
+        return sorted(fit, key=lambda holder: natural_order(holder.name))
+
+    @cached_property
+    def _one_machine(self) -> bool:
+        known = self._brokers.known.values()
+        return len({record.card.machine for record in known if not record.draining}) <= 1
+
+    def _home(self, placement: Placement) -> Holder | None:
+        broker = self._brokers.named(placement.shard)
+        return broker.holder if broker and self._brokers.fit(broker.holder) else None
+
+    def _suit(self, one: Holder, other: Holder) -> bool:
+        apart = one.machine != other.machine or self._one_machine
+        return one != other and apart and not self._brokers.estranged(one, other)
+
+    def _sources(self, old: Placement) -> tuple[Start, list[Holder] | str]:
+        """The brokers that the shard can start from, best first; or why there will never be one."""
+        brokers = self._brokers
+        if not old.complete:
+            return "empty", self._best_first(old, self._fit)[:2]
+        if alive := [holder for holder in old.complete if brokers.alive(holder)]:
+            return "memory", self._best_first(old, alive)
+        copies = {
+            broker.holder: state.stamp
+            for broker in brokers.live()
+            if (state := broker.disks.get(old.shard)) and self._usable(old, state)
+        }
+        newest = max(copies.values(), default=None)
+        sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
+        cold = old.complete_in < self._view.run.generation
+        back = all(brokers.gone(holder) and brokers.named(holder.name) for holder in old.complete)
+        if newest is not None and newest >= old.closed_at:
+            return "disk", sources
+        if not back and not (cold and self._waited):
+            return "disk", []
+        if sources and (old.synced or cold):
+            return "disk" if old.synced else "rollback", sources
+        if cold and self._usable(old, DiskState((0, 0), {})):
+            return "rollback", self._best_first(old, self._fit)[:2]
+        names = " and ".join(holder.name for holder in old.complete)
+        return "disk", f"both of its holders, {names}, lost their copies"
+
+    def _usable(self, placement: Placement, state: DiskState) -> bool:
+        return state.stamp >= placement.floor and all(
+            state.checkpoints.get(name, 0) >= record.checkpoint
+            for name, record in self._view.components.items()
+            if placement.shard in record.shards
+        )
+
+    def _best_first(self, old: Placement, holders: Iterable[Holder]) -> list[Holder]:
+        def rank(holder: Holder) -> tuple[bool, bool, bool, int]:
+            unfit, away = not self._brokers.fit(holder), holder.name != old.shard
+            return unfit, away, holder != old.tail, self._load[holder.name]
+
+        return sorted(holders, key=rank)
+
+    def _partner(self, old: Placement, source: Holder) -> Holder | None:
+        """The ranks' own broker, or one that has the shard, or the least loaded.
+
+        Among equals it is the one half-way round the ring: neighbours tend to run the same
+        component, and one component tends to produce most of the bytes.
+        """
+        home = self._home(old)
+        if home and self._suit(source, home):
+            return home
+        ring = self._fit
+        suitable = [(at, holder) for at, holder in enumerate(ring) if self._suit(source, holder)]
+        names = {holder.name for holder in (*old.holders, *old.complete)}
+        for _, holder in suitable:
+            if holder.name in names and not (home and self._overloaded(holder)):
+                return holder
+        opposite = (ring.index(source) if source in ring else 0) + len(ring) // 2
+        best = min(
+            suitable,
+            key=lambda found: (self._load[found[1].name], (found[0] - opposite) % len(ring)),
+            default=None,
+        )
+        return best[1] if best else None
+
+    def _next(self, old: Placement, source: Holder, partner: Holder, start: Start) -> Placement:
+        tail, head = (partner, source) if partner.name == old.shard else (source, partner)
+        new = replace(
+            old,
+            epoch=old.epoch + 1,
+            generation=self._view.run.generation,
+            head=head,
+            tail=tail,
+            source=source,
+            start=start,
+            active=False,
+            durable=self._view.spec.durability == "disk" or head.machine == tail.machine,
+            lost="",
+        )
+        self._load.subtract(holder.name for holder in _guests(old))
+        self._load.update(holder.name for holder in _guests(new))
+        self.__dict__.pop("_lightest", None)
+        self._moving += 1
+        return new
+
+
+def _guests(placement: Placement) -> list[Holder]:
+    """The holders that are not the ranks' own broker."""
+    return [holder for holder in placement.holders if holder.name != placement.shard]

@@ -1,0 +1,92 @@
+"""The coordinator's writes to the store: batched, and acted on only once they are committed."""
+
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from gridlink.cluster.store import MAX_WRITES, Store
+from gridlink.wire.env import Alarm, Env
+
+LEADER = "leader"
+_RETRY = 0.1
+
+
+class Records:
+    def __init__(
+        self,
+        env: Env,
+        store: Store,
+        ballot: bytes,
+        values: dict[str, bytes],
+        deposed: Callable[[], None],
+    ) -> None:
+        self._env, self._store, self._ballot = env, store, ballot
+        self._deposed: Callable[[], None] | None = deposed
+        self.committed = values
+        self.publish: Callable[[dict[str, bytes]], None] = lambda _: None
+        self.pace = 0.0
+        """How long writes are collected, since each batch costs a message to every broker."""
+        self._dirty: dict[str, Any] = {}
+        self._after: list[Callable[[], None]] = []
+        self._busy = False
+        self._alarm = Alarm(env, self._commit)
+
+    def load(self, prefix: str, kind: type[Any]) -> dict[str, Any]:
+        return {
+            key.removeprefix(prefix): msgspec.msgpack.decode(value, type=kind)
+            for key, value in self.committed.items()
+            if key.startswith(prefix)
+        }
+
+    def write(self, key: str, record: Any) -> None:
+        """The record is encoded when its batch leaves. Bytes are taken as encoded already."""
+        self._dirty[key] = record
+        self._alarm.set(self.pace)
+
+    def after(self, action: Callable[[], None]) -> None:
+        """Act once all that has been written so far is committed."""
+        self._after.append(action)
+        self._alarm.set(self.pace)
+
+    def end(self) -> None:
+        self._deposed = None
+        self._alarm.cancel()
+
+    def _commit(self) -> None:
+        if self._busy or not (self._dirty or self._after):
+            return
+        # A batch may take several swaps. The keys that depend on each other go in the first.
+        order = sorted(self._dirty, key=lambda key: not key.startswith(("run", "comp", "ranks")))
+        batch = {key: _encoded(self._dirty[key]) for key in order}
+        after, self._after, self._dirty = self._after, [], {}
+        self._busy = True
+
+        def swap() -> bool:
+            parts = (order[at : at + MAX_WRITES] for at in range(0, len(order), MAX_WRITES))
+            return all(
+                self._store.swap(LEADER, self._ballot, {key: batch[key] for key in part})
+                for part in parts
+            )
+
+        def attempt() -> None:
+            if self._deposed:
+                self._env.work("store", swap, swapped, lambda _: self._env.later(_RETRY, attempt))
+
+        def swapped(done: bool) -> None:
+            if not self._deposed:
+                return
+            if not done:
+                return self._deposed()
+            self._busy = False
+            self.committed.update(batch)
+            self._alarm.set(self.pace)
+            self.publish(batch)
+            for action in after:
+                action()
+
+        attempt()
+
+
+def _encoded(record: Any) -> bytes:
+    return record if isinstance(record, bytes) else msgspec.msgpack.encode(record)

@@ -1,0 +1,174 @@
+"""The run's ranks, as the coordinator knows them: their shards, lives and checkpoints.
+
+A checkpoint's completion and a rejoining rank's withdrawal from it are decided here, one at a
+time, and answered only once committed. So a rank is never told to restart from a time whose reads
+are then released.
+"""
+
+import re
+from collections.abc import Callable
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gridlink.cluster.membership import Membership
+from gridlink.cluster.records import Records
+from gridlink.cluster.view import View
+from gridlink.plan import codec
+from gridlink.plan.footprint import Footprint, is_sound
+from gridlink.plan.summary import worst_storage
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.records import ComponentRecord, Placement
+from gridlink.wire.report import Failure
+
+_SHARD_NAME = re.compile(r"[\w][\w.-]{0,199}", re.ASCII)
+_SHARDS_A_DISK = 3
+"""A broker's own, its partner's, and one more after a failover."""
+
+
+class Ranks(Struct):
+    shards: list[str]
+    lives: list[int]
+    marks: dict[int, set[int]] = {}
+    """The ranks that have taken each incomplete checkpoint."""
+
+
+class Roster:
+    def __init__(
+        self,
+        view: View,
+        records: Records,
+        brokers: Membership,
+        publish: Callable[[str, Any], None],
+    ) -> None:
+        self._view, self._records, self._brokers, self._publish = view, records, brokers, publish
+        self._ranks: dict[str, Ranks] = records.load("ranks/", Ranks)
+
+    def ranks(self, component: str) -> Ranks:
+        if component not in self._ranks:
+            count = self._view.specs[component].ranks
+            self._ranks[component] = Ranks([""] * count, [0] * count)
+        return self._ranks[component]
+
+    def claim(self, claim: m.Claim) -> m.Reply:
+        """A claim names the life before it, so a late one from a dead process does nothing."""
+        view, component, rank = self._view, claim.component, claim.rank
+        spec = view.specs.get(component)
+        if spec is None or not 0 <= rank < spec.ranks or not _SHARD_NAME.fullmatch(claim.home):
+            return refusal(claim, f"the run has no {component} rank {rank} on {claim.home!r}.")
+        ranks = self.ranks(component)
+        granted = claim.after == ranks.lives[rank]
+        if granted:
+            ranks.lives[rank] += 1
+            for marked in ranks.marks.values():
+                marked.discard(rank)
+            self._records.write(f"ranks/{component}", ranks)
+            if not ranks.shards[rank]:
+                self._settle(component, ranks, rank, claim.home)
+        shard, checkpoint = ranks.shards[rank], view.components[component].checkpoint
+        generation = view.run.generation
+        return m.Claimed(claim.ticket, granted, ranks.lives[rank], shard, generation, checkpoint)
+
+    def mark(self, mark: m.Mark) -> m.Reply:
+        component, ranks = mark.component, self.ranks(mark.component)
+        if mark.life != ranks.lives[mark.rank]:
+            text = "another process has joined as this rank, and has taken its place."
+            return m.Failed(mark.ticket, Failure("UsageError", text))
+        if mark.time > self._view.components[component].checkpoint:
+            marked = ranks.marks.setdefault(mark.time, set())
+            marked.add(mark.rank)
+            if len(marked) == len(ranks.lives):
+                ranks.marks = {time: who for time, who in ranks.marks.items() if time > mark.time}
+                self._change(component, checkpoint=mark.time)
+            self._records.write(f"ranks/{component}", ranks)
+        return m.Marked(mark.ticket, self._view.components[component].checkpoint)
+
+    def admit(self, admit: m.Admit) -> m.Reply:
+        """The ranks of a guest find each other by name. A name that is used up gets a number."""
+        view = self._view
+        if admit.name in view.spec.components:
+            return refusal(admit, f"{admit.name} is in the run file: call join(), not attach().")
+        for spec in admit.spec.inputs.values():
+            producer = view.spec.components.get(spec.producer)
+            if admit.spec.outputs or producer is None or spec.output not in producer.outputs:
+                return refusal(admit, f"the run has no output {spec.producer}.{spec.output}.")
+        name, number = admit.name, 1
+        while (record := view.components.get(name)) and (
+            record.detached or record.guest != admit.spec
+        ):
+            number += 1
+            name = f"{admit.name}-{number}"
+        if record is None:
+            self._publish(f"component/{name}", ComponentRecord(guest=admit.spec))
+        return m.Admitted(admit.ticket, name)
+
+    def detach(self, detach: m.Detach) -> m.Reply:
+        if detach.component not in self._view.components:
+            names = ", ".join(self._view.components)
+            return refusal(detach, f"The run has no component {detach.component}. It has {names}.")
+        self._change(detach.component, detached=True)
+        return m.Okay(detach.ticket)
+
+    def sketch(self, sketch: m.Sketch) -> None:
+        view, component = self._view, sketch.component
+        record = view.components[component]
+        found = codec.decode(Body.of(sketch.footprint).data, Footprint)
+        footprints = view.footprints.setdefault(component, {})
+        if sketch.shard not in footprints:
+            footprints[sketch.shard] = found
+            self._records.write(f"footprint/{component}/{sketch.shard}", sketch.footprint)
+        elif footprints[sketch.shard] != found:
+            text = f"{component} joined again with another grid or other cells. Use a new folder."
+            return self.fault(m.Fault(component, text))
+        if record.registration == "open" and len(footprints) == len(record.shards):
+            if not is_sound(view.specs[component], list(footprints.values())):
+                self._change(component, registration="suspect")
+            elif shortage := self._shortage(component):
+                self.fault(m.Fault(component, shortage))
+            else:
+                self._change(component, registration="sealed")
+
+    def fault(self, fault: m.Fault) -> None:
+        if not self._view.components[fault.component].fault:
+            self._change(fault.component, registration="suspect", fault=fault.text)
+
+    def _shortage(self, component: str) -> str:
+        """A disk that fills could hold the very put that leads to the checkpoint that frees it."""
+        view = self._view
+        fed = [coupling for coupling in view.couplings.values() if coupling.producer == component]
+        for shard, footprint in view.footprints[component].items():
+            worst = worst_storage(view.specs[component].outputs, footprint.piece_bytes, fed)
+            for holder in view.placements[shard].holders:
+                broker = self._brokers.named(holder.name)
+                room = broker.health.disk_free + view.spec.memory if broker else m.ANY
+                if _SHARDS_A_DISK * worst > room:
+                    return (
+                        f"{component}'s consumers may make broker {holder.name} keep "
+                        f"{_SHARDS_A_DISK * worst / 2**30:.1f} GiB, a failover included, but its "
+                        f"memory and free disk come to {room / 2**30:.1f} GiB. Lower max_behind or "
+                        "checkpoint_every, or use more brokers or a larger disk."
+                    )
+        return ""
+
+    def _settle(self, component: str, ranks: Ranks, rank: int, shard: str) -> None:
+        ranks.shards[rank] = shard
+        if shard not in self._view.placements:
+            fresh = Placement(shard=shard, generation=self._view.run.generation)
+            self._publish(f"placement/{shard}", fresh)
+            self._brokers.changed = True
+        if all(ranks.shards):
+            counts = dict.fromkeys(ranks.shards, 0)
+            for name in ranks.shards:
+                counts[name] += 1
+            self._change(component, shards=counts)
+
+    def _change(self, component: str, **changes: Any) -> None:
+        self._publish(
+            f"component/{component}", replace(self._view.components[component], **changes)
+        )
+
+
+def refusal(request: m.Request, text: str) -> m.Failed:
+    return m.Failed(request.ticket, Failure("ConfigError", text))

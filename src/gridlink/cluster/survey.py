@@ -1,0 +1,174 @@
+"""Asks all brokers about their ranks, when a wait has grown long or someone wants the status."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+from gridlink.cluster.causes import GRAVITY, Findings, Inquest, Memory, Rank, Root
+from gridlink.cluster.membership import TICK, Broker, Membership
+from gridlink.cluster.overview import overview
+from gridlink.cluster.roster import Roster
+from gridlink.cluster.view import View
+from gridlink.wire import messages as m
+from gridlink.wire.env import Env
+from gridlink.wire.report import RankReport
+from gridlink.wire.status import Cause, Status
+
+_REST = 0.25
+"""Between surveys, for every hundred brokers or fewer."""
+_ANSWER_TICKS = 10
+
+
+class Surveyor:
+    def __init__(
+        self, env: Env, view: View, brokers: Membership, roster: Roster, name: str
+    ) -> None:
+        self._env, self._view, self._brokers, self._roster = env, view, brokers, roster
+        self._name = name
+        self._round = 0
+        self._asked: set[Broker] | None = None
+        self._answers: dict[Broker, m.Surveyed] = {}
+        self._began = self._ended = 0
+        self._inquirers: list[Callable[[Status], None]] = []
+        self._next_inquirers: list[Callable[[Status], None]] = []
+        self._memory = Memory()
+        self._unserved_since: dict[str, int] = {}
+
+    def inquire(self, answer: Callable[[Status], None]) -> None:
+        self._next_inquirers.append(answer)
+        if self._asked is None:
+            self._begin()
+
+    def tick(self) -> None:
+        brokers = self._brokers
+        if brokers.changed or brokers.ticks % 10 == 0:
+            self._note_unserved()
+        if self._asked is not None:
+            if brokers.ticks - self._began > _ANSWER_TICKS or not self._awaited():
+                self._conclude()
+        elif (brokers.ticks - self._ended) * TICK >= _REST * max(1, len(brokers.known) / 100) and (
+            self._next_inquirers or any(broker.waiting for broker in brokers.live())
+        ):
+            self._begin()
+
+    def collect(self, broker: Broker, answer: m.Surveyed) -> None:
+        broker.health = answer.health
+        if self._asked is not None and answer.round == self._round:
+            self._answers[broker] = answer
+            self._asked.discard(broker)
+            if not self._asked:
+                self._conclude()
+
+    def _awaited(self) -> bool:
+        return any(self._brokers.alive(broker.holder) for broker in self._asked or ())
+
+    def _note_unserved(self) -> None:
+        brokers, since = self._brokers, self._unserved_since
+        self._unserved_since = {
+            shard: since.get(shard, brokers.ticks)
+            for shard, placement in self._view.placements.items()
+            if not placement.active or not all(map(brokers.alive, placement.holders))
+        }
+
+    def _begin(self) -> None:
+        self._round += 1
+        self._began = self._brokers.ticks
+        self._asked = set(live := self._brokers.live())
+        self._inquirers, self._next_inquirers = self._next_inquirers, []
+        for broker in live:
+            broker.peer.send(m.Survey(self._round))
+
+    def _conclude(self) -> None:
+        """If a live broker has not answered, its silence must not convict its ranks."""
+        partial = self._awaited()
+        answers, self._answers, self._asked = self._answers, {}, None
+        ticks = self._ended = self._brokers.ticks
+        self._note_unserved()
+        findings = Findings(
+            _merged(report for answer in answers.values() for report in answer.ranks),
+            [holdup for answer in answers.values() for holdup in answer.holdups],
+            {shard: (ticks - since) * TICK for shard, since in self._unserved_since.items()},
+        )
+        inquest = Inquest(self._view, self._roster, findings, self._memory)
+        roots, self._memory = inquest.roots(), inquest.memory
+        causes = _causes(roots)
+        if not partial:
+            self._announce(roots, causes, answers)
+        inquirers, self._inquirers = self._inquirers, []
+        if inquirers:
+            found = list(causes.values())
+            status = overview(self._view, self._brokers, self._roster, self._name, findings, found)
+            for answer in inquirers:
+                answer(status)
+
+    def _announce(
+        self,
+        roots: list[Root],
+        causes: dict[tuple[str, str], Cause],
+        answers: dict[Broker, m.Surveyed],
+    ) -> None:
+        root_of = {waiter: root for root in roots for waiter in root.waiters}
+        guests = {r.component for r in roots if r.due and self._is_guest(r.component)}
+        for guest in sorted(guests):
+            self._roster.detach(m.Detach(0, guest))  # A guest's death does not end the run.
+        for broker, answer in answers.items():
+            verdicts: dict[object, m.Verdict] = {}
+            for report in answer.ranks:
+                root = root_of.get((report.component, report.rank))
+                if root and report.wait and report.wait.seconds >= 0.2:
+                    fails = root.due and root.component not in guests
+                    group = root.kind, root.component
+                    verdict = m.Verdict([], causes[group].text, root.failure if fails else None)
+                    verdict = verdicts.setdefault(root if fails else group, verdict)
+                    verdict.calls.append(
+                        (report.component, report.rank, report.life, report.wait.ticket)
+                    )
+            if verdicts:
+                broker.peer.send(m.Verdicts(list(verdicts.values())))
+
+    def _is_guest(self, component: str) -> bool:
+        return component in self._view.components and bool(self._view.components[component].guest)
+
+
+def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
+    """One report for each rank, from those of its holders."""
+    merged: dict[Rank, RankReport] = {}
+    for report in sorted(reports, key=lambda r: (r.life, r.registered), reverse=True):
+        first = merged.setdefault((report.component, report.rank), report)
+        if first is report or first.life != report.life:
+            continue
+        for mine, theirs in ((first.outputs, report.outputs), (first.inputs, report.inputs)):
+            for name, time in theirs.items():
+                mine[name] = max(mine.get(name, 0), time)
+        if report.away is not None:
+            first.idle = report.idle if first.away is None else min(first.idle, report.idle)
+            first.away = report.away if first.away is None else min(first.away, report.away)
+        first.closed |= report.closed
+        first.parting, first.timing = first.parting or report.parting, first.timing or report.timing
+        if report.wait and (first.wait is None or report.wait.ticket > first.wait.ticket):
+            first.wait = report.wait
+    return merged
+
+
+def _causes(roots: list[Root]) -> dict[tuple[str, str], Cause]:
+    """One cause for all the roots of one kind in one component, the gravest first."""
+    groups: dict[tuple[str, str], list[Root]] = {}
+    for root in sorted(roots, key=lambda root: GRAVITY.index(root.kind)):
+        groups.setdefault((root.kind, root.component), []).append(root)
+    causes = {}
+    for name, (first, *others) in groups.items():
+        waiters = Counter(waiter[0] for root in (first, *others) for waiter in root.waiters)
+        who = sorted(waiters)
+        text = (
+            f"{' and '.join(who)} {'wait' if who[1:] else 'waits'} for {first.component} "
+            f"rank {first.rank}, which {first.state}"
+            + (f", and likewise for {len(others)} more of its ranks." if others else ".")
+        )
+        causes[name] = Cause(
+            kind=first.kind,
+            component=first.component,
+            rank=first.rank,
+            time=first.time,
+            text=first.state if first.kind == "deadlock" else text,
+            waiters=dict(waiters),
+        )
+    return causes

@@ -1,0 +1,86 @@
+"""The coordinator's records, as a broker or the coordinator itself knows them."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.plan import codec
+from gridlink.plan.footprint import Footprint, may_need
+from gridlink.wire.body import Body
+from gridlink.wire.records import ComponentRecord, Placement, RunRecord
+
+PUBLIC = ("run", "placement/", "component/", "footprint/")
+"""The keys that every broker follows."""
+
+
+class View:
+    def __init__(self, spec: RunSpec) -> None:
+        self.spec = spec
+        self.run = RunRecord()
+        self.placements: dict[str, Placement] = {}
+        self.components = {name: ComponentRecord() for name in spec.components}
+        self.specs: dict[str, ComponentSpec] = dict(spec.components)
+        """Guests included."""
+        self.couplings: dict[str, Coupling] = couplings(self.specs)
+        """Without those of detached consumers."""
+        self.footprints: dict[str, dict[str, Footprint]] = {}
+        """By component, then shard."""
+
+    def apply(self, records: Mapping[str, bytes]) -> None:
+        for key, value in records.items():
+            kind, _, name = key.partition("/")
+            if kind == "footprint":
+                self.set(key, codec.decode(Body.of(value).data, Footprint))
+            elif kind in _KINDS and (name or kind == "run"):
+                self.set(key, msgspec.msgpack.decode(value, type=_KINDS[kind]))
+
+    def set(self, key: str, record: Any) -> None:
+        kind, _, name = key.partition("/")
+        if kind == "run":
+            self.run = record
+        elif kind == "placement":
+            self.placements[name] = record
+        elif kind == "footprint":
+            component, _, shard = name.partition("/")
+            self.footprints.setdefault(component, {})[shard] = record
+        elif kind == "component":
+            self.components[name] = record
+            if record.guest:
+                self.specs[name] = record.guest
+            self.couplings = {
+                key: coupling
+                for key, coupling in couplings(self.specs).items()
+                if not self.components[coupling.consumer].detached
+            }
+
+    def serving(self, shard: str) -> Placement | None:
+        placement = self.placements.get(shard)
+        return placement if placement and placement.active and not placement.lost else None
+
+    def sealed(self, coupling: Coupling) -> bool:
+        return all(
+            self.components[name].registration == "sealed"
+            for name in (coupling.producer, coupling.consumer)
+        )
+
+    def producers_for(self, coupling: Coupling, shard: str) -> dict[str, Footprint]:
+        """The shards from which this one may need cells of a sealed coupling."""
+        own = self.footprints[coupling.consumer][shard]
+        candidates = self.footprints[coupling.producer]
+        return {
+            n: other for n, other in sorted(candidates.items()) if may_need(coupling, other, own)
+        }
+
+    def consumers_of(self, coupling: Coupling, shard: str) -> list[str]:
+        """The shards that have this one among their `producers_for`."""
+        own = self.footprints[coupling.producer][shard]
+        candidates = self.footprints[coupling.consumer]
+        return [
+            name for name, other in sorted(candidates.items()) if may_need(coupling, own, other)
+        ]
+
+
+_KINDS: dict[str, type] = {"run": RunRecord, "placement": Placement, "component": ComponentRecord}

@@ -1,0 +1,78 @@
+"""All that a broker's logic may ask of the world: real sockets, or a simulator."""
+
+from collections.abc import Callable
+from typing import Literal, Protocol, TypeVar
+
+from gridlink.wire.body import Body
+from gridlink.wire.messages import Message
+from gridlink.wire.segment import Segment
+
+T = TypeVar("T")
+Pool = Literal["compute", "plan", "disk", "store"]
+
+
+class Peer(Protocol):
+    """A connection. Messages arrive in order until it closes, which both ends come to know."""
+
+    closed: bool
+    segment: Segment | None
+    silent_for: float
+    """How long the other end had been silent when the connection closed."""
+
+    def send(self, message: Message, body: Body | None = None) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Env(Protocol):
+    """No timer, job or dial calls back before the call that asks for it has returned."""
+
+    def now(self) -> float: ...
+
+    def later(self, delay: float, action: Callable[[], None]) -> None:
+        """With no delay, the action runs after the messages that have already arrived."""
+
+    def work(
+        self,
+        pool: Pool,
+        job: Callable[[], T],
+        done: Callable[[T], None],
+        failed: Callable[[Exception], None],
+    ) -> None:
+        """Run a job that blocks or takes long on another thread, and call back on this one."""
+
+    def redeliver(self, peer: Peer, message: Message, body: Body | None) -> None:
+        """Receive a message again, at once. If it is at fault, only its connection is closed."""
+
+    def dial(self, address: str) -> Peer: ...
+
+    def seeds(self) -> list[str]:
+        """The addresses of the brokers that may be the coordinator."""
+
+    def exit(self) -> None: ...
+
+
+class Alarm:
+    """Runs an action once, at the earliest of the times that it was set for."""
+
+    def __init__(self, env: Env, action: Callable[[], None]) -> None:
+        self._env = env
+        self._action: Callable[[], None] | None = action
+        self._delay: float | None = None
+        self._round = 0
+
+    def set(self, delay: float = 0.0) -> None:
+        if self._delay is None or delay < self._delay:
+            self._delay = delay
+            expected = self._round
+            self._env.later(delay, lambda: self._ring(expected))
+
+    def cancel(self) -> None:
+        """For good."""
+        self._action = None
+
+    def _ring(self, expected: int) -> None:
+        if expected == self._round and self._action:
+            self._round += 1
+            self._delay = None
+            self._action()

@@ -1,0 +1,533 @@
+"""Every message of the protocol. Bulk bytes travel beside a message, as its body."""
+
+from typing import Literal, Union
+
+from msgspec import Struct
+
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import ComponentSpec
+from gridlink.wire.folder import Card
+from gridlink.wire.records import DiskState, Placement
+from gridlink.wire.report import Failure, Health, Holdup, RankReport
+from gridlink.wire.status import Status, Timing
+
+PROTOCOL = 1
+ANY = 1 << 62
+"""A model time later than every other."""
+
+
+class Message(Struct, tag=True, array_like=True, gc=False):
+    pass
+
+
+class Hello(Message):
+    """The first message on every connection."""
+
+    protocol: int
+    token: str
+    callee: str
+    """Which life of a rank the caller means to reach; empty for any broker."""
+
+
+class Ping(Message):
+    pass
+
+
+class Pong(Message):
+    life: int
+
+
+# A rank's calls, to its shard's head. Those that change the shard go on down the chain.
+
+
+class ToShard(Message):
+    """For one epoch of a shard. It waits for that epoch, and is dropped after it."""
+
+    shard: str
+    epoch: int
+
+
+class Call(ToShard):
+    ticket: int
+
+
+class Attach(Call):
+    """Says whose connection this is, to both holders."""
+
+    component: str
+    rank: int
+    life: int
+    attachment: int
+    generation: int
+
+
+class Join(Call):
+    """The body is the rank's registration."""
+
+    host: str
+    pid: int
+    address: str
+
+
+class Want(Call):
+    """Asks for credit for a put."""
+
+    output: str
+    time: int
+
+
+class Put(Call):
+    """The body is the piece. The tail finds the same bytes at `slot` of the rank's segment."""
+
+    output: str
+    time: int
+    slot: int
+
+
+class Ask(Call):
+    input: str
+    time: int
+    fetch: bool
+    """Whether the holders are to deliver the read, not just record it."""
+    schedule: bool
+    """Whether the rank lacks its part of the schedule."""
+
+
+class Done(Call):
+    input: str
+    time: int
+
+
+class Probe(Call):
+    """Asks for the first read that all the rank's producers still keep."""
+
+    input: str
+
+
+class Checkpoint(Call):
+    time: int
+
+
+class Close(Call):
+    pass
+
+
+class Cancel(Call):
+    """The rank no longer waits on this ticket."""
+
+
+class Timed(Call):
+    timing: Timing
+
+
+class Abort(Call):
+    cause: Failure
+
+
+# Answers to a rank, or to a command.
+
+
+class Reply(Message):
+    ticket: int
+
+
+class Okay(Reply):
+    pass
+
+
+class Failed(Reply):
+    """With ticket 0, it ends this life of the rank."""
+
+    failure: Failure
+
+
+class Notice(Reply):
+    """The call is in hand. The text, if any, says who holds it up."""
+
+    text: str
+
+
+class Joined(Reply):
+    outputs: dict[str, int]
+    """The first unsaved put of each."""
+    inputs: dict[str, tuple[int, int, int]]
+    """For each, the oldest read kept, the first unread, and the last that a life may begin at."""
+    recovered: bool
+    """Whether the shard may have forgotten calls, since it was read from a disk."""
+    resumed: bool
+    """Whether the rank's subscriptions may have ended while it was away."""
+
+
+class Credit(Reply):
+    held_from: int
+
+
+Outcome = Literal["same", "differs", "forgotten"]
+"""How a put compares with the saved piece of its step."""
+
+
+class Saved(Reply):
+    outcome: Outcome
+    held_from: int
+    freed: list[int]
+    """Slots that the rank may write again."""
+
+
+class Schedule(Reply):
+    """The body is the rank's part of the schedule."""
+
+    input: str
+
+
+class Delivery(Reply):
+    """The body is all that the rank needs for one read."""
+
+    addresses: dict[int, tuple[int, str]]
+    """The life and address of producer ranks, for direct routes."""
+
+
+class Oldest(Reply):
+    time: int
+
+
+class Locate(Message):
+    """Asks for a shard's placement, now and whenever it changes."""
+
+    shard: str
+
+
+class Moved(Message):
+    placement: Placement
+
+
+class Checkpointed(Message):
+    time: int
+
+
+# From rank to rank.
+
+
+class Lane(Message):
+    """The body is the table by which the producer is to pack this consumer's packets."""
+
+    coupling: Coupling
+
+
+class Packet(Message):
+    """The body is one route's bytes for a read. With no body, the holders have them."""
+
+    time: int
+
+
+# Down the chain, and between the two holders.
+
+
+class Wire(Message):
+    """Sets the couplings that the shard serves."""
+
+    couplings: dict[str, Coupling]
+    departed: list[str]
+    """Guests that have left."""
+
+
+class Release(Message):
+    floors: list[tuple[str, int, int]]
+    """Coupling, producer rank, and the first read to keep."""
+
+
+class Planned(ToShard):
+    """The body is the shard's intake for this coupling."""
+
+    coupling: str
+
+
+RankWrite = Join | Put | Ask | Done | Checkpoint | Close
+
+
+class Entry(ToShard):
+    """One write, in the head's order."""
+
+    number: int
+    write: RankWrite | Wire | Release | Planned
+    component: str
+    rank: int
+    attachment: tuple[int, int]
+    sync: bool
+    """Whether both holders must have it on disk before it is answered."""
+    held_from: int
+    size: int
+    digest: bytes
+
+
+class Synced(ToShard):
+    number: int
+
+
+class Seed(ToShard):
+    """Asks the source for the shard."""
+
+
+class Snapshot(ToShard):
+    """The body is the shard's ledger, without the blobs that it names."""
+
+
+class Lack(ToShard):
+    digests: list[bytes]
+
+
+class Fill(ToShard):
+    """The body is a blob. With none, the sender has no sound copy."""
+
+    digest: bytes
+
+
+# Between a consumer's shard and a producer's.
+
+
+class FromShard(ToShard):
+    origin: str
+    origin_epoch: int
+    coupling: str
+
+
+class Consult(FromShard):
+    """The body is a planning query. With none, it asks for the registrations of a component."""
+
+
+class Advice(FromShard):
+    """The body is the answer."""
+
+    failure: Failure | None
+
+
+class Follow(FromShard):
+    """Tells the producer's head which producer ranks each consumer rank needs."""
+
+    needs: dict[int, list[int]]
+
+
+class Cursors(FromShard):
+    """In the order of `Follow.needs`, after `number` writes to the consumer's shard."""
+
+    number: int
+    unread: list[int]
+    kept: list[int]
+    closed: list[bool]
+
+
+class Sound(FromShard):
+    """Asks the producer's head which reads it still keeps."""
+
+    rank: int
+    ticket: int
+
+
+class Sounded(FromShard):
+    rank: int
+    ticket: int
+    oldest: int
+
+
+class Offer(FromShard):
+    """The body is the table by which the producer's tail is to pack bundles."""
+
+    direct: bool
+
+
+class Pull(FromShard):
+    time: int
+    ranks: list[int]
+
+
+class Bundle(FromShard):
+    time: int
+    ranks: list[int] | None
+    """The consumer ranks that the body serves; None for all that the table has."""
+    addresses: dict[int, tuple[int, str]]
+
+
+class Refusal(FromShard):
+    time: int
+    ranks: list[int]
+    failure: Failure
+
+
+class Inspect(Call):
+    """A command's request for a component's registrations, or for a coupling's intake."""
+
+    what: Literal["registrations", "intake"]
+    name: str
+
+
+# Requests for the coordinator, which any broker relays.
+
+
+class Request(Message):
+    ticket: int
+
+
+class Claim(Request):
+    """Begins a life of a rank, if its last life is `after`."""
+
+    component: str
+    rank: int
+    home: str
+    after: int
+
+
+class Claimed(Reply):
+    granted: bool
+    life: int
+    shard: str
+    generation: int
+    restart_time: int
+
+
+class Admit(Request):
+    """Adds a consumer that is not in the run file."""
+
+    name: str
+    spec: ComponentSpec
+
+
+class Admitted(Reply):
+    component: str
+
+
+class Mark(Request):
+    component: str
+    rank: int
+    life: int
+    time: int
+
+
+class Marked(Reply):
+    restart_time: int
+
+
+class Detach(Request):
+    component: str
+
+
+class Drain(Request):
+    broker: str
+
+
+class Stop(Request):
+    pass
+
+
+class Inquire(Request):
+    pass
+
+
+class Told(Reply):
+    status: Status
+
+
+class Browse(Request):
+    pass
+
+
+class Browsed(Reply):
+    records: dict[str, bytes]
+
+
+# Between a broker and the coordinator.
+
+
+class Seek(Message):
+    """Asks a seed to say so whenever it is the coordinator."""
+
+
+class Lead(Message):
+    """The sender is the coordinator of this term."""
+
+    term: int
+
+
+class Enlist(Message):
+    card: Card
+    disks: dict[str, DiskState]
+    health: Health
+
+
+class Update(Message):
+    records: dict[str, bytes]
+
+
+class Beat(Message):
+    health: Health
+    waiting: bool
+
+
+class Ready(Message):
+    """The sender has the whole shard for this epoch."""
+
+    shard: str
+    epoch: int
+    stored: bool
+
+
+class Broken(Message):
+    """This epoch cannot go on, though both holders may live."""
+
+    shard: str
+    epoch: int
+
+
+class Suspect(Message):
+    life: int
+
+
+class Sketch(Message):
+    """A shard's footprint of one component."""
+
+    component: str
+    shard: str
+    footprint: bytes
+
+
+class Fault(Message):
+    component: str
+    text: str
+
+
+class Survey(Message):
+    round: int
+
+
+class Surveyed(Message):
+    round: int
+    health: Health
+    ranks: list[RankReport]
+    holdups: list[Holdup]
+
+
+class Verdict(Struct, array_like=True):
+    calls: list[tuple[str, int, int, int]]
+    """Component, rank, life and ticket."""
+    text: str
+    failure: Failure | None
+
+
+class Verdicts(Message):
+    verdicts: list[Verdict]
+
+
+class Stored(Message):
+    """The sender has stopped serving, and its disk has this."""
+
+    disks: dict[str, DiskState]
+
+
+class Retire(Message):
+    """The broker is to exit."""
+
+
+def _leaves(kind: type[Message]) -> list[type[Message]]:
+    below = kind.__subclasses__()
+    return [leaf for sub in below for leaf in _leaves(sub)] if below else [kind]
+
+
+AnyMessage = Union[tuple(_leaves(Message))]  # type: ignore[valid-type]  # noqa: UP007

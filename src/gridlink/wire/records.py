@@ -1,0 +1,101 @@
+"""The coordinator's records that every broker follows."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from gridlink.config.spec import ComponentSpec
+from gridlink.wire.report import Failure
+
+STOPPED = Failure("RunStopped", "the run was stopped by `gridlink down`.")
+
+Stamp = tuple[int, int]
+"""How new a shard's state is: its epoch, and the count of writes in it."""
+NEVER: Stamp = (1 << 62, 0)
+
+
+class Holder(Struct, frozen=True):
+    """One life of a broker. The next life under the same name is another holder."""
+
+    name: str
+    life: int
+    address: str
+    machine: str
+
+
+class Placement(Struct, frozen=True, kw_only=True):
+    """Where a shard lives. A shard is the ranks that first joined on the broker it is named after.
+
+    An epoch begins inactive, while `source` copies the shard to the other holder. It becomes
+    active, and takes writes, only once both have all of it.
+    """
+
+    shard: str
+    generation: int
+    epoch: int = 0
+    head: Holder | None = None
+    tail: Holder | None = None
+    source: Holder | None = None
+    start: Literal["memory", "empty", "disk", "rollback"] = "empty"
+    """Where the source takes the shard from. In a rollback, the disk may lack saved steps."""
+    active: bool = False
+    durable: bool = False
+    """Whether a put is synced to disk before it is acknowledged."""
+    complete: tuple[Holder, ...] = ()
+    """The holders of the last active epoch. Each has all that was ever acknowledged."""
+    complete_in: int = 0
+    """The generation of that epoch."""
+    synced: bool = False
+    """Whether that epoch was durable."""
+    floor: Stamp = (0, 0)
+    """A state on disk that is older than this is out of date."""
+    closed_at: Stamp = NEVER
+    """Where `down` left the shard. A state on disk that is this new lacks nothing."""
+    lost: str = ""
+    """Why no copy is left, if none is."""
+
+    @property
+    def holders(self) -> tuple[Holder, ...]:
+        return (self.tail, self.head) if self.tail and self.head else ()
+
+
+class RunRecord(Struct, frozen=True, kw_only=True):
+    generation: int = 1
+    """Rises each time that all brokers start anew."""
+    fence: int = 1
+    """Ranks that joined in a generation before this one may not go on."""
+    fenced_by: Literal["down", "crash"] = "down"
+    waking: bool = False
+    """Only new broker lives have been heard of, so this may be a cold start."""
+    stopping: bool = False
+
+    def refusal(self, generation: int) -> Failure | None:
+        """Why a rank that joined in this generation may not go on, if it may not."""
+        if self.stopping or (generation < self.fence and self.fenced_by == "down"):
+            return STOPPED
+        if generation < self.fence:
+            return Failure(
+                "DataLost",
+                "all the brokers stopped at once, and the steps that were only in their memory are "
+                "gone. Restart every component from its last checkpoint.",
+            )
+        return None
+
+
+class ComponentRecord(Struct, frozen=True, kw_only=True):
+    shards: dict[str, int] = {}
+    """How many of its ranks each shard has, once all are known."""
+    registration: Literal["open", "suspect", "sealed"] = "open"
+    fault: str = ""
+    """What is wrong with a suspect registration."""
+    checkpoint: int = 0
+    detached: bool = False
+    guest: ComponentSpec | None = None
+
+
+class DiskState(Struct, frozen=True):
+    """What a broker's disk has of one shard."""
+
+    stamp: Stamp
+    checkpoints: dict[str, int]
+    """For each component, the last checkpoint that all its ranks in the shard had taken."""

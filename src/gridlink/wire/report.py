@@ -1,0 +1,76 @@
+"""What a broker tells the coordinator when it surveys the run."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from gridlink import errors
+from gridlink.wire.status import Timing
+
+
+class Failure(Struct, frozen=True, array_like=True):
+    """An error on its way to a caller."""
+
+    kind: str
+    text: str
+    component: str | None = None
+    rank: int | None = None
+    time: int | None = None
+
+    def error(self, prefix: str = "") -> errors.GridlinkError:
+        kind = _KINDS.get(self.kind, errors.GridlinkError)
+        return kind(prefix + self.text, self.component, self.rank, self.time)
+
+
+_KINDS = {kind.__name__: kind for kind in errors.GridlinkError.__subclasses__()}
+
+
+class Wait(Struct, array_like=True):
+    ticket: int
+    call: Literal["put", "get"]
+    name: str
+    time: int
+    seconds: float
+    shards: list[str] = []
+    """The shards that have not answered for it."""
+
+
+class RankReport(Struct, array_like=True):
+    component: str
+    rank: int
+    life: int
+    idle: float
+    """Seconds since its last call, or since this holder took the shard."""
+    registered: bool = False
+    joined: bool = False
+    """Since the run last resumed."""
+    closed: bool = False
+    host: str = ""
+    pid: int = 0
+    outputs: dict[str, int] = {}
+    inputs: dict[str, int] = {}
+    time: int | None = None
+    away: float | None = None
+    """Seconds since its connection ended; 0 while it lasts; None if this holder never had one."""
+    wait: Wait | None = None
+    parting: Failure | None = None
+    """The error that it left on."""
+    timing: Timing | None = None
+
+
+class Holdup(Struct, array_like=True):
+    """Ranks of one end of a coupling that all wait for the same ranks of the other."""
+
+    coupling: str
+    call: Literal["put", "get"]
+    time: int
+    waiters: list[int]
+    blockers: list[int]
+    """Empty if the coupling is not planned yet."""
+
+
+class Health(Struct, array_like=True):
+    memory_bytes: int = 0
+    disk_bytes: int = 0
+    disk_free: int = 0
+    disk_error: str = ""

@@ -1,0 +1,64 @@
+"""Opening sockets. An address is `host:port`, or `@name` for a Unix socket of this host."""
+
+import socket
+from contextlib import suppress
+
+SILENCE = 4
+"""Seconds after which the kernel gives up on a machine that answers nothing.
+
+A frozen process does not count: its kernel still answers.
+"""
+
+
+def listen(address: str) -> socket.socket:
+    family, target = _resolve(address)
+    sock = socket.create_server(target, family=family, backlog=4096)
+    sock.setblocking(False)
+    return sock
+
+
+def dial(address: str, watchful: bool = True) -> socket.socket:
+    """Begin to connect. A failure may be raised here, or when the socket is first used."""
+    family, target = _resolve(address)
+    sock = socket.socket(family, socket.SOCK_STREAM)
+    try:
+        _prepare(sock, watchful)
+        if family == socket.AF_UNIX:
+            sock.connect(target)
+        else:
+            with suppress(BlockingIOError):
+                sock.connect(target)
+    except OSError:
+        sock.close()
+        raise
+    return sock
+
+
+def accept(listener: socket.socket, watchful: bool = True) -> socket.socket:
+    sock, _ = listener.accept()
+    _prepare(sock, watchful)
+    return sock
+
+
+def address_of(sock: socket.socket) -> str:
+    host, port = sock.getsockname()[:2]
+    return f"{host}:{port}"
+
+
+def _resolve(address: str) -> tuple[socket.AddressFamily, str | tuple[str, int]]:
+    if address.startswith("@"):
+        return socket.AF_UNIX, "\0" + address[1:]
+    host, _, port = address.rpartition(":")
+    return socket.AF_INET, (host, int(port))
+
+
+def _prepare(sock: socket.socket, watchful: bool) -> None:
+    sock.setblocking(False)
+    if sock.family == socket.AF_UNIX:
+        return
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if watchful:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, SILENCE - 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SILENCE * 1000)
