@@ -58,9 +58,18 @@ class Side:
 
 class Exchange:
     def __init__(
-        self, coupling, source, target, sources=None, targets=None, shards=(2, 2), halos=None
+        self,
+        coupling,
+        source,
+        target,
+        sources=None,
+        targets=None,
+        shards=(2, 2),
+        halos=None,
+        everything=False,
     ):
-        self.coupling = coupling
+        """With `everything`, the planner is given all source cells, whatever it asks for."""
+        self.coupling, self.everything = coupling, everything
         producer = ComponentSpec(ranks=1, outputs={"out": coupling.output})
         consumer = ComponentSpec(ranks=1, inputs={"in": coupling.input})
         self.a = Side(producer, source, sources, shards[0], halos)
@@ -81,9 +90,12 @@ class Exchange:
             for name, theirs in self.a.footprints.items()
             if may_need(coupling, theirs, self.b.footprints[shard])
         }
+        queries = planner.query(coupling, targets, near)
+        if self.everything:
+            queries = dict.fromkeys(self.a.shards, planner.Query())
         excerpts = {
             name: carried(planner.excerpt(coupling, carried(query), self.a.shards[name]))
-            for name, query in planner.query(coupling, targets, near).items()
+            for name, query in queries.items()
         }
         return carried(planner.build(coupling, targets, excerpts))
 

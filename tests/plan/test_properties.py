@@ -164,3 +164,21 @@ def test_a_rank_needs_exactly_the_producers_under_its_cells(case, split):
             needs = [k for table in intake.tables.values() for k in table.needs.get(rank, [])]
             assert sorted(needs) == wanted
             assert sorted(part.lanes) == (wanted if intake.direct else [])
+
+
+@settings(deadline=None, max_examples=60)
+@given(
+    st.integers(0, 2**32),
+    st.sampled_from(["conservative", "conservative2", "bilinear", "nearest"]),
+    st.sampled_from([{}, {"fill": "nearest"}, {"strays": "nearest"}]),
+    splits(),
+)
+def test_excerpts_reach_far_enough_for_every_method_on_very_uneven_grids(
+    seed, method, coast, split
+):
+    random = np.random.default_rng(seed)
+    source, target = (random_grid(random, random.random() < 0.5) for _ in range(2))
+    coupling = couple(reads={"f": ReadField(source="f", method=method)}, **coast)
+    put = {"f": random.random(source.size)}
+    serial = Exchange(coupling, source, target, everything=True).read(put)
+    assert bits(split(coupling, source, target).read(put)) == bits(serial)
