@@ -17,10 +17,10 @@ from typing import Any
 import numpy as np
 import psutil
 
-import gridlink
 from benchmarks.result import Result
 from benchmarks.shared import Barrier, shared_zeros
 from benchmarks.workload import SIDES, WARM_UP, Workload
+from gridlink import Frame, Link, join
 from gridlink.apps.demo.processes import fork_ranks
 from gridlink.apps.demo.scenario import STEP
 from gridlink.apps.demo.synthetic import Fields, Flags, Floats, Indices
@@ -112,7 +112,7 @@ class Rank:
         fields = self._fill(0)
         before = psutil.Process().memory_full_info().uss
         with self._timed(0):
-            link = gridlink.join(
+            link = join(
                 SIDES[self._side],
                 rank=self._rank,
                 grid=bench.domains[self._side].grid,
@@ -132,7 +132,7 @@ class Rank:
             bench.growth[self._place] = psutil.Process().memory_full_info().uss - before
             bench.barrier.wait()
 
-    def _exchange(self, link: gridlink.Link, step: int) -> None:
+    def _exchange(self, link: Link, step: int) -> None:
         fields = self._fill(step)
         with self._timed(step):
             receipt = link.put("out", step * STEP, fields, wait=not self._workload.no_wait)
@@ -141,7 +141,7 @@ class Rank:
                 receipt.wait()
         self._check(step, self._frame)
 
-    def _catch_up(self, link: gridlink.Link, turn: int) -> None:
+    def _catch_up(self, link: Link, turn: int) -> None:
         behind = self._workload.behind
         steps = range(1 + (turn - 1) * behind, 1 + turn * behind)
         for step in steps:
@@ -154,12 +154,12 @@ class Rank:
     def _fill(self, step: int) -> dict[str, Any]:
         return self._fields.fill(step, self._invalid[step % len(self._invalid)])
 
-    def _get(self, link: gridlink.Link, step: int) -> gridlink.Frame:
+    def _get(self, link: Link, step: int) -> Frame:
         frame = link.get("in", step * STEP, out=self._out)
         self._taken = [frame[name] for name in self._scales]
         return frame
 
-    def _check(self, step: int, frame: gridlink.Frame) -> None:
+    def _check(self, step: int, frame: Frame) -> None:
         answer = self._answers[step % len(self._answers)]
         self._bench.wrong[self._place] += answer.wrong_values(frame, range(step, step + 1))
 

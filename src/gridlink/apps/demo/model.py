@@ -13,8 +13,7 @@ import numpy as np
 import psutil
 from numpy.typing import NDArray
 
-import gridlink
-from gridlink import Frame
+from gridlink import Frame, Link, join
 from gridlink.apps.demo.audit import check_read
 from gridlink.apps.demo.ledger import Ledger, Records
 from gridlink.apps.demo.scenario import STEP, scatter
@@ -46,7 +45,7 @@ class Model:
         self._fields.fill(0, self._invalid)
         if not record["joined"]:
             record["private_before"], record["joined"] = _private_bytes(), time.time()
-        with gridlink.join(
+        with join(
             self._name, rank=self._rank, grid=self._grid, cells=self._cells, run=directory
         ) as link:
             first = link.restart_time // STEP
@@ -59,9 +58,7 @@ class Model:
                 fields = self._compute(step, frames)
             record["private"] = _private_bytes()
 
-    def _exchange(
-        self, link: gridlink.Link, step: int, fields: dict[str, NDArray[Any]]
-    ) -> dict[str, Frame]:
+    def _exchange(self, link: Link, step: int, fields: dict[str, NDArray[Any]]) -> dict[str, Frame]:
         t, between_checkpoints = step * STEP, self._scenario.checkpoint_steps
         began = time.monotonic()
         if between_checkpoints and step and step % between_checkpoints == 0:
