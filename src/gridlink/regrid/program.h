@@ -71,6 +71,7 @@ static void run_mask(const Program *program, const Block *blocks, const char *co
 }
 
 typedef double Lanes __attribute__((vector_size(BATCH * sizeof(double))));
+typedef int64_t Flags __attribute__((vector_size(sizeof(Lanes))));
 
 /* Up to BATCH planes of one kind, which share each load of an index or a weight. */
 typedef struct {
@@ -91,27 +92,31 @@ INLINE void run_rows(const Program *program, const Batch batch, int width_in, in
         for (int p = 0; p < BATCH; p++)
             store(batch.out[p], move.to, width_out, load(in[p], move.from.row, width_in));
     }
-    const int32_t *start = program->sum_start;
-    for (size_t sum = 0; sum < program->sums; sum++) {
-        /* A cell's sources lie on several lines of each plane: too many for the hardware to follow. */
-        if (start[sum + 1] + AHEAD <= start[program->sums])
+    const int32_t *start = program->sum_start, *sum_to = program->sum_to;
+    const Place *term = program->term;
+    const double *weight = program->weight;
+    const size_t sums = program->sums;
+    /* Long sums read several lines of each plane by turns: too many for the hardware to follow. */
+    const int32_t prefetch_until = (size_t)start[sums] > 4 * sums ? start[sums] - AHEAD : 0;
+    for (size_t sum = 0; sum < sums; sum++) {
+        if (start[sum + 1] < prefetch_until)
             for (int32_t k = start[sum] + AHEAD; k < start[sum + 1] + AHEAD; k += 4) {
-                const Place from = program->term[k];
-                const char **in = single ? only : batch.in[from.block];
-                for (int p = 0; p < BATCH; p++) __builtin_prefetch(in[p] + (size_t)from.row * width_in);
+                const char **in = single ? only : batch.in[term[k].block];
+                for (int p = 0; p < BATCH; p++) __builtin_prefetch(in[p] + (size_t)term[k].row * width_in);
             }
-        Lanes total = {-0.0, -0.0, -0.0, -0.0}, lanes = total;
+        Lanes total = {-0.0, -0.0, -0.0, -0.0};
         for (int32_t k = start[sum]; k < start[sum + 1]; k++) {
-            const Place from = program->term[k];
-            const char **in = single ? only : batch.in[from.block];
-            for (int p = 0; p < BATCH; p++) lanes[p] = load(in[p], from.row, width_in);
-            total += lanes * program->weight[k];
+            const char **in = single ? only : batch.in[term[k].block];
+            const size_t row = term[k].row;
+            total += weight[k] * (Lanes){load(in[0], row, width_in), load(in[1], row, width_in),
+                                         load(in[2], row, width_in), load(in[3], row, width_in)};
         }
-        for (int p = 0; p < BATCH; p++) lanes[p] = batch.divisor[p][sum];
-        total /= lanes;
+        total /= (Lanes){batch.divisor[0][sum], batch.divisor[1][sum], batch.divisor[2][sum],
+                         batch.divisor[3][sum]};
         /* Which of two NaNs survives an addition is up to the compiler, so neither does. */
-        for (int p = 0; p < BATCH; p++)
-            store(batch.out[p], program->sum_to[sum], width_out, isnan(total[p]) ? NAN : total[p]);
+        const Flags number = total == total;
+        total = (Lanes)(((Flags)total & number) | ((Flags)(Lanes){NAN, NAN, NAN, NAN} & ~number));
+        for (int p = 0; p < BATCH; p++) store(batch.out[p], sum_to[sum], width_out, total[p]);
     }
 }
 
