@@ -10,6 +10,7 @@ import xarray
 
 import gridlink
 from gridlink.apps.archive.archiver import archive
+from gridlink.apps.choices import regular_grid
 from gridlink.apps.consumer import Consumer
 from gridlink.wire.folder import Manifest, RunFolder
 from tests.apps import ocean
@@ -82,7 +83,8 @@ def test_three_ranks_write_one_dataset_of_the_daily_means(three_days):
     assert (found.sst.dtype, found.salt.dtype) == ("f8", "f4")
     np.testing.assert_array_equal(found.lat_bnds[:, 0], ocean.LAT[:-1])
 
-    done = tool("cdo", "-s", "outputf,%.12g", "-selname,sst", "-mergetime", three_days / "*.nc")
+    merged = "[", "-mergetime", *(three_days / name for name in names), "]"
+    done = tool("cdo", "-s", "outputf,%.12g", "-selname,sst", *merged)
     values = np.array(done.stdout.split(), float)
     np.testing.assert_allclose(np.where(values > 1e36, np.nan, values), found.sst.values.ravel())
 
@@ -106,11 +108,8 @@ def archive_and_die_at_a_sync(rank, fatal):
         os.fsync = mortal
 
     folder = RunFolder(os.environ["GRIDLINK_RUN"])
-    consumer = Consumer(folder, "archiver", rank, gridlink.Grid.rectilinear(LON2, LAT2))
+    consumer = Consumer(folder, "archiver", rank, regular_grid(6, 3))
     archive(consumer, folder.path / "archive", monthly=True, on_frame=arm)
-
-
-LON2, LAT2 = ocean.LON[::2], ocean.LAT[::2]
 
 
 def test_the_archive_and_its_months_are_the_same_after_ten_kills(start_run):
@@ -134,6 +133,28 @@ def test_the_archive_and_its_months_are_the_same_after_ten_kills(start_run):
         assert contents(run.dir / "archive").items() <= expected.items()
     results([start_archiver(run, *options, rank=1), *others])
     assert contents(run.dir / "archive") == expected
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        'normalize = "cell"',
+        'method = "bilinear"',
+        'fill = "nearest"\nfields = ["salt"]',
+        'fields.salt = { weight_by = "sst" }',
+    ],
+)
+def test_a_month_built_from_days_equals_one_read_of_the_month(start_run, keys):
+    daily = with_archiver(1, keys).replace("2030-01-30", "2030-02-01")
+    witness = daily[daily.index("[components.archiver]") :].replace("archiver", "witness")
+    run = start_run(daily + witness.replace('"1d"', '"28d"'))
+    ranks = [run.spawn(ocean.run_ocean, 28), start_archiver(run, "--grid", "18x8", "--monthly")]
+    with run.join("witness", grid=regular_grid(18, 8)) as link:
+        frame = link.get("sea", 28 * DAY)
+    results(ranks)
+    february = dataset(run.dir / "archive" / "monthly")
+    for name, field in frame.items():
+        np.testing.assert_allclose(february[name][0], field.filled(np.nan), rtol=3e-7)
 
 
 def test_a_guest_attaches_to_a_live_run_and_leaves_it(start_run):

@@ -93,7 +93,7 @@ def test_a_person_opens_the_page_and_reads_the_models_values_off_the_map(start_r
         sst = ocean.fields(DAY)["sst"]
         colours = []
         for cell in (sst.argmin(), sst.argmax()):
-            row, column = np.unravel_index(cell, sst.shape)
+            row, column = divmod(int(cell), 12)
             colours.append(point_at(page, 30 * column + 10, 30 * row - 80))
             expect(page.locator("#pointer b")).to_have_text(f"{sst[row, column]:.6g} {UNITS}")
         assert sum(colours[0]) + 200 < sum(colours[1])

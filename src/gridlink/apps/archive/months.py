@@ -71,7 +71,9 @@ class Month:
         totals = {}
         for name in sorted(self._coupling.input.fields):
             values = frame[name].filled(0).astype(np.float64)
-            weight = np.broadcast_to(frame.fraction(name), values.shape)
+            fraction = frame.fraction(name)
+            # A cell that is filled from its nearest neighbour has a value, but no fraction.
+            weight = np.where(fraction > 0, fraction, ~np.ma.getmaskarray(frame[name]))
             share = np.stack([values * weight if self._by_cover else values, weight])
             totals[name] = share + before.get(name, 0)
         content = io.BytesIO()

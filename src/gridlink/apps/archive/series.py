@@ -36,7 +36,7 @@ class Series:
 
     def write(self, name: str, extents: Iterable[tuple[int, bytes]]) -> None:
         """Put this rank's bytes on disk at their offsets in the file. Names sort by time."""
-        draft = self._drafts / name
+        draft = self._drafts / f"{name}.draft"
         with suppress(FileNotFoundError):  # Another rank has finished with the draft.
             if not (draft / self._mark).exists() and not (self._folder / name).exists():
                 make_folder(draft)
@@ -59,7 +59,7 @@ class Series:
             # are left when the ranks of a guest begin at different reads.
             for earlier in unfinished:
                 if not self._publish(earlier):
-                    log.warning("%s is left out: not every rank read it", earlier.name)
+                    log.warning("%s is left out: not every rank read it", earlier.stem)
                 _drop(earlier)
             unfinished.clear()
 
@@ -67,9 +67,9 @@ class Series:
         """Whether the draft's file is in sight now."""
         with suppress(FileNotFoundError, FileExistsError):  # Another rank was quicker.
             if self._is_whole(draft):
-                os.link(draft / "data", self._folder / draft.name)
+                os.link(draft / "data", self._folder / draft.stem)
                 return True
-        return (self._folder / draft.name).exists()
+        return (self._folder / draft.stem).exists()
 
     def _is_whole(self, draft: Path) -> bool:
         marks = (_MARK.fullmatch(name) for name in os.listdir(draft))
