@@ -35,6 +35,7 @@ class Node:
         self.view = View(spec)
         me = Holder(card.name, card.life, card.address, card.machine)
         self._context = Context(env, self.view, me)
+        self._waiting = self._halting = False
         self.replicas: dict[str, Replica] = {}
         for shard, files in disk.files().items():
             self._replica(shard, files)
@@ -43,7 +44,6 @@ class Node:
         self._uplink = Uplink(self._context, lambda: m.Enlist(card, self._disks(), self._health()))
         self.candidate = Candidate(env, spec, card, store) if store else None
         self._ticks = self._unsurveyed_ticks = 0
-        self._waiting = self._halting = False
         env.later(0, self._tick)
 
     def receive(self, peer: Peer, message: Any, body: Body | None) -> None:
@@ -189,7 +189,7 @@ class Node:
                 if (session := waiting.get(call)) and verdict.failure:
                     session.fail(call[3], verdict.failure)
                 elif session:
-                    session.tell(verdict.text)
+                    session.tell(verdict.text, verdict.aloud)
 
     def _tick(self) -> None:
         self._env.later(TICK, self._tick)

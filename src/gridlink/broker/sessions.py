@@ -19,7 +19,7 @@ class Waiting:
     name: str
     time: int
     since: float
-    told: str | None = None
+    told: tuple[str, bool] | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -40,11 +40,11 @@ class Session:
         self.waiting = None
         self.peer.send(m.Failed(ticket, failure))
 
-    def tell(self, text: str) -> None:
+    def tell(self, text: str, aloud: bool = False) -> None:
         """Say why the call waits, if that is news."""
-        if self.waiting and self.waiting.told != text:
-            self.waiting.told = text
-            self.peer.send(m.Notice(self.waiting.ticket, text))
+        if self.waiting and self.waiting.told != (text, aloud):
+            self.waiting.told = text, aloud
+            self.peer.send(m.Notice(self.waiting.ticket, text, aloud))
 
 
 class Sessions:

@@ -9,6 +9,9 @@ from gridlink.wire.folder import Card, Manifest, RunFolder
 
 RunPlace = str | os.PathLike[str] | RunFolder | None
 
+RECORD, REPLAY, REPLAY_FROM = "GRIDLINK_RECORD", "GRIDLINK_REPLAY", "GRIDLINK_REPLAY_FROM"
+"""Set by `gridlink record` and `gridlink replay`."""
+
 RANK_VARIABLES = (
     "GRIDLINK_RANK",
     "OMPI_COMM_WORLD_RANK",

@@ -2,14 +2,15 @@
 
 import os
 import socket
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from numpy.typing import ArrayLike
 
 from gridlink.client.direct import Sender, callee
-from gridlink.client.environment import Directory, RunPlace, find_folder, find_rank
+from gridlink.client.environment import RECORD, REPLAY, Directory, RunPlace, find_folder, find_rank
 from gridlink.client.frame import Frame
 from gridlink.client.inflow import Inflow, Out
 from gridlink.client.link import Link
@@ -22,7 +23,7 @@ from gridlink.errors import ConfigError, GridlinkError
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
-from gridlink.plan.registration import register
+from gridlink.plan.registration import Registration, register
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import STOPPED
@@ -47,6 +48,12 @@ def join(
     `cells` are this rank's global indices into `grid`, and `halo` marks those that it reads but
     does not own. A component with several grids gives each argument as a dict by grid name.
     """
+    if recording := os.environ.get(REPLAY):
+        from gridlink.client.replay import ReplayLink
+
+        return ReplayLink(
+            Path(recording), component, rank, lambda s: _register(s, grid, cells, halo)[0]
+        )
     folder = find_folder(run)
     manifest = folder.manifest()
     spec = manifest.run.components.get(component)
@@ -97,9 +104,12 @@ def enter(
 ) -> Link:
     run = directory.manifest.run
     try:
-        names = {use.grid for use in (*spec.outputs.values(), *spec.inputs.values())}  # type: ignore[attr-defined]
-        grids, rank_cells = _grids(spec, names, grid), _by_grid(cells, names)
-        registration = register(spec, grids, rank_cells, _by_grid(halo, names))
+        registration, grids, rank_cells = _register(spec, grid, cells, halo)
+        make_link: Callable[..., Link] = Link
+        if not guest and (recording := os.environ.get(RECORD)):
+            from gridlink.client.replay import recorder
+
+            make_link = recorder(Path(recording), directory.folder, run, component, registration)
         writers = {name: PieceWriter(output, registration) for name, output in spec.outputs.items()}
         session = Session(port, directory, {name: w.capacity for name, w in writers.items()})
         patience = max(session.patience, _START_PATIENCE)
@@ -132,9 +142,16 @@ def enter(
     }
     starting = {use.grid for use in spec.inputs.values() if use.initial}
     kept = {name: (grids[name], rank_cells.get(name)) for name in starting}
-    return Link(
-        directory.folder, run, spec, session, outputs, inputs, partial(_initial, inputs, kept)
-    )
+    initial = partial(_initial, inputs, kept)
+    return make_link(directory.folder, run, spec, registration, session, outputs, inputs, initial)
+
+
+def _register(
+    spec: ComponentSpec, grid: Grids, cells: Cells, halo: Cells
+) -> tuple[Registration, dict[str, Grid], dict[str, Any]]:
+    names = {use.grid for use in spec.outputs.values()} | {use.grid for use in spec.inputs.values()}
+    grids, rank_cells = _grids(spec, names, grid), _by_grid(cells, names)
+    return register(spec, grids, rank_cells, _by_grid(halo, names)), grids, rank_cells
 
 
 def _by_grid(given: Any, names: set[str]) -> dict[str, Any]:

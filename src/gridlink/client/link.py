@@ -15,6 +15,7 @@ from gridlink.client.outflow import Outflow
 from gridlink.client.session import Call, Session
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import GridlinkError, RunStopped, StepReleased, UsageError
+from gridlink.plan.registration import Registration
 from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.report import Failure
@@ -40,6 +41,7 @@ class Link:
         folder: RunFolder,
         run: RunSpec,
         spec: ComponentSpec,
+        registration: Registration,
         session: Session,
         outputs: dict[str, Outflow],
         inputs: dict[str, Inflow],
@@ -47,6 +49,7 @@ class Link:
     ) -> None:
         self.folder, self.run, self.spec = folder, run, spec
         self.component, self.rank = session.component, session.rank
+        self.cell_shapes = {name: share.places.shape for name, share in registration.grids.items()}
         self.couplings = {name: inflow.coupling for name, inflow in inputs.items()}
         self._session, self._port = session, session.port
         self._outputs, self._inputs, self._initial = outputs, inputs, initial
@@ -104,9 +107,7 @@ class Link:
                 if outflow is None or self._closed:
                     outflow = self._find(output, self._outputs, "output")
                 time = t if type(t) is int else conversions.model_time(self.run, t)
-                call = outflow.begin(
-                    time, fields if type(fields) is dict else conversions.as_arrays(fields)
-                )
+                call = outflow.begin(time, conversions.as_arrays(fields))
                 if wait:
                     outflow.finish()
             except GridlinkError as error:
@@ -279,5 +280,6 @@ def _parting(error: BaseException) -> Failure:
     """Only an error whose root cause lies with another rank is passed on as it is."""
     kind, text = type(error).__name__, str(error)[:2000]
     if isinstance(error, GridlinkError) and kind in _PASSED_ON:
+        text = text.partition("): ")[2] or text  # without the call that `_placed` put before it
         return Failure(kind, text, error.component, error.rank, error.time)
     return Failure(kind, text)

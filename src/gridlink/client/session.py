@@ -27,7 +27,6 @@ TICK = 0.25
 _PING_TICKS = 4
 _GUIDE_TICKS = 8
 _GUIDES = 3
-_LOG_TICKS = 20
 _LEAST_PATIENCE = 3.0
 
 
@@ -124,7 +123,7 @@ class Session:
         """Wait for the answer, or until the condition holds. Raises the errors that calls can."""
         port = self.port
         now = port.now()
-        tick_at, ticks, unserved, logged = now + TICK, 0, 0, ""
+        tick_at, ticks, unserved = now + TICK, 0, 0
         try:
             while call.reply is None and not (until and until()):
                 if self.fatal:
@@ -139,8 +138,6 @@ class Session:
                     unserved = 0 if call.taken and not self._uneasy else unserved + 1
                     if unserved * TICK > (patience or self.patience):
                         raise self._unserved(call, unserved * TICK).error()
-                    if call.why != logged and ticks >= _LOG_TICKS and ticks % _PING_TICKS == 0:
-                        log.warning("%s rank %d: %s", self.component, self.rank, logged := call.why)
         except BaseException:
             self.drop(call)
             raise
@@ -278,6 +275,8 @@ class Session:
                 self.fatal = self.fatal or reply.failure
         elif isinstance(reply, m.Notice):
             call.taken, call.why = True, reply.text or call.why
+            if reply.aloud:
+                log.warning("%s rank %d: %s", self.component, self.rank, reply.text)
         elif isinstance(reply, m.Schedule) and body:
             self.schedules[reply.input] = body
         else:

@@ -239,8 +239,8 @@ class Inquest:
             return _failing(
                 "computing", key, time, state, "PeerStalled", spec.stalled - report.idle
             )
-        unread = report.inputs.get(coupling.name, 0)
-        state = f'is {coupling.input.max_behind} reads of "{coupling.name}" behind, at t={unread}'
+        unread, count = report.inputs.get(coupling.name, 0), coupling.input.max_behind
+        state = f'is {count} read{"s" * (count > 1)} of "{coupling.name}" behind, at t={unread}'
         if coupling.held_from(unread) > time:
             state = "is two intervals overdue with its checkpoint"
         return Root("behind", *key, unread, f"{state} ({where})")
@@ -249,9 +249,9 @@ class Inquest:
         left = self._view.spec.lost - (report.idle if report.away is None else report.away)
         parting = report.parting
         if parting and parting.component is not None and not self._recovered(parting, key):
-            state = f"left because of {parting.kind}: {parting.text}"
+            state = f"left because of {parting.kind}: {parting.text.rstrip('.')}"
             return Root("lost", *key, time, state, parting, 0)
-        how = f"left on {parting.kind}: {parting.text}" if parting else "is gone"
+        how = f"left on {parting.kind}: {parting.text.rstrip('.')}" if parting else "is gone"
         return _failing("lost", key, time, f"has no process ({where} {how})", "PeerLost", left)
 
     def _recovered(self, cause: Failure, key: Rank) -> bool:

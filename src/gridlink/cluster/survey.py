@@ -16,6 +16,8 @@ from gridlink.wire.status import Cause, Status
 _REST = 0.25
 """Between surveys, for every hundred brokers or fewer."""
 _ANSWER_TICKS = 10
+_QUIET = 2.0
+"""Shorter waits are not logged; ten times as long if the partner is only starting or computing."""
 
 
 class Surveyor:
@@ -110,6 +112,7 @@ class Surveyor:
         guests = {r.component for r in roots if r.due and self._is_guest(r.component)}
         for guest in sorted(guests):
             self._roster.detach(m.Detach(0, guest))  # A guest's death does not end the run.
+        speakers = dict(sorted(root_of, reverse=True))
         for broker, answer in answers.items():
             verdicts: dict[object, m.Verdict] = {}
             for report in answer.ranks:
@@ -117,8 +120,13 @@ class Surveyor:
                 if root and report.wait and report.wait.seconds >= 0.2:
                     fails = root.due and root.component not in guests
                     group = root.kind, root.component
-                    verdict = m.Verdict([], causes[group].text, root.failure if fails else None)
-                    verdict = verdicts.setdefault(root if fails else group, verdict)
+                    quiet = _QUIET * (10 if root.kind in ("computing", "absent") else 1)
+                    aloud = (
+                        speakers[report.component] == report.rank and report.wait.seconds > quiet
+                    )
+                    failure = root.failure if fails else None
+                    verdict = m.Verdict([], causes[group].text, aloud, failure)
+                    verdict = verdicts.setdefault(root if fails else (group, aloud), verdict)
                     verdict.calls.append(
                         (report.component, report.rank, report.life, report.wait.ticket)
                     )
@@ -157,11 +165,10 @@ def _causes(roots: list[Root]) -> dict[tuple[str, str], Cause]:
     causes = {}
     for name, (first, *others) in groups.items():
         waiters = Counter(waiter[0] for root in (first, *others) for waiter in root.waiters)
-        who = sorted(waiters)
-        text = (
-            f"{' and '.join(who)} {'wait' if who[1:] else 'waits'} for {first.component} "
-            f"rank {first.rank}, which {first.state}"
-            + (f", and likewise for {len(others)} more of its ranks." if others else ".")
+        *some, last = sorted(waiters)
+        who = f"{', '.join(some)} and {last} wait" if some else f"{last} waits"
+        text = f"{who} for {first.component} rank {first.rank}, which {first.state}" + (
+            f", and likewise for {len(others)} more of its ranks." if others else "."
         )
         causes[name] = Cause(
             kind=first.kind,

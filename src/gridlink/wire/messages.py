@@ -145,6 +145,8 @@ class Notice(Reply):
     """The call is in hand. The text, if any, says who holds it up."""
 
     text: str
+    aloud: bool
+    """Whether to log it. One waiting rank speaks for its component."""
 
 
 class Joined(Reply):
@@ -508,6 +510,7 @@ class Verdict(Struct, array_like=True):
     calls: list[tuple[str, int, int, int]]
     """Component, rank, life and ticket."""
     text: str
+    aloud: bool
     failure: Failure | None
 
 
