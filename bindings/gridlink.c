@@ -1,0 +1,188 @@
+/* The public functions. Each one describes its arguments to Python, and copies no array. */
+#include "interpreter.h"
+
+#include "fortran.h"
+
+gridlink_array gridlink_dense(const void *first, gridlink_type type, int64_t a, int64_t b,
+                              int64_t c, int64_t d) {
+    gridlink_array array = {.data = (void *)first, .type = type, .shape = {a, b, c, d}};
+    while (array.dims < GRIDLINK_MAX_DIMS && array.shape[array.dims] >= 0) array.dims++;
+    int64_t stride = type == GRIDLINK_BOOL                              ? 1
+                     : type == GRIDLINK_FLOAT || type == GRIDLINK_INT32 ? 4
+                                                                        : 8;
+    for (int dim = array.dims - 1; dim >= 0; dim--) {
+        array.strides[dim] = stride;
+        stride *= array.shape[dim];
+    }
+    return array;
+}
+
+/* Arguments, as the "O&" converters of Py_BuildValue ------------------------------------------ */
+
+/* The bytes of the structure: Python keys its views of the model's memory by them. */
+static PyObject *array_of(const gridlink_array *array) {
+    if (!array || array->type == GRIDLINK_ABSENT) Py_RETURN_NONE;
+    return PyBytes_FromStringAndSize((const char *)array, sizeof *array);
+}
+
+static PyObject *handle_of(void *handle) { return Py_NewRef(handle ? handle : Py_None); }
+
+static PyObject *text_of(const char *text) { return PyUnicode_DecodeFSDefault(text ? text : ""); }
+
+static PyObject *field_of(const void *item) {
+    const gridlink_field *field = item;
+    return Py_BuildValue("(O&O&O&O&N)", text_of, field->name, array_of, &field->values, array_of,
+                         &field->valid, array_of, &field->fraction,
+                         field->has_fill ? PyFloat_FromDouble(field->fill) : Py_NewRef(Py_None));
+}
+
+static PyObject *domain_of(const void *item) {
+    const gridlink_domain *domain = item;
+    return Py_BuildValue("(O&O&O&O&)", text_of, domain->name, handle_of, domain->grid, array_of,
+                         &domain->cells, array_of, &domain->halo);
+}
+
+typedef struct {
+    PyObject *(*convert)(const void *item);
+    const void *items;
+    size_t item_size;
+    int count;
+} sequence;
+
+#define SEQUENCE(convert, items, count) (&(sequence){convert, items, sizeof *(items), count})
+
+static PyObject *list_of(const sequence *from) {
+    PyObject *list = PyList_New(from->items && from->count > 0 ? from->count : 0);
+    for (int n = 0; list && n < PyList_GET_SIZE(list); n++) {
+        PyObject *item = from->convert((const char *)from->items + n * from->item_size);
+        if (item)
+            PyList_SET_ITEM(list, n, item);
+        else
+            Py_CLEAR(list);
+    }
+    return list;
+}
+
+/* Results ------------------------------------------------------------------------------------- */
+
+static void take_grid(PyObject *result, void *into) {
+    *(gridlink_grid **)into = (gridlink_grid *)Py_NewRef(result);
+}
+
+static void take_link(PyObject *result, void *into) {
+    *(gridlink_link **)into = (gridlink_link *)Py_NewRef(result);
+}
+
+static void take_integer(PyObject *result, void *into) {
+    *(int64_t *)into = PyLong_AsLongLong(result);
+}
+
+static void take_truth(PyObject *result, void *into) { *(bool *)into = PyObject_IsTrue(result); }
+
+/* Grids --------------------------------------------------------------------------------------- */
+
+gridlink_status gridlink_rectilinear(gridlink_grid **grid, gridlink_array lon_edges,
+                                     gridlink_array lat_edges, const gridlink_array *mask) {
+    return gridlink_call(take_grid, grid, "rectilinear", "(O&O&O&)", array_of, &lon_edges, array_of,
+                         &lat_edges, array_of, mask);
+}
+
+gridlink_status gridlink_polygons_from(gridlink_grid **grid, gridlink_array lon_corners,
+                                       gridlink_array lat_corners, const gridlink_array *mask,
+                                       gridlink_array cells, int64_t size, bool fortran) {
+    return gridlink_call(take_grid, grid, "polygons", "(O&O&O&O&Li)", array_of, &lon_corners,
+                         array_of, &lat_corners, array_of, mask, array_of, &cells, (long long)size,
+                         fortran);
+}
+
+gridlink_status gridlink_polygons(gridlink_grid **grid, gridlink_array lon_corners,
+                                  gridlink_array lat_corners, const gridlink_array *mask) {
+    gridlink_array all = {0};
+    return gridlink_polygons_from(grid, lon_corners, lat_corners, mask, all, 0, false);
+}
+
+gridlink_status gridlink_own_polygons(gridlink_grid **grid, gridlink_array lon_corners,
+                                      gridlink_array lat_corners, const gridlink_array *mask,
+                                      gridlink_array cells, int64_t size) {
+    return gridlink_polygons_from(grid, lon_corners, lat_corners, mask, cells, size, false);
+}
+
+gridlink_status gridlink_grid_from_file(gridlink_grid **grid, const char *path) {
+    return gridlink_call(take_grid, grid, "grid_from_file", "(O&)", text_of, path);
+}
+
+gridlink_status gridlink_grid_size(gridlink_grid *grid, int64_t *size) {
+    return gridlink_call(take_integer, size, "grid_size", "(O&)", handle_of, grid);
+}
+
+gridlink_status gridlink_grid_select(gridlink_grid *grid, const char *what, gridlink_array cells,
+                                     gridlink_array into, bool fortran) {
+    return gridlink_call(NULL, NULL, "grid_select", "(O&sO&O&i)", handle_of, grid, what, array_of,
+                         &cells, array_of, &into, fortran);
+}
+
+gridlink_status gridlink_grid_area(gridlink_grid *grid, gridlink_array cells, gridlink_array area) {
+    return gridlink_grid_select(grid, "area", cells, area, false);
+}
+
+gridlink_status gridlink_grid_mask(gridlink_grid *grid, gridlink_array cells, gridlink_array mask) {
+    return gridlink_grid_select(grid, "mask", cells, mask, false);
+}
+
+void gridlink_grid_free(gridlink_grid *grid) { gridlink_release(grid); }
+
+/* Links --------------------------------------------------------------------------------------- */
+
+gridlink_status gridlink_join_from(gridlink_link **link, const char *component, int rank,
+                                   const char *run, int count, const gridlink_domain domains[],
+                                   bool fortran) {
+    *link = NULL;
+    return gridlink_call(take_link, link, "join", "(O&iO&O&i)", text_of, component, rank, text_of,
+                         run, list_of, SEQUENCE(domain_of, domains, count), fortran);
+}
+
+gridlink_status gridlink_join(gridlink_link **link, const char *component, int rank,
+                              const char *run, int count, const gridlink_domain domains[]) {
+    return gridlink_join_from(link, component, rank, run, count, domains, false);
+}
+
+gridlink_status gridlink_put(gridlink_link *link, const char *output, int64_t t, int count,
+                             const gridlink_field fields[]) {
+    return gridlink_call(NULL, NULL, "put", "(O&O&LO&)", handle_of, link, text_of, output,
+                         (long long)t, list_of, SEQUENCE(field_of, fields, count));
+}
+
+gridlink_status gridlink_get(gridlink_link *link, const char *input, int64_t t, int count,
+                             const gridlink_field fields[], double timeout) {
+    return gridlink_call(NULL, NULL, "get", "(O&O&LO&d)", handle_of, link, text_of, input,
+                         (long long)t, list_of, SEQUENCE(field_of, fields, count), timeout);
+}
+
+gridlink_status gridlink_close(gridlink_link **link) {
+    gridlink_status status = gridlink_call(NULL, NULL, "close", "(O&)", handle_of, *link);
+    if (status == GRIDLINK_OK) {
+        gridlink_release(*link);
+        *link = NULL;
+    }
+    return status;
+}
+
+gridlink_status gridlink_due(gridlink_link *link, const char *name, int64_t t, bool *due) {
+    return gridlink_call(take_truth, due, "due", "(O&O&L)", handle_of, link, text_of, name,
+                         (long long)t);
+}
+
+gridlink_status gridlink_checkpoint(gridlink_link *link, int64_t t) {
+    return gridlink_call(NULL, NULL, "checkpoint", "(O&L)", handle_of, link, (long long)t);
+}
+
+gridlink_status gridlink_restart_time(gridlink_link *link, int64_t *t) {
+    return gridlink_call(take_integer, t, "restart_time", "(O&)", handle_of, link);
+}
+
+void gridlink_check(gridlink_status status) {
+    if (status == GRIDLINK_OK) return;
+    fprintf(stderr, "gridlink: %s\n", gridlink_message());
+    gridlink_call(NULL, NULL, "abort", "()");
+    exit(EXIT_FAILURE);
+}

@@ -1,0 +1,20 @@
+/* The Python interpreter inside the model's process. Private to the library. */
+#ifndef GRIDLINK_INTERPRETER_H
+#define GRIDLINK_INTERPRETER_H
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "gridlink.h"
+
+/* Takes what a call returned. It runs with the interpreter locked. */
+typedef void gridlink_taker(PyObject *result, void *into);
+
+/* Calls a function of gridlink.apps.embedding.calls with arguments as for Py_BuildValue. */
+gridlink_status gridlink_call(gridlink_taker *take, void *into, const char *function,
+                              const char *format, ...);
+
+/* Drops a reference that a taker kept. */
+void gridlink_release(void *object);
+
+#endif

@@ -1,0 +1,71 @@
+"""numpy views of a C or Fortran model's memory, and how to speak of them in the model's terms."""
+
+import struct
+from functools import lru_cache
+from types import SimpleNamespace
+from typing import Any, overload
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.errors import ConfigError, UsageError
+
+_ARRAY = struct.Struct("Pii4q4q")
+"""gridlink_array"""
+_TYPES = dict(enumerate(map(np.dtype, ("f8", "f4", "i8", "i4", "?")), start=1))
+"""gridlink_type"""
+
+
+@overload
+def view(array: bytes, what: str) -> NDArray[Any]: ...
+@overload
+def view(array: bytes | None, what: str) -> NDArray[Any] | None: ...
+def view(array: bytes | None, what: str) -> NDArray[Any] | None:
+    """The array that these bytes describe. It is valid only until the call returns."""
+    return None if array is None else _view(array, what)
+
+
+@lru_cache(maxsize=4096)  # a model may rotate its arrays between time levels
+def _view(array: bytes, what: str) -> NDArray[Any]:
+    address, kind, dims, *extents = _ARRAY.unpack(array)
+    if kind not in _TYPES or not 0 <= dims <= 4:
+        raise UsageError(f"{what} must hold 32- or 64-bit numbers, in at most 4 dimensions.")
+    shape, strides = tuple(extents[:dims]), tuple(extents[4 : 4 + dims])
+    if 0 in shape:
+        return np.empty([max(extent, 0) for extent in shape], _TYPES[kind])
+    if not address or min(shape, default=0) < 0:
+        raise UsageError(f"{what} has no memory or no known size. Allocate it first.")
+    layout = {"shape": shape, "strides": strides, "typestr": _TYPES[kind].str, "version": 3}
+    return np.asarray(SimpleNamespace(__array_interface__={**layout, "data": (address, False)}))
+
+
+def truths(array: bytes | None, what: str) -> NDArray[np.bool_] | None:
+    return None if array is None else view(array, what) != 0
+
+
+def indices(array: bytes, size: int | None, fortran: bool) -> NDArray[np.int64]:
+    """A copy of the model's cell numbers, counted from 0."""
+    cells, first = view(array, "cells"), int(fortran)
+    if cells.dtype.kind != "i":
+        raise ConfigError(f"cells must be integer global indices, not {cells.dtype}.")
+    counted = cells.astype(np.int64) - first
+    wrong = cells[(counted < 0) | (size is not None and counted >= size)]
+    if wrong.size:
+        last = "" if size is None else f" to {size - 1 + first}"
+        raise ConfigError(f"cells include {wrong[0]}, but this grid's run from {first}{last}.")
+    return counted
+
+
+def shaped(array: bytes | None, what: str, shape: tuple[int, ...], fortran: bool) -> NDArray[Any]:
+    """A view that must have this shape."""
+    if array is None:
+        raise UsageError(f"{what} has no array.")
+    values = _view(array, what)
+    if values.shape != shape:
+        has, needs = (_spelled(s, fortran) for s in (values.shape, shape))
+        raise UsageError(f"{what} has shape {has}, but this rank's cells make it {needs}.")
+    return values
+
+
+def _spelled(shape: tuple[int, ...], fortran: bool) -> str:
+    return f"({', '.join(map(str, shape[::-1] if fortran else shape))})"
