@@ -86,13 +86,15 @@ def _not_whole(t: object) -> UsageError:
 
 def as_arrays(fields: object) -> Mapping[str, ArrayLike]:
     """The fields of a put. NaN in xarray's arrays is its mark for missing, so it is masked."""
+    xarray = sys.modules.get("xarray")
+    if type(fields) is dict and xarray is None:
+        return fields
     if not isinstance(fields, Mapping):
         raise UsageError(
             "fields are a mapping from names to arrays, or an xarray Dataset, "
             f"not a {type(fields).__name__}."
         )
-    xarray = sys.modules.get("xarray")
-    labelled = xarray.DataArray if xarray else ()
+    labelled = getattr(xarray, "DataArray", ())
     return {
         name: values.to_masked_array(copy=False) if isinstance(values, labelled) else values
         for name, values in fields.items()

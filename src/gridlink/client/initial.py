@@ -19,8 +19,9 @@ def initial_frame(coupling: Coupling, grid: Grid, cells: ArrayLike | None, t: in
     absent = ~grid.mask[np.unravel_index(index, grid.shape)]
     reads = coupling.first // coupling.input.every
     fields: dict[str, Any] = {}
+    specs = {}
     for name, read in coupling.input.fields.items():
-        spec = coupling.output.fields[read.source]
+        spec = specs[name] = coupling.output.fields[read.source]
         with open_file(coupling.input.initial) as file:
             variable = read.source if name not in file and read.source in file else name
             stored = StoredField(file, variable, spec, grid)
@@ -33,4 +34,4 @@ def initial_frame(coupling: Coupling, grid: Grid, cells: ArrayLike | None, t: in
         values = np.where(absent, np.nan, values).astype(spec.dtype)
         fields[name] = np.ma.MaskedArray(values, np.isnan(values))
     fractions = {name: (~values.mask).astype(np.float64) for name, values in fields.items()}
-    return Frame(t, coupling.window(t), fields, fractions.__getitem__)
+    return Frame(t, coupling.window(t), fields, fractions.__getitem__, specs=specs)

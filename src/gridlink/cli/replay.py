@@ -1,0 +1,30 @@
+"""gridlink replay"""
+
+from typing import Annotated
+
+from typer import Option
+
+from gridlink.cli.record import Model, Recording, become
+from gridlink.cli.stand_in import duration
+
+
+def command(
+    recording: Recording,
+    model: Model,
+    restart: Annotated[
+        int | None,
+        Option(
+            "--from",
+            parser=duration,
+            metavar="DURATION",
+            help="The restart time that the model is told.",
+            show_default="0",
+        ),
+    ] = None,
+) -> None:
+    """Run a model alone, with no brokers, on the inputs in a recording."""
+    from gridlink.client.environment import REPLAY, REPLAY_FROM
+    from gridlink.client.recording import read_label
+
+    read_label(recording)
+    become(model, {REPLAY: str(recording.absolute()), REPLAY_FROM: str(restart or 0)})

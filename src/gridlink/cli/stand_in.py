@@ -1,0 +1,54 @@
+"""gridlink stand-in"""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+from typer import Argument, Option
+
+from gridlink.cli.options import Folder
+from gridlink.config.quantities import model_duration
+
+
+def duration(text: str) -> int:
+    try:
+        return model_duration(text)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+
+
+def command(
+    component: Annotated[str, Argument(help="The component of the run file to stand in for.")],
+    files: Annotated[list[Path], Argument(help="netCDF files, split by time or by variable.")],
+    folder: Folder,
+    variable: Annotated[
+        list[str] | None,
+        Option(metavar="FIELD=VARIABLE", help="A field's name in the files, if it differs."),
+    ] = None,
+    between: Annotated[
+        Literal["linear", "hold"], Option(help="The value between two records.")
+    ] = "linear",
+    cycle: Annotated[
+        int | None,
+        Option(parser=duration, metavar="DURATION", help="Repeat the records at this period."),
+    ] = None,
+    until: Annotated[
+        int | None,
+        Option(
+            parser=duration,
+            metavar="DURATION",
+            help="The last model time to put.",
+            show_default="the end of the files",
+        ),
+    ] = None,
+) -> None:
+    """Put a netCDF time series as a component's outputs, for a forced run."""
+    from gridlink.apps.stand_in.component import Forcing, stand_in
+    from gridlink.wire.folder import RunFolder
+
+    pairs = [entry.partition("=") for entry in variable or []]
+    if not all(all(pair) for pair in pairs):
+        raise typer.BadParameter("Write FIELD=VARIABLE, as in sst=tos.", param_hint="--variable")
+    names = {field: name for field, _, name in pairs}
+    forcing = Forcing(files, names, between, cycle or 0, until)
+    stand_in(RunFolder(folder), component, forcing)

@@ -1,0 +1,160 @@
+"""A recording of one component's inputs, as files.
+
+    recording.json          the label
+    INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
+    INPUT/HASH.frames       that rank's frames
+
+Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
+same place. Each has a checksum, so one that was torn or never written is not taken for data.
+"""
+
+import os
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from gridlink.client.frame import Frame
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import locate
+from gridlink.plan.registration import Share
+from gridlink.wire.folder import RunFolder, write_whole
+
+PARTS = ("values", "mask", "fraction")
+_FORMAT = 1
+
+
+class Label(msgspec.Struct, frozen=True, kw_only=True):
+    format: int
+    component: str
+    origin: str
+    """Tells runs apart. It stays the same along a chain of jobs."""
+    run: RunSpec
+
+
+class _Cells(msgspec.Struct):
+    grid: str
+    index: bytes
+
+
+def read_label(path: Path) -> Label:
+    try:
+        label = msgspec.json.decode((path / "recording.json").read_bytes(), type=Label)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(
+            f"{path} holds no recording ({error}). Make one with `gridlink record`."
+        ) from None
+    if label.format != _FORMAT:
+        raise ConfigError(f"{path} is in format {label.format}. Use the release that wrote it.")
+    return label
+
+
+def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> None:
+    """Begin a recording, or check that the one here belongs to this run."""
+    import hashlib
+
+    origin = hashlib.sha256(f"recording {folder.token()}".encode()).hexdigest()
+    label = Label(format=_FORMAT, component=component, origin=origin, run=run)
+    path.mkdir(parents=True, exist_ok=True)
+    draft = path / f".{os.urandom(8).hex()}"
+    write_whole(draft, msgspec.json.encode(label))
+    try:
+        os.link(draft, path / "recording.json")  # unlike a rename, the first stands
+    except FileExistsError:
+        found = read_label(path)
+        if (found.component, found.origin) != (component, origin):
+            whose = "another run" if found.origin != origin else found.component
+            raise ConfigError(
+                f"{path} holds a recording of {whose}. Remove it, or record into another folder."
+            ) from None
+    finally:
+        draft.unlink()
+
+
+class Track:
+    """The frames of one input on one set of cells."""
+
+    def __init__(self, path: Path, coupling: Coupling, index: NDArray[np.int64]) -> None:
+        self.path = path
+        self.index = index
+        self._every = coupling.input.every
+        self.layout = frame_layout(coupling, index.size)
+
+    @classmethod
+    def create(cls, root: Path, coupling: Coupling, share: Share) -> "Track":
+        index = share.cells.index[share.places.ravel()].astype("<i8")
+        content = msgspec.msgpack.encode(_Cells(share.digest, index.tobytes()))
+        path = root / coupling.name / f"{xxhash.xxh3_128_hexdigest(content)}.frames"
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+        write_whole(path.with_suffix(".cells"), content)
+        return cls(path, coupling, index)
+
+    @classmethod
+    def find(cls, root: Path, coupling: Coupling, share: Share) -> list["Track"]:
+        """Those that hold any of a rank's cells, the closest match first."""
+        found = []
+        for path in sorted((root / coupling.name).glob("*.cells")):
+            content = path.read_bytes()
+            if xxhash.xxh3_128_hexdigest(content) != path.stem:
+                raise ConfigError(f"{path} is damaged. Copy or record it again.")
+            header = msgspec.msgpack.decode(content, type=_Cells)
+            if header.grid != share.digest:
+                raise ConfigError(
+                    f'"{coupling.name}" was recorded on another grid or mask than this one.'
+                )
+            index = np.frombuffer(header.index, "<i8")
+            if shared := int(locate(share.cells.index, index)[1].sum()):
+                track = cls(path.with_suffix(".frames"), coupling, index)
+                found.append((shared / index.size, track))
+        return [track for _, track in sorted(found, key=lambda pair: -pair[0])]
+
+    def write(self, frame: Frame) -> None:
+        t, stored = frame.time, np.zeros((), self.layout)
+        for name, field in frame.items():
+            parts = field.data, np.ma.getmaskarray(field), frame.fraction(name)
+            for into, part in zip(PARTS, parts, strict=True):
+                stored[name][into] = part.reshape(stored[name][into].shape)
+        content = stored.tobytes()
+        with self.path.open("r+b") as file:
+            file.seek(self._offset(t))
+            file.write(xxhash.xxh3_64_digest(content, t))
+            file.write(content)
+
+    def read(self, t: int) -> NDArray[np.void] | None:
+        """None if the frame is not in the file, or is damaged."""
+        try:
+            with self.path.open("rb") as file:
+                file.seek(self._offset(t))
+                checksum, content = file.read(8), file.read(self.layout.itemsize)
+        except FileNotFoundError:
+            return None
+        if checksum != xxhash.xxh3_64_digest(content, t):
+            return None
+        return np.frombuffer(content, self.layout).reshape(())
+
+    def reaches(self, t: int) -> bool:
+        """Whether the file is long enough to hold the frame at `t`."""
+        return self.path.exists() and self.path.stat().st_size >= self._offset(t + self._every)
+
+    def sync(self) -> None:
+        with self.path.open("rb") as file:
+            os.fsync(file.fileno())
+
+    def _offset(self, t: int) -> int:
+        return t // self._every * (8 + self.layout.itemsize)
+
+
+def frame_layout(coupling: Coupling, cells: int) -> np.dtype[np.void]:
+    """For each field its values, mask and fraction, shaped (levels, cells)."""
+    fields = []
+    for name, read in sorted(coupling.input.fields.items()):
+        spec = coupling.output.fields[read.source]
+        shape = (spec.levels or 1, cells)
+        parts = [("values", spec.dtype, shape), ("mask", "?", shape), ("fraction", "f8", shape)]
+        fields.append((name, parts))
+    return np.dtype(fields)

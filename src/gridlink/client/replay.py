@@ -1,0 +1,181 @@
+"""The links that `join` gives under `gridlink record` and `gridlink replay`."""
+
+import os
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from gridlink.client.conversions import as_arrays, model_time
+from gridlink.client.environment import REPLAY_FROM, find_rank
+from gridlink.client.frame import Frame
+from gridlink.client.inflow import Out
+from gridlink.client.link import Link, Receipt
+from gridlink.client.playback import Playback
+from gridlink.client.recording import Track, read_label, write_label
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.errors import ConfigError, GridlinkError, UsageError
+from gridlink.plan.pieces import PieceWriter
+from gridlink.plan.registration import Registration
+from gridlink.wire.folder import RunFolder
+
+
+def recorder(
+    root: Path, folder: RunFolder, run: RunSpec, component: str, registration: Registration
+) -> Callable[..., Link]:
+    """Prepare a rank's files, and give what makes its link."""
+    with _writing(root):
+        write_label(root, folder, run, component)
+        tracks = {
+            coupling.name: Track.create(root, coupling, registration.grids[coupling.input.grid])
+            for coupling in _inputs_of(run, component)
+        }
+    return partial(RecordingLink, tracks)
+
+
+class RecordingLink(Link):
+    def __init__(self, tracks: dict[str, Track], *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._tracks = tracks
+
+    def get(
+        self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
+    ) -> Frame:
+        frame = super().get(input, t, timeout, out)
+        with _writing(self._tracks[input].path):
+            self._tracks[input].write(frame)
+        return frame
+
+    def checkpoint(self, t: Any) -> None:
+        self._sync()  # no restart will get these frames again
+        super().checkpoint(t)
+
+    def close(self) -> None:
+        try:
+            self._sync()
+        finally:
+            super().close()
+
+    def _sync(self) -> None:
+        for track in self._tracks.values():
+            with _writing(track.path):
+                track.sync()
+
+
+@dataclass
+class _Sink:
+    period: int
+    writer: PieceWriter
+
+
+class ReplayLink(Link):
+    """It has no brokers. Gets come from the recording, and puts are checked and dropped."""
+
+    _inputs: dict[str, Any]
+    _outputs: dict[str, Any]
+
+    def __init__(
+        self,
+        root: Path,
+        component: str,
+        rank: int | None,
+        register: Callable[[ComponentSpec], Registration],
+    ) -> None:
+        label = read_label(root)
+        if component != label.component:
+            raise ConfigError(f"{root} is a recording of {label.component}, not of {component}.")
+        self.run, self.spec = label.run, label.run.components[component]
+        self.folder, self.component = RunFolder(root), component
+        self.rank = _any_rank(component) if rank is None else rank
+        registration = register(self.spec)
+        self.cell_shapes = {name: share.places.shape for name, share in registration.grids.items()}
+        self.couplings = {each.name: each for each in _inputs_of(self.run, component)}
+        self._inputs = {
+            name: Playback(root, coupling, registration.grids[coupling.input.grid])
+            for name, coupling in self.couplings.items()
+        }
+        self._outputs = {
+            name: _Sink(output.every, PieceWriter(output, registration))
+            for name, output in self.spec.outputs.items()
+        }
+        self._restart_time = int(os.environ.get(REPLAY_FROM, 0))
+        self._next: dict[str, int] = {}
+        self._closed, self._first, self._lock = False, None, threading.RLock()
+
+    def put(self, output: str, t: Any, fields: Any, wait: bool = True) -> Any:
+        with self._step("put", output, t, self._outputs, "output") as (sink, _):
+            sink.writer.write(as_arrays(fields), np.empty(sink.writer.capacity, np.uint8))
+        return None if wait else Receipt(lambda: None)
+
+    def get(
+        self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
+    ) -> Frame:
+        with self._step("get", input, t, self._inputs, "input") as (playback, time):
+            frame: Frame = playback.frame(time)
+            for name, array in (out or {}).items():
+                array[...] = frame[name] if np.ma.isMaskedArray(array) else frame[name].data
+        return frame
+
+    def checkpoint(self, t: Any) -> None:
+        self._restart_time = max(self._restart_time, model_time(self.run, t))
+
+    @property
+    def restart_time(self) -> int:
+        return self._restart_time
+
+    def next_time(self, name: str) -> int:
+        if name in self._next:
+            return self._next[name]
+        every = self._every(name)
+        time = self._restart_time + -self._restart_time % every
+        return time if self.due(name, time) else self.couplings[name].first
+
+    def close(self) -> None:
+        self._closed = True
+
+    def abort(self, error: BaseException | None = None) -> None:
+        self._closed = True
+
+    def _every(self, name: str) -> int:
+        return int(self._find(name, {**self.spec.inputs, **self.spec.outputs}, "stream").every)
+
+    @contextmanager
+    def _step(
+        self, call: str, name: str, t: Any, known: Mapping[str, Any], kind: str
+    ) -> Iterator[tuple[Any, int]]:
+        """Holds the model to the order that a coupled run would."""
+        try:
+            with self._lock:
+                stream, time = self._find(name, known, kind), model_time(self.run, t)
+                if not self.due(name, time) or time != self._next.get(name, time):
+                    raise UsageError(f"the next step is at t={self.next_time(name)}.")
+                yield stream, time
+                self._next[name] = time + self._every(name)
+        except GridlinkError as error:
+            raise self._placed(error, call, name, t) from None
+
+
+def _inputs_of(run: RunSpec, component: str) -> list[Coupling]:
+    return [each for each in couplings(run.components).values() if each.consumer == component]
+
+
+def _any_rank(component: str) -> int:
+    """A replay may have any number of ranks, and only messages name them."""
+    try:
+        return find_rank(component, 1 << 31)
+    except ConfigError:
+        return 0
+
+
+@contextmanager
+def _writing(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise GridlinkError(f"Cannot record into {path}: {error.strerror}.") from None

@@ -1,0 +1,80 @@
+import numpy as np
+import pytest
+
+from gridlink import ConfigError
+from gridlink.client.initial import initial_frame
+from gridlink.config.coupling import couplings
+from gridlink.config.runfile import parse
+from tests.bindings.netcdf_files import dataset, grid_of
+
+RUN = """
+[components.a]
+ranks = 1
+outputs.out = {{ every = 60, fields.x = {{ units = "K", levels = {levels} }} }}
+[components.b]
+ranks = 1
+inputs.in = {{ from = "a.out", fields.y = "x", lag = 120, initial = "{file}" }}
+"""
+VALUES = np.arange(8.0).reshape(2, 4)
+
+
+def first_frame(data, folder, levels=0, t=0, **options):
+    data.to_netcdf(folder / "first.nc", **options)
+    run = parse(RUN.format(file=folder / "first.nc", levels=levels))
+    return initial_frame(couplings(run.components)["b.in"], grid_of(4), None, t)
+
+
+def test_the_file_answers_until_the_first_window(start_run, tmp_path):
+    records = np.stack([VALUES, VALUES + 10])
+    records[1, 0, 2] = np.nan
+    dataset(records, days=[0, 1]).to_netcdf(tmp_path / "first.nc")
+    run = start_run(RUN.format(file=tmp_path / "first.nc", levels=0))
+    grid = grid_of(4, mask=VALUES != 7)
+    with run.join("b", grid=grid, cells=[7, 2, 5]) as b:
+        assert b.due("in", 0) and b.due("in", 60)
+        assert b.get("in", 0)["y"].tolist() == [None, 2, 5]
+        second = b.get("in", 60)
+        assert second["y"].tolist() == [None, None, 15]
+        assert second.fraction("y").tolist() == [0, 0, 1]
+        with run.join("a", grid=grid) as a:
+            a.put("out", 0, {"x": VALUES + 100})
+        assert b.get("in", 120)["y"].tolist() == [None, 102, 105]
+
+
+@pytest.mark.parametrize(
+    ("data", "options"),
+    [
+        (dataset(VALUES, name="y"), {}),
+        (dataset(VALUES, units="kelvin").transpose(), {"format": "NETCDF3_CLASSIC"}),
+        (dataset([VALUES], days=[5]).expand_dims("depth", axis=1), {}),
+        (dataset(VALUES).drop_vars(["lon", "lat"]).rename(lon="i", lat="j"), {}),
+        (
+            dataset(VALUES),
+            {"encoding": {"x": {"dtype": "i2", "scale_factor": 0.5, "_FillValue": 99}}},
+        ),
+    ],
+    ids=["renamed", "transposed", "extra dimensions", "bare", "packed"],
+)
+def test_however_it_was_saved_the_values_are_the_same(data, options, tmp_path):
+    assert first_frame(data, tmp_path, t=60, **options)["y"].tolist() == VALUES.tolist()
+
+
+def test_levels_come_first_wherever_the_file_has_them(tmp_path):
+    data = dataset([VALUES, -VALUES]).transpose("lat", "lon", "category")
+    assert first_frame(data, tmp_path, levels=2)["y"][1].tolist() == (-VALUES).tolist()
+
+
+@pytest.mark.parametrize(
+    ("data", "message"),
+    [
+        (dataset(VALUES, name="z"), 'no variable "y"'),
+        (dataset(VALUES, units="degC"), "does not convert units"),
+        (dataset(VALUES[:, :3]), r"shape \(2, 3\)"),
+        (dataset(VALUES).sortby("lat", ascending=False), "not on this grid"),
+        (dataset([VALUES] * 3, days=[0, 1, 2]), "3 records"),
+        (dataset([VALUES] * 3), "category = 3"),
+    ],
+)
+def test_a_file_that_does_not_fit_is_refused(data, message, tmp_path):
+    with pytest.raises(ConfigError, match=message):
+        first_frame(data, tmp_path)

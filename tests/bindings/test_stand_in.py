@@ -1,0 +1,103 @@
+import numpy as np
+import pytest
+
+from gridlink import ConfigError, EndOfStream
+from gridlink.apps.stand_in.component import Forcing, stand_in
+from gridlink.apps.stand_in.series import Series, find_records
+from gridlink.config.runfile import parse
+from gridlink.config.spec import FieldSpec
+from gridlink.wire.folder import Manifest, RunFolder
+from tests.bindings.netcdf_files import dataset, grid_of
+from tests.harness import gridlink_command, results
+
+HOUR = 3600
+RUN = """
+run.start = "2030-01-01"
+[components.ocean]
+ranks = 3
+checkpoint_every = "1d"
+outputs.surface = { every = "6h", fields.sst = { units = "K" } }
+inputs.forcing = { from = "air.fluxes", max_behind = 1 }
+[components.air]
+ranks = 1
+outputs.fluxes = { every = "6h", fields.q = {} }
+inputs.sea = { from = "ocean.surface", max_behind = 1 }
+"""
+CELLS = np.arange(8.0).reshape(2, 4)
+
+
+def daily(values, days, **options):
+    return dataset([CELLS + value for value in values], "sst", days, **options)
+
+
+def with_bounds(data):
+    data["time_bnds"] = ("time", "nv"), data.time.values[:, None] + [-0.5, 0.5]
+    return data
+
+
+def saved(datasets, folder):
+    paths = [folder / f"{n}.nc" for n in range(len(datasets))]
+    for data, path in zip(datasets, paths, strict=True):
+        data.to_netcdf(path)
+    return paths
+
+
+def test_it_takes_a_models_place_and_survives_a_kill(start_run, tmp_path):
+    late, early = daily([20, 60], [366, 367], since="2029-01-01"), daily([-99, 0], [-1, 0])
+    late["sst"][1, 0, 0] = np.nan
+    files = saved([late.rename(sst="tos"), early.rename(sst="tos")], tmp_path)
+    run = start_run(RUN)
+    command = gridlink_command("stand-in", "ocean", *files, "--variable", "sst=tos")
+    ranks = [run.start(command, rank) for rank in range(3)]
+    with run.join("air", grid=grid_of(4)) as link:
+        for step, warming in enumerate([0, 5, 10, 15, 20, 30, 40, 50, 60]):
+            link.put("fluxes", step * 6 * HOUR, {"q": CELLS})
+            expected = np.ma.MaskedArray(CELLS + warming, (CELLS == 0) & (step > 4))
+            assert link.get("sea", step * 6 * HOUR)["sst"].tolist() == expected.tolist()
+            if step == 2:
+                ranks[1].kill()
+                ranks[1] = run.start(command, 1)
+        with pytest.raises(EndOfStream):
+            link.get("sea", 54 * HOUR)
+    results(ranks)
+
+
+@pytest.mark.parametrize(
+    ("between", "cycle", "expected"),
+    [
+        ("linear", 0, {0: 0, 12: 0, 18: 2, 36: 8, 48: 8}),
+        ("hold", 0, {0: 0, 23: 0, 24: 8, 48: 8}),
+        ("linear", 48, {0: 4, 12: 0, 42: 6, 60: 0, 4842: 6}),
+        ("hold", 48, {47: 8, 48: 0, 72: 8}),
+    ],
+)
+def test_daily_means_between_their_stamps(between, cycle, expected, tmp_path):
+    files = saved([with_bounds(daily([0, 8], [0.5, 1.5]))], tmp_path)
+    records = find_records(parse(RUN), files, "sst", FieldSpec(), grid_of(4))
+    series = Series(records, np.array([0]), 0, between, cycle * HOUR)
+    assert {hour: series.at(hour * HOUR)[0] for hour in expected} == expected
+
+
+@pytest.mark.parametrize(
+    ("datasets", "options", "message"),
+    [
+        ([daily([0, 1], [1, 2])], {}, "covers 2030-01-02 00:00 to"),
+        ([daily([0, 1], [0, 1])], {"until": 48 * HOUR}, "needs 2030-01-01 00:00 to 2030-01-03"),
+        ([daily([0, 1], [0, 1]), daily([1, 2], [1, 2])], {}, "two records for one time"),
+        ([with_bounds(daily([0, 1], [0.5, 2.5]))], {}, "a gap"),
+        ([daily([0, 1], [0, 1], calendar="360_day")], {}, "calendar is 360_day"),
+        ([daily([0, 1], [0, 1], units="degC")], {}, "does not convert units"),
+        ([daily([0, 1], [0, 1], since="the flood")], {}, "as dates"),
+        ([daily([0, 1], [0, 1]).rename(sst="SST1")], {}, 'No file has a variable "sst"'),
+        ([daily([0, 1], [0, 1])], {"variables": {"sts": "sst"}}, 'has no "sts"'),
+        ([daily([0, 1], [0, 1])], {"cycle": 24 * HOUR}, "do not fit"),
+        ([dataset(CELLS, "sst")], {}, "never run out"),
+    ],
+)
+def test_files_that_cannot_serve_the_run_are_refused_before_joining(
+    datasets, options, message, tmp_path
+):
+    folder = RunFolder(tmp_path / "run")
+    folder.create(Manifest(run=parse(RUN.replace("ranks = 3", "ranks = 1"))))
+    with pytest.raises(ConfigError, match=message):
+        stand_in(folder, "ocean", Forcing(saved(datasets, tmp_path), **options))
