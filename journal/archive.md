@@ -16,12 +16,16 @@ Only the last was built; the others were set aside on reasoning, not measurement
 | Disjoint writes into a file whose layout all can compute | Chosen |
 
 NetCDF's classic formats have a fixed layout. The library makes the header and coordinates in memory, as a
-file with no record, and its length is then the offset of the record. The header is the same for every
+file with no record, and the header gives the offset of the record. The header is the same for every
 day, since the date is data. So nobody has to create a file before the others may write, and there is no
 lock and no message. The cost is that files are not compressed.
 
 ## What changed on the way
 
+- The record's offset was first taken to be the length of the library's image. That held for every file tried,
+  with up to two fields, and was wrong for the demo's 20 fields on a small grid: the library pads a long header's
+  image, and the values read back as garbage. The demo's read-back caught it. The offset now comes from the header,
+  and a property test reads back files with up to 60 fields.
 - The first design renamed the draft when all marks were there. If the number of ranks changes between two
   jobs, a late rank can make a new, partial draft beside the old marks, and a rename would put that over the
   good file. A hard link cannot overwrite, and leaves the data with its marks until they are gone.

@@ -22,14 +22,13 @@ def define_time(file: netCDF4.Dataset, run: RunSpec, bounded: bool) -> None:
     file.createDimension("time", None)
     file.createDimension("bnds", 2)
     time = file.createVariable("time", "f8", ("time",))
-    time.setncatts(
-        {"standard_name": "time", "units": time_units(run), "calendar": run.calendar, "axis": "T"}
-    )
+    time.setncatts({"standard_name": "time", "units": time_units(run), "calendar": run.calendar})
     if not run.start:
         time.comment = "The run has no start date: only the time since its start has meaning."
     if bounded:
         time.bounds = "time_bnds"
         file.createVariable("time_bnds", "f8", ("time", "bnds"))
+    time.axis = "T"  # Last, because the layout finds the record by it.
 
 
 def define_levels(file: netCDF4.Dataset, levels: int) -> str:

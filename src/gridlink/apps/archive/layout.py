@@ -25,6 +25,9 @@ FILL = 9.969209968386869e36
 """NetCDF's default, which float32 holds exactly."""
 MOST_BYTES = (1 << 32) - 4
 """Of one field in one file."""
+_END_OF_TIME = struct.pack(">I4sII4sII", 4, b"axis", 2, 1, b"T", 6, 8)
+"""In the header, the end of the first record variable's entry, up to its offset: its last
+attribute (axis, of type char, length 1, "T"), its type (double) and its size."""
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
 
 
@@ -38,8 +41,10 @@ class Layout:
             for name, read in sorted(coupling.input.fields.items())
         }
         opening = _opening(run, coupling, grid)
-        self._record_at = len(opening)
-        one_record = opening[:4] + struct.pack(">I", 1) + opening[8:]
+        # The library may pad the image, so only the header can say where the record begins.
+        begin = opening.index(_END_OF_TIME) + len(_END_OF_TIME)
+        (self._record_at,) = struct.unpack_from(">Q", opening, begin)
+        one_record = opening[:4] + struct.pack(">I", 1) + opening[8 : self._record_at]
         self._opening = one_record if cells.start == 0 else None
 
     def extents(

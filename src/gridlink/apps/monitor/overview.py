@@ -46,6 +46,7 @@ class Progress(Struct):
     sypd: float | None
     """Simulated years per day of wall time, at its slowest rank."""
     shares: Shares | None
+    inputs: list[InputStatus]
     role: str
     """`guest`, `detached` or empty."""
 
@@ -55,7 +56,6 @@ class Overview(Struct):
     findings: list[Finding]
     """Never empty, and the gravest first."""
     components: list[Progress]
-    inputs: list[InputStatus]
     broker_states: dict[str, int]
     brokers: list[BrokerStatus]
     """The few that most deserve a look: the unwell, the coordinator, the fullest."""
@@ -76,8 +76,9 @@ def overview(run: RunSpec, status: Status) -> Overview:
     return Overview(
         run=status.run,
         findings=_findings(status, len(placed) - two_copies),
-        components=[_progress(run, each, ranks[each.name]) for each in status.components],
-        inputs=status.inputs,
+        components=[
+            _progress(run, each, ranks[each.name], status.inputs) for each in status.components
+        ],
         broker_states=dict(Counter(broker.state for broker in status.brokers)),
         brokers=sorted(brokers[:MOST_BROKERS], key=lambda broker: broker.name),
         placed=len(placed),
@@ -123,7 +124,12 @@ def counted(number: int, noun: str) -> str:
     return f"{number:,} {noun}{'' if number == 1 else 's'}"
 
 
-def _progress(run: RunSpec, component: ComponentStatus, ranks: Sequence[RankStatus]) -> Progress:
+def _progress(
+    run: RunSpec,
+    component: ComponentStatus,
+    ranks: Sequence[RankStatus],
+    inputs: Sequence[InputStatus],
+) -> Progress:
     states: Counter[str] = Counter(rank.state for rank in ranks)
     states["absent"] += component.ranks - len(ranks)
     return Progress(
@@ -133,6 +139,7 @@ def _progress(run: RunSpec, component: ComponentStatus, ranks: Sequence[RankStat
         time="" if component.time is None else time_label(run, component.time),
         sypd=sypd(run, ranks),
         shares=shares_of(total_timing(ranks)),
+        inputs=[each for each in inputs if each.consumer == component.name],
         role="detached" if component.detached else "guest" if component.guest else "",
     )
 

@@ -14,7 +14,7 @@ from gridlink.apps.monitor.text import console, figure, plain, table
 from gridlink.client import control
 from gridlink.errors import RunStopped, Timeout
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import BrokerStatus, InputStatus, Status
+from gridlink.wire.status import BrokerStatus, Status
 
 REFRESH_SECONDS = 1.0
 _STYLES = {"well": "green", "slow": "yellow", "fault": "bold red"}
@@ -75,8 +75,8 @@ def screen(view: Overview) -> Group:
     parts: list[RenderableType] = [plain(f.text, _STYLES[f.severity]) for f in view.findings]
     headings = ["component", "ranks", "model time", ">SYPD", ">computing", ">waiting", ">Gridlink"]
     parts += ["", table(headings, map(_component_row, view.components))]
-    if view.inputs:
-        parts += ["", table(["input", "from", "reads behind"], map(_input_row, view.inputs))]
+    if readers := [each for each in view.components if each.inputs]:
+        parts += ["", table(["consumer", "reads behind"], map(_lag_row, readers))]
     headings = ["broker", "host", "state", ">memory", ">disk"]
     parts += ["", table(headings, map(_broker_row, view.brokers))]
     total = f"Run {view.run}. Brokers: {_tally(view.broker_states)}."
@@ -99,13 +99,12 @@ def _component_row(component: Progress) -> list[str | Text]:
     ]
 
 
-def _input_row(each: InputStatus) -> list[str | Text]:
-    style = "yellow" if each.behind >= each.max_behind else ""
-    return [
-        f"{each.consumer}.{each.input}",
-        f"{each.producer}.{each.output}",
-        plain(f"{each.behind} of {each.max_behind}", style),
-    ]
+def _lag_row(consumer: Progress) -> list[str | Text]:
+    lags = (
+        plain(f"{i.input} {i.behind} of {i.max_behind}", "yellow" * (i.behind >= i.max_behind))
+        for i in consumer.inputs
+    )
+    return [consumer.name, Text(", ").join(lags)]
 
 
 def _broker_row(broker: BrokerStatus) -> list[str | Text]:

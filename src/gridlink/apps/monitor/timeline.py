@@ -53,7 +53,8 @@ def timeline(samples: Sequence[Sample]) -> Timeline | None:
                     lanes.setdefault(name, []).append(stretch)
     if not lanes:
         return None
-    return Timeline(samples[0].at, max(lane[-1].end for lane in lanes.values()), lanes)
+    in_order = {name: lanes[name] for name in last if name in lanes}
+    return Timeline(samples[0].at, max(lane[-1].end for lane in lanes.values()), in_order)
 
 
 def _between(old: Reading, new: Reading) -> Shares | None:

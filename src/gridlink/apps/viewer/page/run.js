@@ -12,7 +12,7 @@ export function showRun(view) {
   $("waits").hidden = view.findings.length < 2;
   $("findings").replaceChildren(...view.findings.map((f) => element("p", `finding ${f.severity}`, f.text)));
   $("components").replaceChildren(...view.components.map(component));
-  $("lags").replaceChildren(...view.inputs.map(lag));
+  $("lags").replaceChildren(...view.components.filter(({ inputs }) => inputs.length).map(lag));
   const copies = `two copies for ${view.two_copies} of ${view.placed} ranks`;
   $("brokers").replaceChildren(
     element("p", `quiet ${view.two_copies < view.placed ? "toned fault" : ""}`, `${tally(view.broker_states)} · ${copies}`),
@@ -42,12 +42,17 @@ function component({ name, role, sypd, states, time, shares }) {
     bar);
 }
 
-function lag({ consumer, input, producer, output, behind, max_behind: limit }) {
+// A consumer is shown by the input that is nearest to its limit.
+function lag({ name, inputs }) {
+  const fullness = (input) => input.behind / input.max_behind;
+  const worst = inputs.reduce((one, other) => (fullness(other) > fullness(one) ? other : one));
+  const count = (input) => `${input.behind} of ${input.max_behind}`;
+  const full = fullness(worst) >= 1;
   const line = element("div", "line",
-    element("span", "", `${consumer}.${input}`),
-    meter({ [behind >= limit ? "slow" : "well"]: behind / limit }),
-    element("span", behind >= limit ? "toned slow" : "quiet", `${behind} of ${limit}`));
-  line.title = `From ${producer}.${output}`;
+    element("span", "", name, element("span", "quiet", worst.behind ? ` ${worst.input}` : "")),
+    meter({ [full ? "slow" : "well"]: fullness(worst) }),
+    element("span", full ? "toned slow" : "quiet", count(worst)));
+  line.title = inputs.map((each) => `${each.input}, from ${each.producer}.${each.output}: ${count(each)}`).join("\n");
   return line;
 }
 
