@@ -7,8 +7,12 @@ from typing import Any, TypeVar
 
 T = TypeVar("T")
 
-_SIZE = 1 << 14
-_map: ContextVar[Callable[..., Iterator[Any]]] = ContextVar("map", default=map)
+_SMALL, _LARGE = 1 << 14, 1 << 16
+"""Small batches fit the cache. Threads do better with large ones, and wait less for the GIL."""
+
+_workers: ContextVar[tuple[Callable[..., Iterator[Any]], int]] = ContextVar(
+    "workers", default=(map, 1)
+)
 
 
 @contextmanager
@@ -17,17 +21,19 @@ def on_cores(count: int) -> Iterator[None]:
     from concurrent.futures import ThreadPoolExecutor
 
     with ThreadPoolExecutor(count) as pool:
-        token = _map.set(pool.map)
+        token = _workers.set((pool.map, count))
         try:
             yield
         finally:
-            _map.reset(token)
+            _workers.reset(token)
 
 
 def for_each(work: Callable[[Any], T], items: Iterable[Any]) -> list[T]:
-    return list(_map.get()(work, items))
+    return list(_workers.get()[0](work, items))
 
 
 def in_batches(work: Callable[[slice], T], count: int) -> list[T]:
     """The results for consecutive slices of `count` cells. There is always at least one."""
-    return for_each(work, (slice(at, at + _SIZE) for at in range(0, max(count, 1), _SIZE)))
+    cores = _workers.get()[1]
+    size = _SMALL if cores == 1 else min(max(count // cores + 1, _SMALL), _LARGE)
+    return for_each(work, (slice(at, at + size) for at in range(0, max(count, 1), size)))

@@ -27,30 +27,40 @@ def widen(boxes: Floats, reach: float) -> Floats:
 
 def paint(boxes: Floats, rows: int) -> Bools:
     """The bins that these boxes touch."""
-    left, right, bottom, top = _spans(boxes, rows)
-    width = 4 * rows + 1
+    bins = np.zeros((rows, 2, 2 * rows), bool)
+    if len(boxes):
+        window, (left, right, bottom, top) = _spans(boxes, rows)
+        height, width = top.max() + 1, right.max() + 1
 
-    def count(*corners: Ints) -> Ints:
-        return np.bincount(np.concatenate(corners), minlength=(rows + 1) * width)
+        def count(*corners: Ints) -> Ints:
+            return np.bincount(np.concatenate(corners), minlength=height * width)
 
-    steps = count(bottom * width + left, top * width + right)
-    steps -= count(bottom * width + right, top * width + left)
-    depth = steps.reshape(rows + 1, width).cumsum(axis=0).cumsum(axis=1)[:-1, :-1]
-    return np.asarray(depth.reshape(rows, 2, 2 * rows).any(axis=1))
+        steps = count(bottom * width + left, top * width + right)
+        steps -= count(bottom * width + right, top * width + left)
+        depth = steps.reshape(height, width).cumsum(axis=0).cumsum(axis=1)
+        bins.reshape(rows, -1)[window] = depth[:-1, :-1]
+    return bins[:, 0] | bins[:, 1]
 
 
 def touching(boxes: Floats, bins: Bools) -> Bools:
     """For each box, whether it touches a true bin."""
-    left, right, bottom, top = _spans(boxes, len(bins))
-    below = np.pad(np.tile(bins, 2).cumsum(axis=0).cumsum(axis=1), ((1, 0), (1, 0)))
+    if not len(boxes):
+        return np.zeros(0, bool)
+    (band, columns), (left, right, bottom, top) = _spans(boxes, len(bins))
+    below = np.zeros((top.max() + 1, right.max() + 1), np.int32)
+    below[1:, 1:] = np.tile(bins[band], 2)[:, columns]
+    below = below.cumsum(axis=1, dtype=np.int32).cumsum(axis=0, dtype=np.int32)
     inside = below[top, right] - below[top, left] - below[bottom, right] + below[bottom, left]
     return np.asarray(inside > 0)
 
 
-def _spans(boxes: Floats, rows: int) -> tuple[Ints, Ints, Ints, Ints]:
-    """Half-open ranges of bins, on a map that goes twice round the sphere."""
+def _spans(boxes: Floats, rows: int) -> tuple[tuple[slice, slice], tuple[Ints, ...]]:
+    """The window that the boxes take up, on a map that goes twice round the sphere, and their
+    half-open ranges of bins within it: left, right, bottom and top."""
     padded = boxes + np.array([-_SLACK, _SLACK, 90 - _SLACK, 90 + _SLACK])
     west, east, south, north = np.floor(padded * (rows / 180)).astype(np.int64).T
     left = west % (2 * rows)
     right = left + np.minimum(east - west + 1, 2 * rows)
-    return left, right, np.clip(south, 0, rows - 1), np.clip(north, 0, rows - 1) + 1
+    bottom, top = np.clip(south, 0, rows - 1), np.clip(north, 0, rows - 1) + 1
+    x, y = left.min(), bottom.min()
+    return (slice(y, top.max()), slice(x, right.max())), (left - x, right - x, bottom - y, top - y)
