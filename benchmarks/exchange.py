@@ -135,10 +135,13 @@ class Rank:
     def _exchange(self, link: Link, step: int) -> None:
         fields = self._fill(step)
         with self._timed(step):
-            receipt = link.put("out", step * STEP, fields, wait=not self._workload.no_wait)
-            self._frame = self._get(link, step)
-            if receipt:
+            if self._workload.no_wait:
+                receipt = link.put("out", step * STEP, fields, wait=False)
+                self._frame = self._get(link, step)
                 receipt.wait()
+            else:
+                link.put("out", step * STEP, fields)
+                self._frame = self._get(link, step)
         self._check(step, self._frame)
 
     def _catch_up(self, link: Link, turn: int) -> None:

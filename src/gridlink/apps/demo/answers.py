@@ -32,6 +32,7 @@ class Answer(ABC):
     def wrong_values(self, frame: Frame, steps: range) -> int:
         """How many of the frame's values are not the mean of these steps of the producer."""
 
+    @np.errstate(invalid="ignore", over="ignore")
     def _compare(self, fields: FieldByName, steps: range, state: Floats, missing: Flags) -> int:
         wrong = 0
         error, right = np.empty(state.shape), np.empty(state.shape, bool)

@@ -97,10 +97,21 @@ class FileDomain(Domain):
         super().__init__(grid, grid.mask)
         cells = grid.cells()
         self._lon, self._lat = np.nan_to_num(np.radians(cells.centres()))
-        self._area: Floats = grid.area.ravel() * ~cells.repeats()
+        repeats = cells.repeats()
+        self._area: Floats = grid.area.ravel() * ~repeats
+        self._original = np.arange(grid.size)
+        if repeats.any():
+            from scipy.spatial import KDTree
+
+            points, others = cells.points(), np.flatnonzero(self._exists & ~repeats)
+            self._original[repeats] = others[KDTree(points[others]).query(points[repeats])[1]]
 
     def centres(self, cells: Indices) -> tuple[Floats, Floats]:
-        return self._lon[cells], self._lat[cells]
+        return self._lon[self._original[cells]], self._lat[self._original[cells]]
+
+    def patterns(self, cells: Indices) -> Floats:
+        """A cell that the grid repeats, as along a fold, has the same values in each copy."""
+        return super().patterns(self._original[cells])
 
     def area(self, cells: Indices) -> Floats:
         return self._area[cells]
