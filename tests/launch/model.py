@@ -20,7 +20,8 @@ component, steps = sys.argv[1], int(sys.argv[2])
 rank = int(os.environ.get("GRIDLINK_RANK") or os.environ["SLURM_PROCID"])
 ranks = RunFolder(os.environ["GRIDLINK_RUN"]).manifest().run.components[component].ranks
 grid = gridlink.Grid.rectilinear(np.linspace(0, 360, 13), np.linspace(-90, 90, 7))
-cells = np.arange(grid.size)[rank::ranks]
+index = np.arange(grid.size)
+cells = index[rank::ranks] if component == "ocean" else np.array_split(index, ranks)[rank]
 
 with gridlink.join(component, grid=grid, cells=cells) as link:
     print(f"{component} {rank} begins at {link.restart_time} on {socket.gethostname()}")

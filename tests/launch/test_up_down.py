@@ -40,8 +40,10 @@ def test_up_returns_when_all_serve_and_down_leaves_no_process(start_run):
     assert stat.S_IMODE(run.folder.token_file.stat().st_mode) == 0o600
     brokers = list(run.broker_processes().values())
     family = brokers + [child for broker in brokers for child in broker.children()]
+    family.append(brokers[0].parent())
     assert cli("down", "--dir", run.dir).returncode == 0
     assert not any(map(is_alive, family))
+    assert not any(broker.is_running() for broker in brokers)
     assert cli("down", "--dir", run.dir).returncode == 0
 
 

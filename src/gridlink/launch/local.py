@@ -52,7 +52,8 @@ def up(
             await_brokers(folder, manifest.local, START_TIMEOUT + run.lost, check)
         except BaseException:
             if not running:
-                _end(claims.processes(folder).values())
+                started = claims.processes(folder).values()
+                _end(started, _relatives(started))
             raise
 
 
@@ -68,6 +69,7 @@ def down(folder: RunFolder) -> None:
     manifest = folder.manifest()
     with claims.turn(folder):
         processes = claims.processes(folder)
+        relatives = _relatives(processes.values())
         _signal(processes.values(), signal.SIGCONT)
         may_lead = manifest.seeds or set(manifest.local[:3]) & set(processes)
         if may_lead and (processes or not folder.stopped_file.exists()):
@@ -76,7 +78,7 @@ def down(folder: RunFolder) -> None:
             except GridlinkError as error:
                 log.warning("%s Stopping this machine's brokers one by one.", error)
         write_whole(folder.stopped_file, b"")
-        _end(processes.values())
+        _end(processes.values(), relatives)
 
 
 def local_manifest(
@@ -160,20 +162,31 @@ def _fork(folder: RunFolder, names: list[str], turn: int) -> None:
     )
     if nursery.returncode:
         raise GridlinkError(f"Cannot start the brokers:\n{nursery.stdout}")
+    if nursery.stdout:
+        log.warning("While starting the brokers:\n%s", nursery.stdout)
 
 
-def _end(brokers: Collection[psutil.Process]) -> None:
-    family = list(brokers)
-    if family:
-        parents = {broker.pid for broker in brokers}
-        family += [p for p in psutil.process_iter(["ppid"]) if p.info["ppid"] in parents]
+def _relatives(brokers: Collection[psutil.Process]) -> list[psutil.Process]:
+    """Their nurseries, and their children, which look after the store."""
+    pids = {broker.pid for broker in brokers}
+    everyone = list(psutil.process_iter(["ppid", "name"]))
+    parents = {process.info["ppid"] for process in everyone if process.pid in pids}
+    return [
+        process
+        for process in everyone
+        if process.info["ppid"] in pids
+        or (process.pid in parents and process.info["name"] == claims.NURSERY)
+    ]
+
+
+def _end(brokers: Collection[psutil.Process], relatives: list[psutil.Process]) -> None:
     _signal(brokers, signal.SIGTERM)
     for broker in _outliving(brokers, STOP_TIMEOUT):
         log.warning("Killing process %d, which did not stop in %.0f s.", broker.pid, STOP_TIMEOUT)
-    _signal(family, signal.SIGKILL)
-    if stuck := _outliving(family, STOP_TIMEOUT):
+    _signal(brokers, signal.SIGKILL)
+    _signal(_outliving(relatives, 5), signal.SIGKILL)
+    if stuck := _outliving([*brokers, *relatives], STOP_TIMEOUT):
         raise GridlinkError(f"Process {stuck[0].pid} survives SIGKILL. Is its disk hanging?")
-    psutil.wait_procs(family, timeout=2)  # for init to collect them, which not every init does
 
 
 def _signal(processes: Collection[psutil.Process], number: int) -> None:

@@ -3,16 +3,20 @@
 That costs one import for hundreds of brokers, and they share its memory. Each fork keeps the pipe
 of the standard output open until it holds its claim, so whoever reads that pipe to its end knows
 that every broker is either findable or dead.
+
+The brokers' parent stays to collect them when they end: the init of a container may never do so.
 """
 
 import gc
 import os
 import sys
 import traceback
+from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 from typing import NoReturn
 
+from gridlink.launch import claims
 from gridlink.launch.logs import log_as_broker, open_log
 from gridlink.launch.station import Station, local_station
 from gridlink.wire.folder import RunFolder
@@ -24,9 +28,17 @@ def main(path: str, turn: str) -> None:
     names = sys.stdin.read().split()
     import_module("gridlink.broker.server")
     gc.freeze()  # or each fork's first collection would copy every page
+    if os.fork():
+        os._exit(0)
+    Path("/proc/self/comm").write_text(claims.NURSERY)
     for name in names:
         if os.fork() == 0:
             _become(local_station(name, manifest), folder, int(turn))
+    os.closerange(0, int(turn) + 1)
+    with suppress(ChildProcessError):
+        while True:
+            os.wait()
+    os._exit(0)
 
 
 def _become(station: Station, folder: RunFolder, turn: int) -> NoReturn:

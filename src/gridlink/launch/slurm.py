@@ -145,7 +145,7 @@ class Allocation(Site):
                 [
                     *(*_STEP, "--job-name=gridlink", "--label", "--mpi=none", "--cpu-bind=none"),
                     *("--overlap", "--overcommit", "--whole", "--distribution=cyclic"),
-                    *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
+                    *("--no-kill", "--kill-on-bad-exit=1", "--wait=0"),
                     *(f"--nodes={len(self._nodes)}", f"--ntasks={count}"),
                     *(sys.executable, "-P", "-m", __name__, self.folder.path),
                 ],
@@ -156,8 +156,8 @@ class Allocation(Site):
             )
 
     def _check(self) -> None:
-        words = tail(self._log, self._log_start)
-        if self._srun.poll() is not None or "Exited with exit code" in words:
+        if self._srun.poll() is not None:
+            words = tail(self._log, self._log_start, lines=40)
             raise RunFailed(f"The brokers' job step failed. From {self._log}:\n{words}")
 
 

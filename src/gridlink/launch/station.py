@@ -1,6 +1,5 @@
 """One broker in this process, and what it must know about its machine and the seeds."""
 
-import resource
 import socket
 import sys
 from collections.abc import Callable, Sequence
@@ -39,8 +38,6 @@ class Station(Struct, frozen=True, kw_only=True):
         """Return when the run is stopped, or on SIGTERM."""
         from gridlink.broker.server import serve
 
-        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # a socket for each partner
         with claims.claim(folder, self.name), ExitStack() as cleanup:
             claimed()
             if store := self._store(folder):
