@@ -58,7 +58,7 @@ def speed(options, folder):
     """Whole commands on the same grids, taken in turn, after one untimed run of each."""
     os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # an installed package is compiled
     os.environ["PYTHONPYCACHEPREFIX"] = str(folder)
-    sizes = [(720, 180), (2277, 569)] if options.large else [(720, 180)]
+    rows = (2277, 569) if options.large else (720, 180)
     kinds = [("regular", "regular"), ("rotated", "regular"), ("rotated", "polygons")]
     makers = {
         "regular": shapes.regular,
@@ -66,27 +66,26 @@ def speed(options, folder):
         "polygons": lambda rows: shapes.rotated(rows, (0, 0)),
     }
     print("source, target, cores: median (range) seconds for Gridlink, for CDO; ratio")
-    for rows in sizes:
-        for kind in kinds[1:2] if rows != sizes[0] else kinds:
-            files = [folder / f"{k}{n}.nc" for k, n in zip(kind, rows, strict=True)]
-            for file, k, n in zip(files, kind, rows, strict=True):
-                if not file.exists():
-                    shapes.save(makers[k](n), file)
-            for cores in options.cores:
-                ours = GRIDLINK, "weights", *files, "--cores", cores, "-o"
-                commands, times = (ours, cdo_command(options, *files, cores)), ([], [])
-                for _ in range(1 + options.repeats):
-                    for command, taken in zip(commands, times, strict=True):
-                        taken.append(run(*command, folder / "map.nc"))
-                        (folder / "map.nc").unlink()
-                medians = [statistics.median(taken[1:]) for taken in times]
-                cells = [
-                    f"{m:.2f} ({min(t[1:]):.2f}-{max(t[1:]):.2f})"
-                    for m, t in zip(medians, times, strict=True)
-                ]
-                ratio = medians[1] / medians[0]
-                print(f"{files[0].stem}, {files[1].stem}, {cores}: {', '.join(cells)}; {ratio:.1f}")
-                yield ratio >= 2
+    for kind in kinds[1:2] if options.large else kinds:
+        files = [folder / f"{k}{n}.nc" for k, n in zip(kind, rows, strict=True)]
+        for file, k, n in zip(files, kind, rows, strict=True):
+            if not file.exists():
+                shapes.save(makers[k](n), file)
+        for cores in options.cores:
+            ours = GRIDLINK, "weights", *files, "--cores", cores, "-o"
+            commands, times = (ours, cdo_command(options, *files, cores)), ([], [])
+            for _ in range(1 + options.repeats):
+                for command, taken in zip(commands, times, strict=True):
+                    taken.append(run(*command, folder / "map.nc"))
+                    (folder / "map.nc").unlink()
+            medians = [statistics.median(taken[1:]) for taken in times]
+            cells = [
+                f"{m:.2f} ({min(t[1:]):.2f}-{max(t[1:]):.2f})"
+                for m, t in zip(medians, times, strict=True)
+            ]
+            ratio = medians[1] / medians[0]
+            print(f"{files[0].stem}, {files[1].stem}, {cores}: {', '.join(cells)}; {ratio:.1f}")
+            yield ratio >= 2
 
 
 def _plain(name):
@@ -155,7 +154,7 @@ def main():
     parser.add_argument("--cdo", default="cdo")
     parser.add_argument("--cores", type=int, nargs="+", default=[1, 16])
     parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--large", action="store_true", help="also ten times the cells")
+    parser.add_argument("--large", action="store_true", help="ten times the cells in both grids")
     options = parser.parse_args()
     if options.study in ("agreement", "conservation") and not REAL_GRIDS.is_dir():
         sys.exit(f"This study needs the real grid files in {REAL_GRIDS}.")

@@ -1,6 +1,3 @@
-import subprocess
-import sys
-
 import netCDF4
 import numpy as np
 import pytest
@@ -11,6 +8,7 @@ from gridlink.regrid.export import write_map
 from gridlink.regrid.mapfile import needed, read_rows
 from gridlink.regrid.weights import weights
 from tests.grids import shapes
+from tests.harness import cli
 
 SOURCE, TARGET = shapes.with_land(shapes.rotated(8)), shapes.regular(6)
 
@@ -31,12 +29,6 @@ SCRIP_NAMES = {
 def path(tmp_path):
     write_map(tmp_path / "map.nc", "conservative", SOURCE.cells(), TARGET.cells(), 2)
     return tmp_path / "map.nc"
-
-
-def gridlink_weights(*arguments):
-    main = "from gridlink.cli.main import main; main()"
-    command = [sys.executable, "-c", main, "weights", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True)
 
 
 def test_a_part_of_a_map_reads_back_with_the_same_bits(path):
@@ -135,7 +127,7 @@ def test_grids_that_do_not_meet_give_an_empty_map(tmp_path):
 
 def test_the_command_writes_an_esmf_map_and_reports_uncovered_cells(tmp_path):
     files = shapes.save(SOURCE, tmp_path / "a.nc"), shapes.save(TARGET, tmp_path / "b.nc")
-    done = gridlink_weights(*files, "-o", tmp_path / "map.nc")
+    done = cli("weights", *files, "-o", tmp_path / "map.nc")
     assert done.returncode == 0, done.stderr
     with netCDF4.Dataset(tmp_path / "map.nc") as file:
         row, col, weight = file["row"][:] - 1, file["col"][:] - 1, file["S"][:]
@@ -147,7 +139,7 @@ def test_the_command_writes_an_esmf_map_and_reports_uncovered_cells(tmp_path):
     assert uncovered and f"target cells: {uncovered} uncovered" in done.stdout
     assert "conservation error" in done.stdout
 
-    done = gridlink_weights(*files, "-o", tmp_path / "map.nc", "--src", "mask=false")
+    done = cli("weights", *files, "-o", tmp_path / "map.nc", "--src", "mask=false")
     assert "target cells: 0 uncovered" in done.stdout
     assert sorted(p.name for p in tmp_path.iterdir()) == ["a.nc", "b.nc", "map.nc"]
 
@@ -156,5 +148,5 @@ def test_the_command_writes_an_esmf_map_and_reports_uncovered_cells(tmp_path):
 def test_the_command_refuses_a_bad_output(tmp_path, output, cause):
     grid = shapes.save(TARGET, tmp_path / "a.nc")
     before = grid.read_bytes()
-    done = gridlink_weights(grid, grid, "-o", tmp_path / output)
+    done = cli("weights", grid, grid, "-o", tmp_path / output)
     assert done.returncode and cause in done.stderr and grid.read_bytes() == before

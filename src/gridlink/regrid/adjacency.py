@@ -28,7 +28,7 @@ class Vertices:
     def rings(self, count: int) -> Ints:
         """The cells' places, (vertices, count), at each vertex where that many meet."""
         first = self._starts[:-1][self.counts == count]
-        return self._members.take(first[:, None] + np.arange(count))
+        return np.asarray(self._members[first[:, None] + np.arange(count)])
 
     def neighbours(self, chosen: Ints) -> tuple[Ints, Ints]:
         """Ascending pairs of a place in `chosen` and the place of a cell that touches it."""
