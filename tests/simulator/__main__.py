@@ -1,0 +1,58 @@
+"""Runs many seeds: `python -m tests.simulator --seeds 1000 --jobs 8`."""
+
+import argparse
+import gc
+import logging
+import sys
+import time
+import traceback
+from collections import Counter
+from multiprocessing import Pool
+
+from tests.simulator.clock import Breach
+from tests.simulator.nemesis import simulate
+
+
+def outcome(seed):
+    """The seed, what went wrong if anything did, and counts of what happened."""
+    try:
+        world = simulate(seed)
+    except Breach as breach:
+        return seed, str(breach), Counter()
+    except Exception as error:
+        place = traceback.extract_tb(error.__traceback__)[-1]
+        return seed, f"exception: {error!r} at {place.filename}:{place.lineno}", Counter()
+    counts = Counter(world.faults)
+    counts["seeds past the promise"] = world.beyond
+    counts["simulated seconds"] = round(world.clock.now)
+    return seed, "", counts
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
+    parser.add_argument("--seeds", type=int, default=1, help="how many")
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--trace", action="store_true", help="print all of the first seed")
+    options = parser.parse_args()
+    if options.trace:
+        logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="LOG %(message)s")
+        simulate(options.first, print)
+        return 0
+    logging.disable()
+    gc.freeze()
+    began, failed, totals = time.monotonic(), 0, Counter()
+    with Pool(options.jobs) as pool:
+        seeds = range(options.first, options.first + options.seeds)
+        for seed, breach, counts in pool.imap_unordered(outcome, seeds):
+            totals += counts
+            if breach:
+                failed += 1
+                print(f"seed {seed}: {breach[:400]}", flush=True)
+    print(", ".join(f"{name}: {count}" for name, count in totals.most_common()))
+    print(f"{failed} of {options.seeds} seeds failed, in {time.monotonic() - began:.0f} s")
+    return int(failed > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

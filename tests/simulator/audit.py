@@ -1,0 +1,53 @@
+"""The few checks that look inside the brokers: that copies exist, and that storage is bounded."""
+
+from gridlink.broker.ledger import freeze
+from gridlink.broker.storage import Unreadable
+from tests.simulator.clock import Breach
+from tests.simulator.scenario import OUTPUT
+
+
+def copies(lives, component, rank, time):
+    return sum(
+        any(
+            (member := ledger.member(component, rank)) and member.streams[OUTPUT].next > time
+            for ledger in _ledgers(broker)
+        )
+        for broker in lives
+    )
+
+
+def readable(broker, shard):
+    replica = broker.node.replicas.get(shard)
+    try:
+        for blob in freeze(replica.ledger)[1] if replica and replica.ledger else ():
+            replica.storage.reader(blob)()
+    except Unreadable:
+        return False
+    return True
+
+
+def check_retention(world):
+    """No holder keeps more than `max_behind` and an overdue checkpoint explain."""
+    for broker in world.brokers.values():
+        for ledger in _ledgers(broker):
+            for _, rank, member in ledger.everyone():
+                for key, feed in member.streams[OUTPUT].feeds.items() if member.streams else ():
+                    coupling = ledger.couplings[key]
+                    spec = coupling.input
+                    most = spec.max_behind + 2 + 4 * coupling.checkpoint_every // spec.every
+                    if coupling.consumer != "guest" and len(feed.reads) > most:
+                        text = f"{broker} keeps {sorted(feed.reads)} of {key} for rank {rank}"
+                        raise Breach("unbounded", text)
+
+
+def check_storage(world):
+    """A disk has no more files than its shards' blobs can fill."""
+    for broker in world.brokers.values():
+        for shard, files in broker.disk.files().items() if broker.alive else ():
+            stored = broker.node.replicas[shard].storage.load()
+            if len(files) > (len(freeze(stored)[1]) if stored else 0) + 8:
+                raise Breach("unbounded", f"{broker} has {len(files)} files of {shard}")
+
+
+def _ledgers(broker):
+    return [replica.ledger for replica in broker.node.replicas.values() if replica.ledger]

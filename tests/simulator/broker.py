@@ -1,0 +1,105 @@
+"""One life of a broker: the production `Node`, in a simulated `Env`."""
+
+from functools import partial
+
+from gridlink.broker.node import Node
+from gridlink.broker.storage import Unreadable
+from gridlink.cluster.store import StoreUnavailable
+from gridlink.errors import GridlinkError
+from gridlink.wire.folder import Card, local_address
+from gridlink.wire.segment import Segment
+from gridlink.wire.sockets import SILENCE
+from tests.simulator.clock import Process
+
+_SECONDS = {"compute": 0.004, "plan": 0.03, "disk": 0.02, "store": 0.01}
+_EXPECTED = (OSError, StoreUnavailable, Unreadable, GridlinkError)
+"""Any other exception of a job is a bug, though a real broker would only log it."""
+
+
+class Broker(Process):
+    def __init__(self, world, name, machine, disk, store):
+        super().__init__(world.clock, name, machine)
+        self._world, self._random, self._store = world, world.random, store
+        self.disk = disk
+        self.leaving = False
+        self._writes = {}
+        life = self._random.getrandbits(62)
+        port = name if world.scenario.fixed_ports else self.pid
+        self.card = Card(
+            name=name, life=life, address=f"{machine}:{port}", machine=machine, host=machine
+        )
+        for address in (self.card.address, local_address(life)):
+            world.network.listeners[address] = self, "", partial(Peer, self)
+        self.node = Node(self, world.scenario.run, self.card, disk, store)
+        world.folder.post(self.card)
+
+    def work(self, pool, job, done, failed):
+        def run():
+            self._writes.pop(job, None)
+            try:
+                outcome = partial(done, job())
+            except _EXPECTED as error:
+                outcome = partial(failed, error.with_traceback(None))
+            timeout = pool == "store" and not self._store.reachable()
+            self.later(self._random.uniform(0, 3) if timeout else self._takes(pool), outcome)
+
+        if pool == "disk":
+            self._writes[job] = None
+        self.later(self._takes(pool), run)
+
+    def redeliver(self, peer, message, body):
+        self.node.receive(peer, message, body)
+
+    def dial(self, address):
+        return Peer(self, self._world.network.dial(self, address))
+
+    def seeds(self):
+        return self._world.folder.seeds(self._world.folder.manifest())
+
+    def exit(self):
+        self.kill(abruptly=False)
+
+    def kill(self, abruptly=True):
+        """The writes that were under way are cut short."""
+        super().kill(abruptly)
+        self._world.network.listeners.pop(local_address(self.card.life), None)
+        writes, self._writes, self.disk.tearing = self._writes, {}, True
+        for job in writes:
+            try:
+                job()
+            except _EXPECTED:
+                continue
+        self.disk.tearing = False
+
+    def _takes(self, pool):
+        slowness = self.disk.slowness if pool == "disk" else 1
+        return _SECONDS[pool] * slowness * self._random.random() ** 2
+
+
+class Peer:
+    def __init__(self, broker, end, memory=None):
+        self._broker, self._end = broker, end
+        self.closed = False
+        self.segment = None if memory is None else Segment(memory)
+        self.silent_for = 0.0
+        end.arrived = partial(broker.later, 0, self._read)
+
+    def send(self, message, body=None):
+        if not self.closed:
+            self._end.send(message, body)
+
+    def close(self):
+        if not self.closed:
+            self.closed, self.segment = True, None
+            self._end.hang_up(abruptly=True)
+            self._broker.later(0, partial(self._broker.node.closed, self))
+
+    def _read(self):
+        if self.closed or not self._end.inbox:
+            return
+        message, body = self._end.read()
+        if message is None:
+            self.silent_for = SILENCE if self._end.timed_out else 0.0
+            self.close()
+        else:
+            self._broker.node.receive(self, message, body)

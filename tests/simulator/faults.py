@@ -1,0 +1,230 @@
+"""Every fault, as a function of the world. Those that take `seconds` heal by themselves."""
+
+from contextlib import suppress
+from functools import partial
+from itertools import product
+from math import inf
+
+from greenlet import getcurrent
+
+from gridlink import errors
+from gridlink.client import control
+from tests.simulator.clock import Breach, sleep, until
+from tests.simulator.world import STORE
+
+
+def _lasting(world, text, seconds, *undo):
+    over = world.trouble(f"{text} for {seconds:.2f} s")
+    for action in (*undo, over):
+        world.clock.later(seconds, action)
+
+
+def _machines(world):
+    return list(dict.fromkeys(map(world.machine, world.brokers)))
+
+
+def _lose(world, name):
+    """Past the promise, only explicit errors and right values are demanded."""
+    if not world.can_lose(name):
+        world.beyond = True
+        world.referee.amnesia.add(_generation(world))
+
+
+def _spoil(world, name, state):
+    world.disks[name].become(state)
+    world.rotted |= state == "corrupt"
+
+
+def crash_broker(world, name, seconds, disk="good"):
+    _lose(world, name)
+    world.brokers[name].kill()
+    _spoil(world, name, disk)
+    _lasting(world, f"crash {name}, {disk} disk", seconds, partial(world.start_broker, name))
+
+
+def terminate_broker(world, name, seconds):
+    _lose(world, name)
+    broker = world.brokers[name]
+    broker.leaving = True
+    broker.later(0, broker.node.terminate)
+    _lasting(world, f"terminate {name}", seconds, broker.kill, partial(world.start_broker, name))
+
+
+def crash_machine(world, name, seconds, disk="good"):
+    """It goes silent, with its ranks."""
+    machine = world.machine(name)
+    partition(world, [machine], [m for m in _machines(world) if m != machine], seconds)
+    crash_broker(world, name, seconds, disk)
+    world.disks[name].lose_power()
+    for key, rank in world.ranks.items():
+        if rank.machine == machine and rank.alive:
+            crash_rank(world, key, seconds)
+
+
+def rot(world, name):
+    _lose(world, name)
+    _spoil(world, name, "corrupt")
+    _lasting(world, f"rot {name}", 0)
+
+
+def pause(world, process, seconds):
+    process.pause()
+    _lasting(world, f"pause {process}", seconds, process.resume)
+
+
+def partition(world, ones, others, seconds, one_way=False):
+    pairs = list(product(ones, others)) + ([] if one_way else list(product(others, ones)))
+    world.network.cut(pairs)
+    text = f"{'one-way' if one_way else 'partition'} {ones} {others}"
+    _lasting(world, text, seconds, partial(world.network.mend, pairs))
+
+
+def store_outage(world, seconds):
+    pairs = [(machine, STORE) for machine in _machines(world)]
+    world.network.cut(pairs)
+    _lasting(world, "outage of the store", seconds, partial(world.network.mend, pairs))
+
+
+def reset(world, end):
+    end.reset()
+    _lasting(world, f"reset {end.process} > {end.other.process}", 0)
+
+
+def delay(world, end, seconds):
+    """One direction of one connection stands still, as after repeated losses."""
+    end.held = True
+    _lasting(world, f"delay {end.process} > {end.other.process}", seconds, end.release)
+
+
+def suspect(world, name):
+    """The coordinator takes a live broker for silent, until it next hears from it."""
+    for broker in world.brokers.values():
+        coordinator = broker.node.candidate and broker.node.candidate.coordinator
+        if broker.running and coordinator and (found := coordinator._brokers.by_name.get(name)):
+            found.silent = coordinator._brokers.changed = True
+            broker.later(0, coordinator._review)
+    _lasting(world, f"suspicion of {name}", 0)
+
+
+def fill_disk(world, name, seconds):
+    disk = world.disks[name]
+    disk.full = True
+    _lasting(world, f"full disk {name}", seconds, partial(setattr, disk, "full", False))
+
+
+def slow_disk(world, name, seconds):
+    disk = world.disks[name]
+    disk.slowness = 60
+    _lasting(world, f"slow disk {name}", seconds, partial(setattr, disk, "slowness", 1))
+
+
+def crash_rank(world, key, seconds, differs=False):
+    rank = world.ranks[key]
+    rank.kill()
+    _lasting(world, f"kill {rank}", seconds, partial(_replace, world, rank, differs))
+
+
+def roll_back(world, component, seconds, differs=False):
+    for key in world.ranks:
+        if key[0] == component:
+            crash_rank(world, key, seconds * world.random.random(), differs)
+
+
+def zombie(world, key, seconds, differs=False):
+    """A rank is taken for dead and replaced, and then wakes."""
+    rank = world.ranks[key]
+    rank.pause()
+    _replace(world, rank, differs)
+    _lasting(world, f"zombie {rank}", seconds, rank.resume)
+
+
+def _replace(world, rank, differs):
+    if world.ranks[rank.key] is rank:
+        world.start_rank(rank.key, differs)
+
+
+def add_broker(world):
+    world.names.append(name := f"b{len(world.brokers)}")
+    world.start_broker(name)
+    _lasting(world, f"add {name}", 0)
+
+
+def drain(world, name):
+    """It takes as long as the command does. The broker is started again afterwards."""
+    over = world.trouble(f"drain {name}")
+    with suppress(errors.Timeout, errors.ConfigError):
+        control.drain(world.folder, name, timeout=10)
+        until(lambda: not world.brokers[name].alive, 1)
+    world.start_broker(name)
+    over()
+
+
+def power_cut(world, seconds, spare_ranks=False, bad_disk=None):
+    """Every broker dies at once. `bad_disk` is a broker and what becomes of its disk."""
+    over = world.trouble(f"power cut, spare_ranks={spare_ranks}, bad_disk={bad_disk}")
+    _end_generation(world, spare_ranks)
+    if bad_disk:
+        _spoil(world, *bad_disk)
+    _next_job(world, seconds, spare_ranks)
+    over()
+
+
+def down_and_up(world, seconds):
+    over = world.trouble("down and up")
+    world.fenced = inf
+    try:
+        control.stop(world.folder, timeout=30)
+    except (errors.Timeout, errors.NotSaved) as error:
+        if len(world.faults) == 1:
+            raise Breach("error", f"down failed with nothing wrong: {error}") from error
+        _end_generation(world, spare_ranks=False)
+    else:
+        world.note("stopped")
+        world.folder.stopped = True
+        until(lambda: not any(broker.alive for broker in world.brokers.values()), 1)
+        for process in (*world.brokers.values(), *world.ranks.values()):
+            process.kill()
+    world.fenced = _generation(world)
+    _next_job(world, seconds, spare_ranks=False)
+    over()
+
+
+def _generation(world):
+    return world.records("run").run.generation
+
+
+def _end_generation(world, spare_ranks):
+    world.referee.amnesia.add(generation := _generation(world))
+    if not world.scenario.durable:
+        world.fenced = generation
+    for name, broker in world.brokers.items():
+        broker.kill()
+        world.disks[name].lose_power()
+    for rank in () if spare_ranks else world.ranks.values():
+        rank.kill()
+
+
+def _next_job(world, seconds, spare_ranks):
+    sleep(seconds)
+    world.folder.stopped = False
+    for name in world.random.sample(world.names, len(world.names)):
+        world.start_broker(name)
+        sleep(world.random.choice([0, 0, 0.1, 1]))
+    for key, rank in world.ranks.items():
+        if not rank.alive:
+            world.start_rank(key, world.scenario.differing and world.random.random() < 0.3)
+
+
+def on_message(world, wanted, seconds=5.0):
+    """Wait until a wanted message is sent. Returns its sending end, or None."""
+    found, thread = [], getcurrent()
+
+    def tap(end, message):
+        if not found and wanted(end, message):
+            found.append(end)
+            thread.wake()
+
+    world.network.taps.append(tap)
+    until(lambda: found, seconds, seconds)
+    world.network.taps.remove(tap)
+    return found[0] if found else None

@@ -1,0 +1,114 @@
+"""A broker's disk, the metadata store and the run folder, in memory."""
+
+import errno
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+
+from gridlink.cluster.store import MAX_WRITES, StoreUnavailable
+from gridlink.wire.folder import RunFolder
+
+
+class Disk:
+    def __init__(self, random):
+        self._random = random
+        self.content = {}
+        self.earlier = {}
+        """The content at some time in the past."""
+        self.full = self.tearing = False
+        self.slowness = 1
+        self.room = 1 << 40
+        self._removed = {}
+
+    def files(self):
+        found = {}
+        for (shard, number), content in self.content.items():
+            found.setdefault(shard, {})[number] = len(content)
+        return found
+
+    def write(self, shard, number, chunks):
+        if self.full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        content = b"".join(map(bytes, chunks))
+        if self.tearing:
+            content = content[: self._random.randint(0, len(content))]
+        else:
+            self._removed = {}
+        if self._random.random() < 0.1:
+            self.earlier = dict(self.content)
+        self.content[shard, number] = content
+
+    def read(self, shard, number, offset, size):
+        if (shard, number) not in self.content:
+            raise FileNotFoundError(errno.ENOENT, "No such file")
+        return np.frombuffer(self.content[shard, number][offset : offset + size], np.uint8)
+
+    def remove(self, shard, numbers):
+        for name in ((shard, number) for number in numbers):
+            if name in self.content:
+                self._removed[name] = self.content.pop(name)
+
+    def free(self):
+        return 0 if self.full else self.room
+
+    def lose_power(self):
+        """A removal is durable only once a later write has synced the folder."""
+        self.content, self._removed = self._removed | self.content, {}
+
+    def become(self, state):
+        if state == "corrupt":
+            for name, content in self.content.items():
+                if content and self._random.random() < 0.6:
+                    damaged = bytearray(content)
+                    damaged[int(len(content) * self._random.random() ** 3)] ^= 0x10
+                    self.content[name] = bytes(damaged)
+        elif state != "good":
+            self.content, self._removed = dict(self.earlier) if state == "old" else {}, {}
+
+
+class Store:
+    """One seed's way to the keys that all seeds share."""
+
+    def __init__(self, keys, random, reachable):
+        self._keys, self._random, self.reachable = keys, random, reachable
+
+    def get(self, key):
+        return self.read_all().get(key)
+
+    def read_all(self):
+        if not self.reachable():
+            raise StoreUnavailable("no answer")
+        return dict(self._keys)
+
+    def swap(self, guard, expected, writes):
+        assert len(writes) <= MAX_WRITES
+        reachable, holds = self.reachable(), self._keys.get(guard) == expected
+        if holds and (reachable or self._random.random() < 0.1):
+            self._keys.update(writes)
+        if not reachable:
+            raise StoreUnavailable("no answer")
+        return holds
+
+
+class Folder(RunFolder):
+    def __init__(self, manifest):
+        self.path = Path("/simulated")
+        self.stopped = False
+        self.stopped_file = SimpleNamespace(exists=lambda: self.stopped)
+        self._manifest, self._cards = manifest, {}
+
+    def manifest(self):
+        return self._manifest
+
+    def token(self):
+        return ""
+
+    def post(self, card):
+        self._cards[card.name] = card
+
+    def card(self, broker):
+        return self._cards.get(broker)
+
+    def cards(self):
+        return list(self._cards.values())

@@ -1,0 +1,190 @@
+"""The sockets, threads and clock under the production client."""
+
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import numpy as np
+from greenlet import getcurrent
+
+from gridlink.client import control, environment, joining, keeper
+from gridlink.client.port import Line
+from tests.simulator.clock import Thread, sleep
+
+
+class Channel:
+    """What a production `Line` runs on. It is its own socket."""
+
+    expect = None
+
+    def __init__(self, end, window):
+        self.end, self._window = end, window
+        self.sock = self
+        self.unsent = []
+
+    @property
+    def writable(self):
+        return self.end.unread < self._window or not self.end.open
+
+    def getsockname(self):
+        return self.end.machine, 0
+
+    def queue(self, message, body=None):
+        self.unsent.append((message, body))
+
+    def flush(self):
+        while self.unsent and self.writable:
+            self.end.send(*self.unsent.pop(0))
+        return not self.unsent
+
+    def receive(self):
+        message, body = self.end.read()
+        if message is None:
+            raise ConnectionResetError
+        return [(message, body)]
+
+    def close(self):
+        self.end.hang_up()
+
+
+class Port:
+    def __init__(self, network, window):
+        """`window` is how many unread messages a connection takes before it pushes back."""
+        self._network, self._window = network, window
+        self._process = getcurrent().process
+        self.now = self._process.now
+        self.backlogs = set()
+        self._lines = {}
+        self._sleepers = []
+
+    def fileno(self):
+        return self
+
+    def dial(self, address, handler, callee="", share=0):
+        memory = np.zeros(share, np.uint8) if share else None
+        end = self._network.dial(self._process, address, callee, memory)
+        return self._add(handler, end, memory) if end else Line(self, None, handler)
+
+    def listen(self, host, name, handler):
+        address = f"{self._process.machine}:{self._process.pid}"
+        self._network.listeners[address] = self._process, name, partial(self._add, handler)
+        return address
+
+    def wait(self, timeout):
+        if timeout > 0:
+            self.poll(timeout)
+        ready = self._ready()
+        for channel, line in ready:
+            if line.backlog:
+                line.flush()
+            while channel.end.inbox and not line.closed:
+                line.read()
+        return bool(ready)
+
+    def poll(self, timeout):
+        if not self._ready():
+            self._sleepers.append(thread := getcurrent())
+            thread.wait(timeout)
+            self._sleepers.remove(thread)
+
+    def watch(self, channel, writable):
+        (self.backlogs.add if writable else self.backlogs.discard)(channel)
+
+    def forget(self, channel):
+        self.backlogs.discard(channel)
+        del self._lines[channel]
+
+    def close(self):
+        for line in list(self._lines.values()):
+            line.close()
+
+    def _ready(self):
+        return [
+            (channel, line)
+            for channel, line in self._lines.items()
+            if channel.end.inbox or (line.backlog and channel.writable)
+        ]
+
+    def _add(self, handler, end, memory):
+        channel = Channel(end, self._window)
+        line = self._lines[channel] = Line(self, channel, handler)
+        line.memory = memory
+        end.arrived, end.drained = self._wake, lambda: line.backlog and self._wake()
+        return line
+
+    def _wake(self):
+        for thread in self._sleepers:
+            thread.wake()
+
+
+class _Lock:
+    """Only the model's thread ever waits while it holds the lock."""
+
+    depth = 0
+
+    def acquire(self, blocking=True):
+        if self.depth and not blocking:
+            return False
+        self.depth += 1
+        return True
+
+    def release(self, *_):
+        self.depth -= 1
+
+    __enter__, __exit__ = acquire, release
+
+
+class _Event:
+    _set, _waiter = False, None
+
+    def set(self):
+        self._set = True
+        if self._waiter:
+            self._waiter.wake()
+
+    def clear(self):
+        self._set = False
+
+    def wait(self, timeout):
+        if not self._set:
+            self._waiter = getcurrent()
+            self._waiter.wait(timeout)
+            self._waiter = None
+        return self._set
+
+
+class _Poll:
+    def register(self, port, _):
+        self._port = port
+
+    def poll(self, milliseconds):
+        self._port.poll(milliseconds / 1000)
+
+
+def _thread(target, **_):
+    return SimpleNamespace(start=lambda: Thread(getcurrent().process, target))
+
+
+@contextmanager
+def simulated_system(network):
+    """Swap the operating system out from under the client's modules."""
+    os = SimpleNamespace(getpid=lambda: getcurrent().process.pid, environ={})
+    socket = SimpleNamespace(gethostname=lambda: getcurrent().process.machine)
+    swaps = {
+        joining: {"os": os, "socket": socket},
+        environment: {"os": os, "socket": socket},
+        keeper: {
+            "threading": SimpleNamespace(Thread=_thread, RLock=_Lock, Event=_Event),
+            "select": SimpleNamespace(poll=_Poll, POLLIN=1),
+        },
+        control: {
+            "time": SimpleNamespace(monotonic=lambda: network.clock.now, sleep=sleep),
+            "Port": lambda token: Port(network, window=1000),
+            "write_whole": lambda path, content: None,
+        },
+    }
+    with ExitStack() as stack:
+        for module, names in swaps.items():
+            stack.enter_context(patch.multiple(module, **names))
+        yield

@@ -1,0 +1,128 @@
+"""One life of a rank: a model that uses the production client, and tells the referee all."""
+
+from gridlink import errors
+from gridlink.client.environment import Directory
+from gridlink.client.joining import enter
+from tests.simulator.clock import Breach, Process, Thread, sleep
+from tests.simulator.port import Port
+from tests.simulator.scenario import FIELD, INPUT, OUTPUT, cells, grid
+
+
+class Rank(Process):
+    def __init__(self, world, key, variant):
+        """Lives of one variant put the same values."""
+        self._home = world.scenario.homes[key]
+        super().__init__(world.clock, f"{key[0]}.{key[1]}", world.machine(self._home))
+        self._world, self._random, self._referee = world, world.random, world.referee
+        self.key, self._variant = key, variant
+        self._spec = self._referee.specs[key[0]]
+        self.link = self.error = None
+        self.superseded = self.finished = False
+        self.generation = 0
+        Thread(self, self._live)
+
+    def _live(self):
+        try:
+            self.link = self._call(self._join)
+            with self.link:
+                self._step_through(*self._restart_times())
+                self._referee.closes(self.key)
+                self._world.await_close(self)
+            self.finished = True
+        except errors.GridlinkError as error:
+            self._judge(error)
+            self.error = type(error)
+        self.kill(abruptly=False)
+
+    def _join(self):
+        world, (name, number) = self._world, self.key
+        port = Port(world.network, world.scenario.window)
+        directory = Directory(world.folder, world.folder.manifest(), self._home)
+        mine, before = cells(name, self._spec.ranks, number), self._referee.checkpoints[name]
+        link = enter(
+            port, directory, name, self._spec, number, grid(name), mine, None, name == "guest"
+        )
+        self.generation = link._session.generation
+        self._referee.joined(self.key, self.generation, link.restart_time, before)
+        return link
+
+    def _restart_times(self):
+        """Its first put and its first get: any that the interface allows."""
+        link, referee, key = self.link, self._referee, self.key
+        put_from = get_from = self._world.scenario.steps
+        if self._spec.outputs:
+            unsaved = link.next_time(OUTPUT)
+            referee.resumes_puts(key, unsaved)
+            put_from = max(0, unsaved - self._random.choice([0, 1, 3]))
+        if self._spec.checkpoint_every:
+            return link.restart_time, link.restart_time
+        if self._spec.inputs:
+            get_from = self._call(link.next_time, INPUT)
+            if key[0] != "guest":
+                referee.resumes_gets(key, get_from)
+                if self._random.random() < 0.5 and self._world.keeps_last_read(self):
+                    get_from = min(get_from, referee.asked[key])
+        return put_from, get_from
+
+    def _step_through(self, put_from, get_from):
+        link, scenario, every = self.link, self._world.scenario, self._spec.checkpoint_every
+        start = min(put_from, get_from)
+        for time in range(start, scenario.steps):
+            if every and time % every == 0 and time > start:
+                self._referee.offers_checkpoint(self.key, time)
+                self._call(link.checkpoint, time)
+                if not self.superseded:
+                    self._referee.checkpointed(self.key, time)
+            if self._spec.outputs and time >= put_from:
+                self._put(time)
+            if self._spec.inputs and time >= get_from and link.due(INPUT, time):
+                self._get(time)
+            sleep(self._random.uniform(0, 2 * scenario.pace) if self._spec.outputs else 0)
+        if self.key[0] == "archive":
+            self._read_past_the_end(max(get_from, scenario.steps))
+
+    def _put(self, time):
+        piece = *self.key, time
+        values = self._referee.offers(piece, self._variant)
+        try:
+            self._call(self.link.put, OUTPUT, time, {FIELD: values})
+            same = True
+        except errors.ReplayMismatch:
+            same = False
+        self._referee.acknowledged(piece, self._variant, same, self.generation)
+        self._world.happened(self, "put", time)
+
+    def _get(self, time):
+        referee = self._referee
+        referee.asked[self.key] = max(referee.asked[self.key], time)
+        frame = self._call(self.link.get, INPUT, time)
+        referee.got(self.key, time, frame, self.generation)
+        self._world.happened(self, "get", time)
+
+    def _read_past_the_end(self, time):
+        coupling = self.link.couplings[INPUT]
+        time = max(coupling.round_up(time), coupling.first)
+        try:
+            while True:
+                self._get(time)
+                time += coupling.input.every
+        except errors.EndOfStream:
+            self._referee.ended(self.key)
+            if coupling.window(time)[1] < self._world.scenario.steps:
+                raise
+
+    def _call(self, function, *arguments):
+        """A call that timed out changed nothing, so it is tried again."""
+        while True:
+            try:
+                return function(*arguments)
+            except (errors.PeerLost, errors.NotSaved) as error:
+                if self.superseded or self._world.beyond:
+                    raise
+                self._judge(error)
+                self._world.happened(self, type(error).__name__, str(error))
+                sleep(0.5)
+
+    def _judge(self, error):
+        if not self._world.entitled(self, error):
+            raise Breach("error", f"{type(error).__name__}: {error}") from error

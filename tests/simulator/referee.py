@@ -1,0 +1,166 @@
+"""Checks each call's result against the promises, knowing only what the ranks gave and got."""
+
+from collections import defaultdict
+from itertools import product
+
+import numpy as np
+
+from gridlink.config.coupling import couplings
+from tests.simulator.clock import Breach
+from tests.simulator.scenario import FIELD, INPUT, cells, weights
+
+
+class Referee:
+    """A rank is (component, number), and a piece (component, number, time)."""
+
+    def __init__(self, scenario, copies):
+        """`copies` counts the broker lives that have, or had, a piece."""
+        self._durable, self._copies = scenario.durable, copies
+        self.specs = dict(scenario.run.components)
+        if scenario.guest:
+            self.specs["guest"] = scenario.guest
+        self.couplings = {c.consumer: c for c in couplings(self.specs).values()}
+        self._values = np.random.default_rng(0)
+        self._offered = defaultdict(dict)
+        """Each piece's values, by variant."""
+        self._stands = {}
+        self._bits = {}
+        self.saved = defaultdict(int)
+        """Each rank's first put that has not been acknowledged."""
+        self.made = defaultdict(set)
+        self.asked = defaultdict(int)
+        self.checkpoints = defaultdict(int)
+        self._marks = defaultdict(set)
+        self._offered_checkpoints = defaultdict(int)
+        self._closing = set()
+        self.amnesia = set()
+        """The generations in which all brokers may have died, until a later one begins."""
+        self._fence = 0
+
+    def starts(self, rank):
+        self._marks[rank].clear()
+
+    def joined(self, rank, generation, restart_time, before):
+        """`before` is the component's complete checkpoint when the join began."""
+        if any(ended < generation for ended in self.amnesia):
+            self._forget(generation)
+        most = min(self._offered_checkpoints[other] for other in self._ranks(rank[0]))
+        if not before <= restart_time <= most:
+            raise Breach("checkpoint", f"{rank} restarts at {restart_time}, not {before}..{most}")
+
+    def resumes_puts(self, rank, unsaved):
+        if unsaved < self.saved[rank]:
+            raise Breach("lost", f"{rank} was acknowledged to {self.saved[rank]}, not {unsaved}")
+
+    def resumes_gets(self, rank, time):
+        coupling = self.couplings[rank[0]]
+        if skipped := set(range(coupling.first, time, coupling.input.every)) - self.made[rank]:
+            raise Breach("skipped", f"{rank} is to go on at {time}, without {sorted(skipped)}")
+
+    def offers(self, piece, variant):
+        offered = self._offered[piece]
+        if variant not in offered:
+            offered[variant] = self._values.uniform(1, 2, len(self._cells(piece[:2])))
+        return offered[variant]
+
+    def acknowledged(self, piece, variant, same, generation):
+        rank, time = piece[:2], piece[2]
+        if generation < self._fence:
+            return
+        self._require_saved(piece)
+        if same:
+            self._settle(piece, variant)
+        elif self._stands.get(piece) == variant or len(self._offered[piece]) == 1:
+            raise Breach("mismatch", f"{piece} was replayed exactly, and is said to differ")
+        self.saved[rank] = max(self.saved[rank], time + 1)
+        for name, coupling in self.couplings.items():
+            if coupling.producer == rank[0] and name != "guest":
+                self._require_credit(coupling, rank, time)
+
+    def got(self, rank, time, frame, generation):
+        coupling, values = self.couplings[rank[0]], frame[FIELD]
+        last = time - coupling.input.lag
+        first = last - coupling.input.every + 1 if coupling.input.reduce == "mean" else last
+        whole = not np.ma.is_masked(values) and abs(frame.fraction(FIELD) - 1).max() < 1e-9
+        if tuple(frame.window) != (first, last) or not whole:
+            raise Breach("wrong", f"{rank} at {time} got {values} of {frame.window}")
+        self.made[rank].add(time)
+        if generation < self._fence:
+            return
+        shares = {
+            (*producer, step): share / (last - first + 1)
+            for producer, share in self._needs(rank).items()
+            for step in range(first, last + 1)
+        }
+        for variants in product(*map(self._candidates, shares)):
+            parts = zip(shares.items(), variants, strict=True)
+            expected = sum(share @ self._offered[piece][v] for (piece, share), v in parts)
+            if abs(values.data - expected).max() < 1e-11:
+                break
+        else:
+            raise Breach("wrong", f"{rank} at {time} got {values}, which no saved puts give")
+        for piece, variant in zip(shares, variants, strict=True):
+            self._require_saved(piece)
+            self._settle(piece, variant)
+        if self._bits.setdefault((rank, time), values.tobytes()) != values.tobytes():
+            raise Breach("wrong", f"{rank} at {time} got other bits than before")
+
+    def offers_checkpoint(self, rank, time):
+        self._offered_checkpoints[rank] = max(self._offered_checkpoints[rank], time)
+
+    def checkpointed(self, rank, time):
+        self._marks[rank].add(time)
+        if all(time in self._marks[other] for other in self._ranks(rank[0])):
+            self.checkpoints[rank[0]] = max(self.checkpoints[rank[0]], time)
+
+    def closes(self, rank):
+        self._closing.add(rank)
+
+    def all_closing(self, ranks):
+        return self._closing.issuperset(ranks)
+
+    def ended(self, rank):
+        if self._closing.isdisjoint(self._needs(rank)):
+            raise Breach("error", f"{rank} was told EndOfStream, but no producer of its has closed")
+
+    def _forget(self, generation):
+        """What came after a checkpoint, and was only in memory, may be put again and differ."""
+        self.amnesia = {ended for ended in self.amnesia if ended >= generation}
+        if self._durable:
+            return
+        self._fence, self._bits = generation, {}
+        self._stands = {p: v for p, v in self._stands.items() if p[2] < self.checkpoints[p[0]]}
+        for rank, time in self.saved.items():
+            self.saved[rank] = min(time, self.checkpoints[rank[0]])
+
+    def _candidates(self, piece):
+        return [self._stands[piece]] if piece in self._stands else list(self._offered[piece])
+
+    def _settle(self, piece, variant):
+        if self._stands.setdefault(piece, variant) != variant:
+            raise Breach("replaced", f"the first saved bytes of {piece} did not stand")
+
+    def _require_saved(self, piece):
+        if self._copies(*piece) < 2:
+            raise Breach("unsaved", f"{piece} is acknowledged or seen, but not on two brokers")
+
+    def _require_credit(self, coupling, producer, time):
+        spec = coupling.input
+        for rank in self._ranks(coupling.consumer):
+            if producer in self._needs(rank) and rank not in self._closing:
+                reads = range(coupling.first, time + spec.lag + 1, spec.every)
+                if len(set(reads) - self.made[rank]) > spec.max_behind:
+                    raise Breach("behind", f"{producer} put {time}, too far ahead of {rank}")
+
+    def _needs(self, rank):
+        """For each producer rank that it needs, the weights of that rank's cells."""
+        producer = self.specs[rank[0]].inputs[INPUT].producer
+        rows = weights(producer, rank[0])[self._cells(rank)]
+        shares = {other: rows[:, self._cells(other)] for other in self._ranks(producer)}
+        return {other: share for other, share in shares.items() if share.any()}
+
+    def _ranks(self, component):
+        return [(component, number) for number in range(self.specs[component].ranks)]
+
+    def _cells(self, rank):
+        return cells(rank[0], self.specs[rank[0]].ranks, rank[1])

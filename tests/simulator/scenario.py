@@ -1,0 +1,131 @@
+"""What is run: two coupled models and an archiver, on tiny grids. A time is a step's number."""
+
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+
+from gridlink.config.spec import (
+    ComponentSpec,
+    FieldSpec,
+    InputSpec,
+    OutputSpec,
+    ReadField,
+    RunSpec,
+)
+from gridlink.grids.grid import Grid
+
+COLUMNS = {"ocean": 9, "air": 6, "archive": 4, "guest": 3}
+OUTPUT, INPUT, FIELD = "out", "in", "f"
+
+
+@dataclass
+class Scenario:
+    run: RunSpec
+    homes: dict[tuple[str, int], str]
+    """The broker of each rank."""
+    brokers: int = 4
+    steps: int = 12
+    pace: float = 0.1
+    """The mean time that a rank computes in a step."""
+    one_machine: bool = False
+    fixed_ports: bool = False
+    hiccups: float = 0.0
+    window: int = 1000
+    differing: bool = False
+    """Whether a restarted rank may put other values than before."""
+    guest: ComponentSpec | None = None
+
+    @property
+    def durable(self):
+        return self.one_machine or self.run.durability == "disk"
+
+
+def component(ranks, source=None, produces=True, checkpoint_every=0, every=1, **settings):
+    outputs = {OUTPUT: OutputSpec(every=1, fields={FIELD: FieldSpec()})} if produces else {}
+    fields = {FIELD: ReadField(source=FIELD)}
+    read = source and InputSpec(
+        producer=source, output=OUTPUT, fields=fields, every=every, **settings
+    )
+    inputs = {INPUT: read} if read else {}
+    return ComponentSpec(
+        ranks=ranks, checkpoint_every=checkpoint_every, outputs=outputs, inputs=inputs
+    )
+
+
+def drawn(random):
+    choice = random.choice
+    checkpoints = choice([[0], [0, 3, 4], [4], [2, 4]])
+
+    def model(source):
+        lag = choice([0, 0, 1])
+        return component(
+            random.randint(1, 3),
+            source,
+            checkpoint_every=choice(checkpoints),
+            lag=lag,
+            max_behind=lag + choice([1, 2, 4]),
+            delivery=choice(["direct", "direct", "bundled"]),
+            **choice([{}, {}, {}, {"every": 2}, {"every": 2, "reduce": "mean"}]),
+        )
+
+    archive = component(
+        random.randint(1, 2),
+        "ocean",
+        produces=False,
+        checkpoint_every=choice([0, 0, 6]),
+        every=choice([3, 6]),
+        lag=choice([0, 1]),
+        reduce="mean",
+        max_behind=choice([1, 2]),
+    )
+    run = RunSpec(
+        components={"ocean": model(choice(["air"] * 3 + [None])), "air": model("ocean")}
+        | {"archive": archive},
+        lost=choice([60.0, 60.0, 60.0, 6.0]),
+        stalled=70.0,
+        memory=choice([1 << 30, 1 << 30, 8000, 500]),
+        durability=choice(["auto", "auto", "disk"]),
+    )
+    brokers = choice([3, 3, 4, 4, 5])
+    homes = {
+        (name, rank): f"b{random.randrange(brokers)}"
+        for name, spec in run.components.items()
+        for rank in range(spec.ranks)
+    }
+    guest = component(1, "air", produces=False, delivery=choice(["direct", "bundled"]))
+    return Scenario(
+        run,
+        homes | {("guest", 0): "b1"},
+        brokers,
+        steps=random.randint(10, 20),
+        pace=choice([0.03, 0.15, 0.3]),
+        one_machine=random.random() < 0.1,
+        fixed_ports=random.random() < 0.5,
+        hiccups=choice([0, 0.01, 0.05]),
+        window=choice([2, 1000]),
+        differing=random.random() < 0.5,
+        guest=guest if random.random() < 0.2 else None,
+    )
+
+
+@cache
+def grid(name):
+    return Grid.rectilinear(_edges(name), [-30, 30])
+
+
+@cache
+def cells(name, ranks, rank):
+    return np.array_split(np.arange(COLUMNS[name]), ranks)[rank]
+
+
+@cache
+def weights(producer, consumer):
+    """Worked out apart from the planner: on one row, each is a share of the target's width."""
+    source, target = _edges(producer), _edges(consumer)
+    overlap = np.minimum.outer(target[1:], source[1:]) - np.maximum.outer(target[:-1], source[:-1])
+    return np.maximum(overlap, 0) / np.diff(target)[:, None]
+
+
+def _edges(name):
+    return np.linspace(0, 360, COLUMNS[name] + 1)

@@ -1,0 +1,198 @@
+"""A whole run in one thread: its machines, brokers and ranks, and who restarts them."""
+
+import gc
+from random import Random
+
+from gridlink import errors
+from gridlink.cluster.view import View
+from gridlink.wire.folder import Manifest
+from gridlink.wire.sockets import SILENCE
+from tests.simulator import audit
+from tests.simulator.broker import Broker
+from tests.simulator.clock import Breach, Clock, Process, Thread, sleep, until
+from tests.simulator.media import Disk, Folder, Store
+from tests.simulator.network import Network
+from tests.simulator.port import simulated_system
+from tests.simulator.rank import Rank
+from tests.simulator.referee import Referee
+
+STORE = "store"
+"""The machine of the metadata store."""
+_RECOVERY = SILENCE + 3
+"""For how long a fault may be felt after it has ended."""
+
+
+class World:
+    def __init__(self, scenario, seed, trace=None):
+        self.scenario, self.random, self.trace = scenario, Random(seed), trace
+        self.clock = Clock()
+        self.network = Network(self.clock, self.random, scenario.hiccups)
+        self.names = [f"b{number}" for number in range(scenario.brokers)]
+        self.folder = Folder(Manifest(run=scenario.run, local=list(self.names)))
+        self.referee = Referee(scenario, lambda *piece: audit.copies(self.lives, *piece))
+        self.keys, self.disks, self.brokers, self.ranks = {}, {}, {}, {}
+        self.lives = []
+        """Of all brokers, ended or not."""
+        self.watchers = []
+        """Each is told the rank, call and time of whatever a rank has just done."""
+        self.faults = []
+        self.rotted = self.beyond = False
+        """More has failed at once than Gridlink promises to survive."""
+        self.fenced = 0
+        """Ranks of this generation, or an earlier one, may have been ended with the brokers."""
+        self._troubles = 0
+        self._trouble_began = self._trouble_ended = -1e9
+        if trace:
+            self.network.taps.append(self._show)
+
+    def play(self, script):
+        """Run the script as the operator. The collector is off, since it would free at random."""
+        gc.disable()
+        try:
+            with simulated_system(self.network):
+                operator = Process(self.clock, "operator", "login")
+                try:
+                    self.clock.run(Thread(operator, lambda: script(self)))
+                finally:
+                    self.clock.end()
+        finally:
+            gc.enable()
+        return self
+
+    def machine(self, broker):
+        return "m" if self.scenario.one_machine else f"m{broker[1:]}"
+
+    def start(self):
+        for name in self.names:
+            self.start_broker(name)
+        for name, spec in self.scenario.run.components.items():
+            for number in range(spec.ranks):
+                self.start_rank((name, number))
+
+    def start_broker(self, name):
+        if name in self.brokers and self.brokers[name].alive:
+            return
+        machine, store = self.machine(name), None
+        if name in self.folder.manifest().local[:3]:
+            store = Store(self.keys, self.random, lambda: not self.network.severed(machine, STORE))
+        disk = self.disks.setdefault(name, Disk(self.random))
+        self.brokers[name] = Broker(self, name, machine, disk, store)
+        self.lives.append(self.brokers[name])
+        self.note(f"{self.brokers[name]} starts, life {self.brokers[name].card.life}")
+
+    def start_rank(self, key, differs=False):
+        if earlier := self.ranks.get(key):
+            earlier.superseded = True
+        self.referee.starts(key)
+        self.ranks[key] = Rank(self, key, self.random.getrandbits(30) if differs else 0)
+        self.note(f"{self.ranks[key]} starts")
+
+    def finish(self, seconds=90):
+        """With every fault healed, the run has to end, and to leave two copies of each shard."""
+        if not until(self._over, seconds + self.scenario.steps * 2 * self.scenario.pace, 0.1):
+            raise Breach("hang", f"{[rank for rank in self.ranks.values() if rank.alive]} wait")
+        if self.beyond:
+            return
+        for key in self.ranks:
+            if key[0] in self.referee.couplings and key[0] != "guest":
+                self.referee.resumes_gets(key, self.scenario.steps)
+        if not until(self.whole, 20, 0.1):
+            raise Breach("unrepaired", f"{self.placements()}")
+        sleep(1)
+        audit.check_storage(self)
+
+    def _over(self):
+        """A rank that the brokers have turned away is started again, as by `gridlink run`."""
+        for key, rank in self.ranks.items():
+            if rank.error and not self.beyond and key[0] != "guest":
+                self.start_rank(key)
+        return not any(rank.alive for rank in self.ranks.values())
+
+    def records(self, prefix):
+        """What the store has under this prefix."""
+        view = View(self.scenario.run)
+        view.apply({key: value for key, value in self.keys.items() if key.startswith(prefix)})
+        return view
+
+    def placements(self):
+        return self.records("placement/").placements
+
+    def sound(self, holder, shard):
+        broker = self.brokers[holder.name]
+        alive = broker.alive and not broker.leaving and broker.card.life == holder.life
+        return alive and audit.readable(broker, shard)
+
+    def whole(self):
+        """Whether every shard is served by two live holders."""
+        return all(
+            p.active and all(self.brokers[h.name].card.life == h.life for h in p.holders)
+            for p in self.placements().values()
+        ) and all(self.brokers[h.name].alive for p in self.placements().values() for h in p.holders)
+
+    def can_lose(self, name):
+        """Whether every shard would still have a copy."""
+        return all(
+            any(holder.name != name and self.sound(holder, placement.shard) for holder in pair)
+            for placement in self.placements().values()
+            for pair in (placement.complete, placement.holders)
+            if pair
+        )
+
+    def trouble(self, text):
+        """Note that a fault begins. Returns the function that notes its end."""
+        self.note(f"FAULT {text}")
+        self.faults.append(text.split()[0])
+        if not self._troubled():
+            self._trouble_began = self.clock.now
+        self._troubles += 1
+
+        def over():
+            self.note(f"HEALED {text}")
+            self._troubles -= 1
+            self._trouble_ended = self.clock.now
+
+        return over
+
+    def _troubled(self):
+        return self._troubles or self.clock.now < self._trouble_ended + _RECOVERY
+
+    def entitled(self, rank, error):
+        if isinstance(error, errors.PeerLost | errors.NotSaved | errors.PeerStalled):
+            run = self.scenario.run
+            limit = run.stalled if isinstance(error, errors.PeerStalled) else run.lost
+            long = self.clock.now - self._trouble_began >= limit - 1
+            return self.beyond or rank.superseded or (self._troubled() and long)
+        if "damaged" in str(error):
+            # One copy has rotted, and the other could not be reached to take its place.
+            cut = not {"partition", "one-way", "reset"}.isdisjoint(self.faults)
+            self.beyond |= cut and self.rotted
+            return self.beyond
+        if isinstance(error, errors.RunStopped | errors.DataLost):
+            return self.beyond or (0 < self.fenced >= rank.generation)
+        if isinstance(error, errors.StepReleased) and rank.key[0] == "guest":
+            return bool(self.faults)  # A guest that is out of reach for long is detached.
+        return rank.superseded and isinstance(error, errors.UsageError | errors.StepReleased)
+
+    def keeps_last_read(self, rank):
+        """Whether a new life may repeat the last read that was asked for."""
+        return self.referee.asked[rank.key] in self.referee.made[rank.key] and not self.beyond
+
+    def await_close(self, rank):
+        """The ranks of a component that may be rolled back end together, as under MPI."""
+        if self.referee.specs[rank.key[0]].checkpoint_every:
+            peers = [key for key in self.ranks if key[0] == rank.key[0]]
+            until(lambda: self.beyond or self.referee.all_closing(peers), 1e9, 0.1)
+
+    def happened(self, rank, call, time):
+        self.note(f"{rank} {call} {time}")
+        if call == "put":
+            audit.check_retention(self)
+        for watcher in list(self.watchers):
+            watcher(rank, call, time)
+
+    def note(self, text):
+        if self.trace:
+            self.trace(f"{self.clock.now:9.4f} {text}")
+
+    def _show(self, end, message):
+        self.note(f"  {end.process} > {end.other.process or end.other.machine}: {message}")
