@@ -47,7 +47,7 @@ class Flow:
         self._expected: dict[str, list[str]] = {}
         self._limits: dict[tuple[str, int, str], tuple[int, int]] = {}
         """For each stream, the first put held for any consumer, and for one that is not closed."""
-        self._held: set[Session] = set()
+        self._held: dict[Session, None] = {}
         self._stale = True
         self._alarm = holding.alarm(self._settle)
         self.handlers: Handlers = {
@@ -72,7 +72,7 @@ class Flow:
     def want(self, session: Session, want: m.Want) -> None:
         now = self._holding.env.now()
         session.waiting = Waiting(want.ticket, "put", want.output, want.time, now)
-        self._held.add(session)
+        self._held[session] = None
         self._alarm.set()
 
     def holdups(self, session: Session) -> Iterator[tuple[Holdup, list[str]]]:
@@ -191,7 +191,7 @@ class Flow:
         self._limits = limits
         if floors:
             self._order(m.Release(floors))
-        self._held = {session for session in self._held if self._still_held(session)}
+        self._held = {session: None for session in self._held if self._still_held(session)}
 
     def _oldest(self, coupling: Coupling, kept: int) -> int:
         if coupling.checkpoint_every:

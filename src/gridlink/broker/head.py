@@ -97,7 +97,7 @@ class Head:
         if member is None or member.life != session.attachment[0]:
             session.fail(0, FENCED if member and member.life > session.attachment[0] else _UNKNOWN)
             return None, None
-        session.last_call = self.holding.env.now()
+        session.last_call, session.parting = self.holding.env.now(), None
         return session, member
 
     def _faulty(self, session: Session, ticket: int, component: str) -> bool:

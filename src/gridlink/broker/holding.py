@@ -41,6 +41,12 @@ class Holding:
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None
 
+    def scrub(self) -> None:
+        """Read all that is only on disk, so that what has rotted is repaired while it can be."""
+        for blob in freeze(self.ledger)[1]:
+            if blob.data is None:
+                self.compute("disk", [blob], lambda _: None, lambda _: None, lambda _: None)
+
     def seal(self) -> None:
         self.sealed = True
         for alarm in self._alarms:

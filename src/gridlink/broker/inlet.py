@@ -95,7 +95,7 @@ class Inlet:
     def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
         self._move(rank, ask.time)
         self._report_alarm.set(_AFTER_EXCHANGE)
-        if session is None:
+        if session is None or ask.ticket == session.cancelled:
             return
         if not ask.fetch:
             return session.peer.send(m.Okay(ask.ticket))

@@ -10,8 +10,8 @@ from typing import Any
 
 from gridlink.broker.context import Context
 from gridlink.broker.head import Head
-from gridlink.broker.holding import Handlers, Holding
-from gridlink.broker.ledger import Ledger
+from gridlink.broker.holding import Handlers, Holding, send_blobs
+from gridlink.broker.ledger import Ledger, freeze
 from gridlink.broker.seeding import Newcomer, Source, begin_epoch
 from gridlink.broker.sessions import FENCED, Sessions
 from gridlink.broker.storage import SPILL_AT, Storage
@@ -62,6 +62,8 @@ class Replica:
             self._seal()
             if holds:
                 self._seed(placement)
+            elif me == placement.spare:
+                self._handlers = {m.Lack: self._lend}
         if placement.active and holds and not self.role:
             self._serve(placement)
         elif placement.active and all(holder.name != me.name for holder in placement.holders):
@@ -131,9 +133,15 @@ class Replica:
             self._seeding = Newcomer(context, placement, storage, self.ledger, seeded)
         self._handlers = self._seeding.handlers
 
+    def _lend(self, peer: Peer, lack: m.Lack, _: None) -> None:
+        ledger = self.ledger or self.storage.load()
+        send_blobs(self._context, self.storage, peer, lack, freeze(ledger)[1] if ledger else [])
+
     def _serve(self, placement: Placement) -> None:
         assert self.ledger is not None
         holding = Holding(self._context, placement, self.ledger, self.storage, self.sessions)
+        if placement.source == self._context.me and placement.start != "memory":
+            holding.scrub()
         self._seeding = None
         self.role = Head(holding) if placement.head == self._context.me else Tail(holding)
         self._handlers = {
@@ -150,6 +158,8 @@ class Replica:
         member = self.ledger.member(attach.component, attach.rank)
         if failure := self._context.view.run.refusal(attach.generation):
             peer.send(m.Failed(0, failure))
+        elif attach.component not in self._context.view.specs:
+            peer.close()  # A guest is ahead of its record, and will attach again.
         elif member and member.life > attach.life:
             peer.send(m.Failed(0, FENCED))
         elif self.sessions.attach(peer, attach):
@@ -164,6 +174,8 @@ class Replica:
             session.timing = call.timing
         elif isinstance(call, m.Abort):
             session.parting = call.cause
-        elif session.waiting and session.waiting.ticket == call.ticket:
-            session.waiting = None
-            session.last_call = self._context.env.now()
+        else:
+            session.cancelled = call.ticket
+            if session.waiting and session.waiting.ticket == call.ticket:
+                session.waiting = None
+                session.last_call = self._context.env.now()

@@ -75,11 +75,16 @@ class Newcomer:
         self._window: dict[bytes, Blob] = {}
         self._received: list[Blob] = []
         self._peer: Peer | None = None
+        self._borrowed: dict[bytes, Peer] = {}
+        """The blobs that the spare was asked for."""
         self.handlers: Handlers = {m.Snapshot: self._snapshot, m.Fill: self._fill}
         self.tick()
 
     def tick(self) -> None:
         placement = self._placement
+        for digest, peer in list(self._borrowed.items()):
+            if peer.closed:
+                self._fill(peer, m.Fill(placement.shard, placement.epoch, digest), None)
         if self._seeded and placement.source and (self._peer is None or self._peer.closed):
             self._peer = self._context.peer(placement.source)
             if self._ledger is None:
@@ -128,10 +133,17 @@ class Newcomer:
             size += blob.size
         self._peer.send(m.Lack(self._placement.shard, self._placement.epoch, list(self._window)))
 
-    def _fill(self, _: Peer, fill: m.Fill, body: Body | None) -> None:
-        blob = self._window.pop(fill.digest, None)
-        if blob is None:
+    def _fill(self, peer: Peer, fill: m.Fill, body: Body | None) -> None:
+        if fill.digest not in self._window:
             return
+        spare = self._placement.spare
+        if body is None and spare and peer is not self._borrowed.get(fill.digest):
+            if fill.digest not in self._borrowed:
+                lender = self._borrowed[fill.digest] = self._context.peer(spare)
+                lender.send(m.Lack(fill.shard, fill.epoch, [fill.digest]))
+            return
+        blob = self._window.pop(fill.digest)
+        self._borrowed.pop(fill.digest, None)
         if body and body.digest == blob.digest:
             blob.fill(body.data)
             self._received.append(blob)

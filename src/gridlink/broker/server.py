@@ -137,7 +137,7 @@ class Server:
                 done(future.result())
 
         future = self._pools[pool].submit(job)
-        future.add_done_callback(lambda _: self.loop.call_soon_threadsafe(finish, future))
+        future.add_done_callback(lambda over: self.loop.call_soon_threadsafe(finish, over))
 
     def redeliver(self, peer: Any, message: Message, body: Body | None) -> None:
         try:

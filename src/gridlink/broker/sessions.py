@@ -33,6 +33,8 @@ class Session:
     last_call: float
     ended: float | None = None
     waiting: Waiting | None = None
+    cancelled: int = 0
+    """The last ticket given up. The news may overtake a call that comes by way of the head."""
     parting: Failure | None = None
     timing: Timing | None = None
 

@@ -79,7 +79,8 @@ class Tail:
             body = Body(segment.view(write.slot, entry.size), entry.digest)
         blob = Blob.of(self._meter, body) if body else None
         outcome = self.holding.apply(entry, blob)
-        session = self._sessions.author(entry)
+        if session := self._sessions.author(entry):
+            session.parting = None
         if isinstance(write, m.Put):
             self._when_safe(entry, partial(self._saved, entry, write, outcome, segment, blob))
         elif isinstance(write, m.Ask):

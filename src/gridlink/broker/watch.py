@@ -31,7 +31,7 @@ class Watch:
     def tick(self, partners: Iterable[Holder]) -> None:
         self._ticks += 1
         watched = {}
-        for partner in set(partners):
+        for partner in dict.fromkeys(partners):
             state = watched[partner.life] = self._watched.get(partner.life) or Watched()
             state.silent += 1
             if self._ticks % _PING_TICKS == 0 or state.peer is None:

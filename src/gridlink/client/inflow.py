@@ -21,6 +21,8 @@ Out = Mapping[str, NDArray[Any]]
 
 TRUST = 0.5
 """How long a rank waits for direct packets alone, before it asks the holders as well."""
+LEAST_TIMEOUT = 0.1
+"""Time to ask the holders, without which polling with no timeout would never find a read."""
 
 
 class Inflow:
@@ -34,7 +36,8 @@ class Inflow:
     ) -> None:
         self._session, self.coupling, self._registration = session, coupling, registration
         self._name = coupling.name
-        self._kept, self._unread, self._reach = joined.inputs[coupling.name]
+        detached = coupling.first, coupling.first, coupling.first
+        self._kept, self._unread, self._reach = joined.inputs.get(coupling.name, detached)
         self._may_have_gaps = guest or joined.resumed or self._reach == m.ANY
         """Whether reads after its cursor may have been released."""
         self._expected: int | None = None
@@ -55,7 +58,7 @@ class Inflow:
     def get(self, time: int, timeout: float | None, out: Out | None) -> Frame:
         session, receiver = self._session, self._receiver
         began = session.port.now()
-        deadline = inf if timeout is None else began + timeout
+        deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
         if time != self._expected:
             self._check_order(time, deadline)
         if out is not None and self._finisher:

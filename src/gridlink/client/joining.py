@@ -177,7 +177,8 @@ def _initial(
     from gridlink.client.initial import initial_frame
 
     coupling = inputs[name].coupling
-    frame = initial_frame(coupling, *grids[coupling.input.grid], time)
+    grid, cells = grids[coupling.input.grid]
+    frame = initial_frame(coupling, grid, cells, time)
     for field, array in (out or {}).items():
         array[...] = frame[field].data
     return frame

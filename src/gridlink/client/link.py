@@ -14,7 +14,15 @@ from gridlink.client.keeper import Keeper
 from gridlink.client.outflow import Outflow
 from gridlink.client.session import Call, Session
 from gridlink.config.spec import ComponentSpec, RunSpec
-from gridlink.errors import GridlinkError, RunStopped, StepReleased, UsageError
+from gridlink.errors import (
+    Deadlock,
+    GridlinkError,
+    PeerLost,
+    PeerStalled,
+    RunStopped,
+    StepReleased,
+    UsageError,
+)
 from gridlink.plan.registration import Registration
 from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
@@ -135,6 +143,8 @@ class Link:
                 frame = inflow.get(time, timeout, out)
             except GridlinkError as error:
                 raise self._placed(error, "get", input, t) from None
+            if self._first is None:  # It waited for the run to begin, not for a step.
+                began, inflow.waited = self._port.now(), 0.0
             self._account(began, time)
         if self._port.backlogs:
             self._keeper.wake()
@@ -269,10 +279,15 @@ class Link:
         return known[name]
 
     def _placed(self, error: GridlinkError, call: str, name: str | None, t: Any) -> GridlinkError:
-        """The same error, saying whose call it was."""
+        """The same error, saying whose call it was.
+
+        The brokers learn of a lost cause now: the rank may leave on it with no word, by MPI_Abort.
+        """
         arguments = [f'"{name}"'] * (name is not None) + [f"t={t}"] * (t is not None)
         placed = f"{self.component} rank {self.rank}: {call}({', '.join(arguments)}): {error}"
         error.args = (placed,)
+        if isinstance(error, PeerLost | PeerStalled | Deadlock):
+            self._session.tell_both(m.Abort("", 0, 0, _parting(error)))
         return error
 
 

@@ -44,6 +44,7 @@ class Root:
     failure: Failure | None = None
     left: float = inf
     """Seconds until those who wait raise `failure`."""
+    idle: float = 0.0
     waiters: list[Rank] = field(default_factory=list)
 
     @property
@@ -236,9 +237,10 @@ class Inquest:
         if not puts:
             time = report.outputs.get(coupling.input.output, time)
             state = f'is alive ({where}) but has not put "{coupling.input.output}" at t={time}'
-            return _failing(
-                "computing", key, time, state, "PeerStalled", spec.stalled - report.idle
-            )
+            left = spec.stalled - report.idle
+            root = _failing("computing", key, time, state, "PeerStalled", left)
+            root.idle = report.idle
+            return root
         unread, count = report.inputs.get(coupling.name, 0), coupling.input.max_behind
         state = f'is {count} read{"s" * (count > 1)} of "{coupling.name}" behind, at t={unread}'
         if coupling.held_from(unread) > time:
@@ -310,8 +312,8 @@ def _failing(kind: CauseKind, key: Rank, time: int, state: str, error: str, left
     return Root(kind, *key, time, state, Failure(error, text, *key, time), left)
 
 
-def _urgency(root: Root) -> tuple[float, int, str, int]:
-    return min(root.left, 1e-9), GRAVITY.index(root.kind), root.component, root.rank
+def _urgency(root: Root) -> tuple[float, int, float, str, int]:
+    return min(root.left, 1e-9), GRAVITY.index(root.kind), -root.idle, root.component, root.rank
 
 
 def _cycle_from(node: object, step: Callable[[object], object]) -> list[object]:

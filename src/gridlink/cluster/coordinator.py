@@ -232,6 +232,9 @@ class Coordinator:
         new = replace(run, generation=run.generation + 1, waking=False, stopping=False)
         if run.stopping or any(p.complete and not p.synced for p in self.view.placements.values()):
             new = replace(new, fence=new.generation, fenced_by="down" if run.stopping else "crash")
+            for name, record in list(self.view.components.items()):
+                if record.guest and not record.detached:
+                    self._roster.detach(m.Detach(0, name))  # Nothing will start it again.
         self._publish("run", new)
 
     def _retire_drained(self) -> None:

@@ -163,8 +163,14 @@ class Placer:
 
     def _next(self, old: Placement, source: Holder, partner: Holder, start: Start) -> Placement:
         tail, head = (partner, source) if partner.name == old.shard else (source, partner)
+        names = (h.name for h in old.complete if h.name not in (source.name, partner.name))
+        known = self._brokers.known
+        spares = (
+            Holder(c.name, c.life, c.address, c.machine) for c in (known[n].card for n in names)
+        )
         new = replace(
             old,
+            spare=next(spares, None),
             epoch=old.epoch + 1,
             generation=self._view.run.generation,
             head=head,

@@ -17,7 +17,7 @@ _REST = 0.25
 """Between surveys, for every hundred brokers or fewer."""
 _ANSWER_TICKS = 10
 _QUIET = 2.0
-"""Shorter waits are not logged; ten times as long if the partner is only starting or computing."""
+_PATIENT = 60.0
 
 
 class Surveyor:
@@ -120,10 +120,8 @@ class Surveyor:
                 if root and report.wait and report.wait.seconds >= 0.2:
                     fails = root.due and root.component not in guests
                     group = root.kind, root.component
-                    quiet = _QUIET * (10 if root.kind in ("computing", "absent") else 1)
-                    aloud = (
-                        speakers[report.component] == report.rank and report.wait.seconds > quiet
-                    )
+                    speaks = speakers[report.component] == report.rank
+                    aloud = speaks and _worth_logging(root, report.wait.seconds)
                     failure = root.failure if fails else None
                     verdict = m.Verdict([], causes[group].text, aloud, failure)
                     verdict = verdicts.setdefault(root if fails else (group, aloud), verdict)
@@ -135,6 +133,13 @@ class Surveyor:
 
     def _is_guest(self, component: str) -> bool:
         return component in self._view.components and bool(self._view.components[component].guest)
+
+
+def _worth_logging(root: Root, waited: float) -> bool:
+    """Waiting for a partner to start, or to compute, is no news for a while."""
+    if root.kind == "computing":
+        return min(root.idle, waited) > _PATIENT
+    return waited > (_PATIENT if root.kind == "absent" else _QUIET)
 
 
 def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
@@ -160,7 +165,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
 def _causes(roots: list[Root]) -> dict[tuple[str, str], Cause]:
     """One cause for all the roots of one kind in one component, the gravest first."""
     groups: dict[tuple[str, str], list[Root]] = {}
-    for root in sorted(roots, key=lambda root: GRAVITY.index(root.kind)):
+    for root in sorted(roots, key=lambda root: (GRAVITY.index(root.kind), -root.idle)):
         groups.setdefault((root.kind, root.component), []).append(root)
     causes = {}
     for name, (first, *others) in groups.items():
@@ -176,6 +181,7 @@ def _causes(roots: list[Root]) -> dict[tuple[str, str], Cause]:
             rank=first.rank,
             time=first.time,
             text=first.state if first.kind == "deadlock" else text,
+            idle=first.idle,
             waiters=dict(waiters),
         )
     return causes

@@ -36,6 +36,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     head: Holder | None = None
     tail: Holder | None = None
     source: Holder | None = None
+    spare: Holder | None = None
+    """A third broker with a copy, for any blob that has rotted on the source's disk."""
     start: Literal["memory", "empty", "disk", "rollback"] = "empty"
     """Where the source takes the shard from. In a rollback, the disk may lack saved steps."""
     active: bool = False

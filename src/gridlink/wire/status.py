@@ -82,6 +82,8 @@ class Cause(Struct, kw_only=True):
     time: int
     text: str
     """One sentence for people, naming who waits and for whom."""
+    idle: float = 0.0
+    """Seconds since a computing rank's last call."""
     waiters: dict[str, int] = {}
     """How many ranks of each component it holds up."""
 
