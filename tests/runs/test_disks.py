@@ -1,0 +1,193 @@
+"""The disk tier: spilling, damage, a full disk, and a long run's footprint."""
+
+import os
+import subprocess
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+import gridlink
+from tests.harness import wait_until
+from tests.runs.stories import blames, check, exchange, globe, model, pair, put, read, table
+
+LARGE = globe(1000, 500)
+CELLS = np.asarray(LARGE.index)
+PIECE = 8 * LARGE.size
+
+
+def stored(run, broker="*"):
+    return list(run.dir.glob(f"data/{broker}/*.shard"))
+
+
+def damage(files, content):
+    """Flip one bit of `content`, wherever these files hold it."""
+    count = 0
+    for file in files:
+        if (at := file.read_bytes().find(content)) >= 0:
+            with file.open("r+b") as opened:
+                os.pwrite(opened.fileno(), bytes([content[0] ^ 1]), at)
+            count += 1
+    assert count
+
+
+def test_steps_past_the_memory_budget_spill_to_disk_and_survive_a_failover(story):
+    run = story(table("storage", memory="16MiB") + pair(max_behind=64))
+    ocean = run.link("ocean", broker="b0", grid=LARGE)
+    put(ocean, 0, 10, 20, 30, cells=CELLS)
+    brokers = run.broker_processes()
+    before = {name: process.memory_info().rss for name, process in brokers.items()}
+    put(ocean, *range(40, 600, 10), cells=CELLS)
+    for name in run.holders("ocean"):
+        assert brokers[name].memory_info().rss < before[name] + 20 * PIECE
+        assert sum(file.stat().st_size for file in stored(run, name)) > 50 * PIECE
+    run.kill_broker("b0")
+    read(run.link("air", broker="b1", grid=LARGE), *range(0, 600, 10), cells=CELLS)
+    wait_until(lambda: all(b.disk_bytes < 20 * PIECE for b in run.status().brokers[1:]))
+
+
+@pytest.fixture
+def stopped(story):
+    """A run after `down`, which keeps three unread steps, and its producer's holders."""
+    run = story(table("timeouts", lost=3) + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    put(ocean, 10, 20, 30)
+    holders = run.holders("ocean")
+    run.down()
+    return run, holders
+
+
+STEP_20 = (20 + np.arange(4) / 64).tobytes()
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+def test_a_flipped_bit_in_one_copy_is_repaired_from_the_other(stopped, holder):
+    run, holders = stopped
+    damage(stored(run, holders[holder]), STEP_20)
+    read(run.up().link("air"), 10, 20, 30)
+
+
+def test_a_flipped_bit_in_both_copies_is_data_lost(stopped):
+    run, _ = stopped
+    damage(stored(run), STEP_20)
+    air = run.up().link("air")
+    read(air, 10)
+    with blames(gridlink.DataLost, "ocean", 0, 20):
+        air.get("ocean", 20)
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+@pytest.mark.parametrize("harm", ["cut", "noise", "deleted"])
+def test_one_holders_ruined_files_lose_nothing(stopped, holder, harm):
+    run, holders = stopped
+    for file in stored(run, holders[holder]):
+        size = file.stat().st_size
+        if harm == "deleted":
+            file.unlink()
+        elif harm == "cut":
+            os.truncate(file, size // 2)
+        else:
+            file.write_bytes(np.random.default_rng(0).bytes(size))
+    air = run.up().link("air")
+    read(air, 10, 20, 30)
+    exchange(run.link("ocean"), air, 40)
+
+
+def test_all_disks_emptied_after_down_is_data_lost(stopped):
+    run, _ = stopped
+    for file in stored(run):
+        file.unlink()
+    run.up()
+    with pytest.raises(gridlink.DataLost):
+        run.link("air").get("ocean", 10)
+
+
+@pytest.fixture
+def small_disk():
+    mounted = []
+
+    def mount(path):
+        path.mkdir(parents=True)
+        command = ["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", path]
+        if subprocess.run(command, capture_output=True).returncode:
+            pytest.skip("mounting a small disk needs root")
+        mounted.append(path)
+
+    yield mount
+    for path in mounted:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def fill(folder):
+    with pytest.raises(OSError, match="No space"):
+        (folder / "ballast").write_bytes(bytes(5 << 20))
+
+
+def test_a_full_disk_with_no_spare_broker_is_not_saved_until_there_is_room(story, small_disk):
+    text = table("timeouts", lost=3) + table("storage", durability="disk") + pair()
+    run = story(text, brokers=2, up=False)
+    small_disk(disk := run.folder.data_dir("b1"))
+    ocean, air = run.up().link("ocean"), run.link("air")
+    exchange(ocean, air, 0, 10, 20)
+    time.sleep(0.5)
+    fill(disk)
+    with pytest.raises(gridlink.NotSaved, match="disk"):
+        put(ocean, 30)
+    assert "No space" in run.status().brokers[1].disk_error
+    with pytest.raises((gridlink.Timeout, gridlink.PeerLost)):
+        air.get("ocean", 30, timeout=1)
+    (disk / "ballast").unlink()
+    exchange(ocean, air, 30, 40)
+
+
+def test_a_full_disk_is_left_for_a_spare_broker(story, small_disk):
+    run = story(table("storage", durability="disk") + pair(), up=False)
+    small_disk(disk := run.folder.data_dir("b0"))
+    ocean, air = run.up().link("ocean", broker="b0"), run.link("air")
+    exchange(ocean, air, 0, 10)
+    time.sleep(0.5)
+    fill(disk)
+    exchange(ocean, air, *range(20, 200, 10))
+    assert "b0" not in run.holders("ocean")
+
+
+def test_a_run_that_could_outgrow_a_disk_is_refused_at_the_start(story, small_disk):
+    run = story(table("storage", memory="16MiB") + pair(max_behind=64), brokers=2, up=False)
+    small_disk(run.folder.data_dir("b0"))
+    run.up().link("ocean", grid=LARGE)
+    with pytest.raises(gridlink.ConfigError, match="max_behind"):
+        run.link("air").get("ocean", 0)
+
+
+def test_memory_disk_and_descriptors_stay_flat_over_ten_thousand_steps(story):
+    reads = {
+        "ocean": {"delivery": "direct"},
+        "bundled": {"source": "ocean", "delivery": "bundled"},
+        "mean": {"source": "ocean", "reduce": "mean", "every": 70},
+    }
+    every = {"checkpoint_every": 500}
+    run = story(model("ocean", puts=True, **every) + model("air", reads=reads, **every))
+    grid = globe(64, 32)
+    cells = np.asarray(grid.index)
+    ocean, air = run.link("ocean", grid=grid), run.link("air", grid=grid)
+    processes = [*run.broker_processes().values(), psutil.Process()]
+    samples = []
+    for t in range(0, 100_010, 10):
+        if t % 500 == 0:
+            ocean.checkpoint(t)
+            air.checkpoint(t)
+        exchange(ocean, air, t, cells=cells)
+        read(air, t, input="bundled", cells=cells)
+        if air.due("mean", t):
+            check(air.get("mean", t), t - 30, cells)
+        if t in (20_000, 100_000):
+            time.sleep(1)
+            disk = sum(file.stat().st_size for file in run.dir.rglob("*") if file.is_file())
+            samples.append(([(p.memory_info().rss, p.num_fds()) for p in processes], disk))
+    (early, early_disk), (late, late_disk) = samples
+    assert late_disk < early_disk + 5e6
+    for (rss, descriptors), (late_rss, late_descriptors) in zip(early, late, strict=True):
+        assert late_rss < rss + 8e6
+        assert late_descriptors <= descriptors + 2

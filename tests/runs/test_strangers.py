@@ -1,0 +1,153 @@
+"""Bad bytes close their own connection, and harm nothing else."""
+
+import os
+import socket
+import stat
+import struct
+from contextlib import ExitStack
+
+import msgspec
+import numpy as np
+import psutil
+import pytest
+from xxhash import xxh3_128_digest
+
+from gridlink.wire import messages as m
+from gridlink.wire.folder import local_address
+from tests.harness import PATIENCE
+from tests.runs.stories import Pending, exchange, pair
+
+
+def framed(message, body=b"", digest=None):
+    text = message if isinstance(message, bytes) else msgspec.msgpack.encode(message)
+    digest = digest or (xxh3_128_digest(body) if body else bytes(16))
+    return struct.pack("<IQ16s", len(text), len(body), digest) + text + body
+
+
+def header(length, size):
+    return struct.pack("<IQ16s", length, size, b"1" * 16)
+
+
+def nonsense(token, callee):
+    hello = framed(m.Hello(m.PROTOCOL, token, callee))
+    ping = msgspec.msgpack.encode(m.Ping())
+    return {
+        "a browser": b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n",
+        "noise": np.random.default_rng(0).bytes(100_000),
+        "no greeting": framed(m.Stop(1)),
+        "a wrong token": framed(m.Hello(m.PROTOCOL, token[::-1], callee)) + framed(m.Stop(1)),
+        "an empty token": framed(m.Hello(m.PROTOCOL, "", callee)) + framed(m.Stop(1)),
+        "another protocol": framed(m.Hello(m.PROTOCOL + 1, token, callee)),
+        "a long greeting": header(1 << 20, 0),
+        "a greeting with a body": header(10, 1 << 30),
+        "a malformed message": hello + framed(b"\xc1\xff\x00"),
+        "an unknown message": hello + framed(msgspec.msgpack.encode(["Explode", 1])),
+        "a mistyped message": hello + framed(msgspec.msgpack.encode(["Locate", 1])),
+        "deep nesting": hello + framed(b"\x92\xa4Ping" + b"\x91" * 200_000),
+        "an oversized message": hello + header(2**32 - 1, 0),
+        "an oversized body": hello + header(len(ping), 1 << 60) + ping,
+        "a wrong digest": hello + framed(m.Ping(), b"body", b"1" * 16),
+        "a long body with a wrong digest": hello + framed(m.Ping(), bytes(3 << 20), b"1" * 16),
+    }
+
+
+def connect(address):
+    sock = socket.socket(socket.AF_UNIX if isinstance(address, str) else socket.AF_INET)
+    sock.settimeout(PATIENCE)
+    sock.connect(address)
+    return sock
+
+
+def reply_to(address, data):
+    """All that is said before the other end closes."""
+    with connect(address) as sock:
+        try:
+            sock.sendall(data)
+            return sock.makefile("rb").read()
+        except ConnectionError:
+            return b""
+
+
+def listeners(pid):
+    found = psutil.Process(pid).net_connections("tcp")
+    return [tuple(c.laddr) for c in found if c.status == psutil.CONN_LISTEN]
+
+
+@pytest.fixture
+def live(story):
+    run = story(pair(delivery="direct"), brokers=2)
+    ocean, air = run.puppet("ocean"), run.link("air")
+    exchange(ocean, air, 0, 10, 20)
+    pids = {name: process.pid for name, process in run.broker_processes().items()}
+    yield run, ocean, air
+    exchange(ocean, air, 30, 40, 50)
+    assert {name: process.pid for name, process in run.broker_processes().items()} == pids
+
+
+def test_only_the_owner_can_read_the_token_and_only_loopback_is_listened_on(live):
+    run, ocean, _ = live
+    assert stat.S_IMODE(run.folder.token_file.stat().st_mode) == 0o600
+    for pid in (ocean.pid, *(process.pid for process in run.broker_processes().values())):
+        assert [host for host, _ in listeners(pid)] == ["127.0.0.1"]
+        assert run.folder.token() not in " ".join(psutil.Process(pid).cmdline())
+    assert not any(run.folder.token() in log.read_text() for log in run.dir.glob("logs/*"))
+
+
+def test_a_broker_hangs_up_on_bad_bytes(live):
+    run, _, _ = live
+    for card in run.folder.cards():
+        for address in (*listeners(card.pid), "\0" + local_address(card.life)[1:]):
+            for name, data in nonsense(run.folder.token(), "").items():
+                assert reply_to(address, data) == b"", name
+
+
+def test_a_rank_hangs_up_on_bad_bytes(live):
+    run, ocean, air = live
+    cases = nonsense(run.folder.token(), "ocean/0/1")
+    hello = framed(m.Hello(m.PROTOCOL, run.folder.token(), "ocean/0/1"))
+    cases["a lane of noise"] = hello + framed(m.Lane(air.couplings["ocean"]), os.urandom(800))
+    cases["a broker's message"] = hello + framed(m.Stop(1))
+    (address,) = listeners(ocean.pid)
+    waits = [Pending(reply_to, address, data) for data in cases.values()]
+    while not all(waiting.done() for waiting in waits):
+        assert ocean.restart_time == 0
+    assert [waiting.result() for waiting in waits] == [b""] * len(waits)
+
+
+def test_well_formed_messages_that_make_no_sense_harm_nobody(live):
+    run, _, _ = live
+    hello = framed(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+    messages = [
+        m.Mark(1, "nobody", 7, 1, 10),
+        m.Mark(1, "ocean", 7, 1, 10),
+        m.Claim(1, "ocean", -1, "../..", 0),
+        m.Retire(),
+        m.Update({"run": b"noise"}),
+        m.Put("b0", 1, 1, "out", 30, 5),
+        m.Attach("b0", 1, 1, "nobody", 0, 1, 1, 0),
+        m.Attach("../nowhere", 1, 1, "ocean", 0, 1, 1, 0),
+        m.Fill("b0", 1, b""),
+        m.Cursors("b0", 1, "b9", 1, "air.ocean", 1, [1000], [1000], [True]),
+        m.Offer("b0", 1, "b9", 1, "air.ocean", True),
+    ]
+    for card in run.folder.cards():
+        for message in messages:
+            with connect(listeners(card.pid)[0]) as sock:
+                sock.sendall(hello + framed(message) + framed(m.Ping()))
+                sock.recv(1000)
+    assert all(broker.state == "up" for broker in run.status().brokers)
+
+
+def test_silent_and_half_sent_connections_hold_nobody_up(story):
+    run = story(pair(delivery="direct"), brokers=2)
+    ocean, air = run.puppet("ocean"), run.link("air")
+    hello = framed(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+    half = hello + framed(m.Ping(), bytes(4 << 20))[:100_000]
+    with ExitStack() as held:
+        for _ in range(300):
+            held.enter_context(connect(listeners(ocean.pid)[0]))
+        for card in run.folder.cards():
+            (address,) = listeners(card.pid)
+            for data in (b"", b"\1", half) * 20:
+                held.enter_context(connect(address)).sendall(data)
+        exchange(ocean, air, *range(0, 200, 10))
