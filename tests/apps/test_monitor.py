@@ -109,6 +109,17 @@ def test_the_cause_comes_first_and_stays_text():
     assert any(line.split()[:2] == ["b41", "down"] for line in shown)
 
 
+@pytest.mark.parametrize(
+    ("waiter", "idle", "first"),
+    [("viewer", 1.1, "Nobody is held up."), ("viewer", 1.4, "slow"), ("air", 1.1, "slow")],
+)
+def test_a_readers_wait_is_news_only_when_the_model_is_three_steps_late(waiter, idle, first):
+    held = status()
+    where = {"component": "ocean", "rank": 0, "time": 0}
+    held.causes = [Cause(kind="computing", **where, text="slow", idle=idle, waiters={waiter: 1})]
+    assert overview(RUN, held).findings[0].text == first
+
+
 def test_a_fault_that_holds_nobody_yet_is_not_called_well():
     hurt = status()
     hurt.ranks[7].state, hurt.ranks[7].host, hurt.ranks[9].holders = "lost", "n3", ["b0"]

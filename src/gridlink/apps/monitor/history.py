@@ -9,8 +9,9 @@ from contextlib import contextmanager, suppress
 import msgspec
 from msgspec import Struct
 
-from gridlink.apps.monitor.overview import by_component, total_timing
+from gridlink.apps.monitor.overview import by_component, holdups, total_timing
 from gridlink.client import control
+from gridlink.config.spec import RunSpec
 from gridlink.errors import GridlinkError
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import Status, Timing
@@ -34,10 +35,10 @@ class Sample(Struct):
     cause: str = ""
 
 
-def sample_of(status: Status, at: float) -> Sample:
+def sample_of(run: RunSpec, status: Status, at: float) -> Sample:
     ranks = by_component(status)
     readings = {c.name: Reading(c.time, total_timing(ranks[c.name])) for c in status.components}
-    return Sample(at, readings, status.causes[0].text if status.causes else "")
+    return Sample(at, readings, next((cause.text for cause in holdups(run, status)), ""))
 
 
 def record(folder: RunFolder, enough: threading.Event) -> None:
@@ -45,7 +46,7 @@ def record(folder: RunFolder, enough: threading.Event) -> None:
     began = time.monotonic()
     while not enough.wait(min(max((time.monotonic() - began) / 100, 1.0), 60.0)):
         try:
-            sample = sample_of(control.status(folder, timeout=2), time.time())
+            sample = sample_of(folder.manifest().run, control.status(folder, 2), time.time())
             with (folder.path / FILE).open("ab") as file:
                 file.write(msgspec.json.encode(sample) + b"\n")
         except (GridlinkError, OSError) as error:

@@ -10,6 +10,7 @@ from gridlink.apps.dates import DAY, time_label, year_seconds
 from gridlink.config.spec import RunSpec
 from gridlink.wire.status import (
     BrokerStatus,
+    Cause,
     ComponentStatus,
     InputStatus,
     RankStatus,
@@ -20,6 +21,8 @@ from gridlink.wire.status import (
 Severity = Literal["well", "slow", "fault"]
 MOST_FINDINGS = 5
 MOST_BROKERS = 8
+STEPS_TO_STALL = 3
+"""A model that has made no call for this many of its usual steps is no longer just computing."""
 
 
 class Finding(Struct):
@@ -75,7 +78,7 @@ def overview(run: RunSpec, status: Status) -> Overview:
     )
     return Overview(
         run=status.run,
-        findings=_findings(status, len(placed) - two_copies),
+        findings=_findings(status, holdups(run, status), len(placed) - two_copies),
         components=[
             _progress(run, each, ranks[each.name], status.inputs) for each in status.components
         ],
@@ -84,6 +87,28 @@ def overview(run: RunSpec, status: Status) -> Overview:
         placed=len(placed),
         two_copies=two_copies,
     )
+
+
+def holdups(run: RunSpec, status: Status) -> list[Cause]:
+    """The causes of waits, but for pure consumers' waits for a model that goes at its usual pace.
+
+    An archiver spends all day in a get, and that is no news.
+    """
+    periods = {
+        name: min(output.every for output in spec.outputs.values())
+        for name, spec in run.components.items()
+        if spec.outputs
+    }
+    ranks = by_component(status)
+
+    def is_routine(cause: Cause) -> bool:
+        if cause.kind != "computing" or not cause.idle or periods.keys() & cause.waiters:
+            return False
+        timing = total_timing(ranks[cause.component])
+        pace = wall(timing) / timing.model_seconds if timing.model_seconds else 0
+        return cause.idle < max(1, STEPS_TO_STALL * pace * periods[cause.component])
+
+    return [cause for cause in status.causes if not is_routine(cause)]
 
 
 def by_component(status: Status) -> defaultdict[str, list[RankStatus]]:
@@ -144,15 +169,15 @@ def _progress(
     )
 
 
-def _findings(status: Status, exposed: int) -> list[Finding]:
+def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Finding]:
     """The causes of waits, then the faults that nobody waits for yet."""
     found = [
         Finding("slow" if cause.kind in ("computing", "behind") else "fault", cause.text)
-        for cause in status.causes[:MOST_FINDINGS]
+        for cause in causes[:MOST_FINDINGS]
     ]
-    if (more := len(status.causes) - MOST_FINDINGS) > 0:
+    if (more := len(causes) - MOST_FINDINGS) > 0:
         found.append(Finding("slow", f"And {counted(more, 'more cause')} of waits."))
-    named = {cause.component for cause in status.causes if cause.kind == "lost"}
+    named = {cause.component for cause in causes if cause.kind == "lost"}
     named |= {component.name for component in status.components if component.detached}
     if lost := [r for r in status.ranks if r.state == "lost" and r.component not in named]:
         first = lost[0]
