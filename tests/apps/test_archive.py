@@ -174,6 +174,35 @@ def test_a_guest_attaches_to_a_live_run_and_leaves_it(start_run):
     assert_daily_means(found, range(8 - len(found.time), 8))
 
 
+def test_a_killed_guest_resumes_and_one_that_left_tells_of_the_gap(start_run):
+    run = start_run(OCEAN)
+    out = run.dir / "archive"
+
+    def start(rank):
+        return run.start(gridlink_command("archive", "--ranks", 2), rank=rank)
+
+    with run.join("ocean", grid=ocean.grid()) as link:
+        ranks = [start(0), start(1)]
+        wait_until(lambda: any(c.guest and c.joined == 2 for c in run.status().components))
+        ocean.put_days(link, 0, 2)
+        wait_until((out / "ocean_surface_2030-01-31.nc").exists)
+        ranks[1].kill()
+        ocean.put_days(link, 2, 4)
+        ranks[1] = start(1)
+        wait_until((out / "ocean_surface_2030-02-02.nc").exists)
+        assert_daily_means(dataset(out), range(4))
+        assert "gap" not in ranks[1].output
+        for rank in ranks:
+            rank.signal(signal.SIGINT)
+            rank.wait()
+        ocean.put_days(link, 4, 12)
+        ranks = [start(0), start(1)]
+        wait_until(lambda: sum(r.state in ("running", "waiting") for r in run.status().ranks) == 3)
+        ocean.put_days(link, 12, 16)
+    assert "gap between ocean_surface_2030-02-02.nc and" in "".join(results(ranks))
+    assert_daily_means(dataset(out).isel(time=[-1]), [15])
+
+
 def archive_onto_a_disk_that_is_full_while(flag):
     sync = os.fsync
 

@@ -63,6 +63,11 @@ class Series:
                 _drop(earlier)
             unfinished.clear()
 
+    def latest(self, pattern: str) -> str:
+        """The last name that any rank has begun to write, or empty."""
+        drafts = [draft.stem for draft in self._drafts.iterdir()]
+        return max([*drafts, *(file.name for file in self._folder.glob(pattern))], default="")
+
     def _publish(self, draft: Path) -> bool:
         """Whether the draft's file is in sight now."""
         with suppress(FileNotFoundError, FileExistsError):  # Another rank was quicker.

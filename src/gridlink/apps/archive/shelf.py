@@ -1,6 +1,7 @@
 """One input's files in an archive, as one rank writes them."""
 
 import hashlib
+import logging
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 
+log = logging.getLogger(__name__)
 HIDDEN = ".gridlink"
 
 
@@ -37,13 +39,16 @@ class Shelf:
             self._check_months()
         own = out / HIDDEN / f"{coupling.name}-{_identity(token, coupling, grid)}"
         # No file comes into sight before this folder exists, so look for files first.
-        if any(out.glob(f"{coupling.name}_[0-9][0-9][0-9][0-9]*-*.nc")) and not own.exists():
+        pattern = f"{coupling.name}_[0-9][0-9][0-9][0-9]*-*.nc"
+        if any(out.glob(pattern)) and not own.exists():
             raise ConfigError(
                 f"{out} has files of {coupling.name} from another run, or with other fields, "
                 "times or another grid. Choose another folder with --out, or move them away."
             )
         self._steps = Series(out, own / "steps", cells, grid.size)
         self._steps.finish()
+        self._latest = self._steps.latest(pattern)
+        """Of earlier lives, until this one has stored a read."""
         self._months = None
         if monthly:
             series = Series(out / "monthly", own / "months", cells, grid.size)
@@ -53,9 +58,13 @@ class Shelf:
     def store(self, t: int, frame: Frame) -> None:
         """Return once this rank's share of the read is on disk. Repeating it is harmless."""
         begin, end = self.bounds(t)
-        date = date_of(self._run, begin)
-        midnight = self._whole_days and date.hour == date.minute == date.second == 0
-        name = self._name(begin, "%Y-%m-%d" if midnight else "%Y-%m-%dT%H%M%S")
+        name = self._step_name(begin)
+        if self._latest and self._latest < self._step_name(begin - self._coupling.input.every):
+            log.warning(
+                "%s: the archive has a gap between %s and %s. The run no longer has those reads.",
+                *(self._coupling.key, self._latest, name),
+            )
+        self._latest = ""
         self._steps.write(name, self._layout.extents(begin, end, frame))
         if self._months:
             series, month = self._months
@@ -76,6 +85,11 @@ class Shelf:
         if self._coupling.input.lag == period:
             return first, last + period
         return first - period, last
+
+    def _step_name(self, t: int) -> str:
+        date = date_of(self._run, t)
+        midnight = self._whole_days and date.hour == date.minute == date.second == 0
+        return self._name(t, "%Y-%m-%d" if midnight else "%Y-%m-%dT%H%M%S")
 
     def _name(self, t: int, pattern: str) -> str:
         return f"{self._coupling.name}_{date_of(self._run, t).strftime(pattern)}.nc"
