@@ -1,0 +1,85 @@
+"""Strikes a real cluster under load with random faults, and checks every promise."""
+
+import argparse
+import os
+import shutil
+import signal
+import sys
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+import gridlink
+from tests.chaos import checker, network, record, workload
+from tests.chaos.cluster import Breakdown, Cluster
+from tests.chaos.nemesis import KINDS, Nemesis
+from tests.chaos.summary import report
+
+
+def parse():
+    parser = argparse.ArgumentParser("python -m tests.chaos", description=__doc__)
+    add = parser.add_argument
+    add("--seed", type=int, default=1, help="chooses the faults and the storage settings")
+    add("--seconds", type=float, help="strike for this long (default: 45)")
+    add("--faults", type=int, default=0, help="strike at least this often")
+    add("--only", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND", help="%(choices)s")
+    add("--machines", type=int, choices=range(5, 251), metavar="N", help="default: 5, or 60")
+    add("--loopback", action="store_true", help="no namespaces, etcd or network faults")
+    add("--dir", type=Path, help="a new folder to keep logs and records in")
+    load = parser.add_mutually_exclusive_group().add_argument
+    load("--grids", type=Path, metavar="FOLDER", help="use the real grids in this folder")
+    load("--halvard", action="store_true", help="the full load: 960 model ranks")
+    return parser.parse_args()
+
+
+def choose_workload(options):
+    if options.halvard:
+        return workload.halvard(options.seed, options.machines or 60)
+    if options.grids:
+        return workload.real(options.seed, options.machines or 5, options.grids)
+    return workload.small(options.seed, options.machines or 5)
+
+
+def strike(cluster, options):
+    """Returns the breaches that no record of calls would show."""
+    nemesis, found = Nemesis(cluster, options.only), {}
+    seconds = (0 if options.faults else 45) if options.seconds is None else options.seconds
+    try:
+        nemesis.run(seconds, options.faults)
+    except (Breakdown, gridlink.GridlinkError) as error:
+        found["the_run_goes_on"] = [str(error)]
+        if status := cluster.status():
+            (cluster.path / "status.json").write_bytes(msgspec.json.encode(status))
+            found["the_run_goes_on"] += [cause.text for cause in status.causes]
+    record.write_faults(cluster.records, nemesis.faults)
+    logs = sorted((cluster.path / "logs").iterdir())
+    if crashed := [f"a traceback in {log}" for log in logs if b"Traceback" in log.read_bytes()]:
+        found["nothing_crashes"] = crashed
+    return found
+
+
+def main():
+    options = parse()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    os.environ["PATH"] += os.pathsep + os.pathsep.join(["/usr/sbin", "/sbin"])
+    load = choose_workload(options)
+    namespaces = not options.loopback and network.leave_host_network()
+    path = (options.dir or Path(tempfile.mkdtemp(prefix="gridlink-chaos-"))).absolute()
+    print(
+        f"Seed {load.seed}: {len(load.ranks)} ranks on {load.machines} machines",
+        "in network namespaces, with etcd" if namespaces else "simulated on loopback",
+        f"(memory {load.memory}, durability {load.durability}), in {path}",
+        flush=True,
+    )
+    with closing(Cluster(load, path, namespaces)) as cluster:
+        found = strike(cluster, options)
+    history = checker.History.load(cluster.records)
+    status = report(history, found | checker.breaches(history))
+    if not (status or options.dir):
+        shutil.rmtree(path)
+    return status
+
+
+sys.exit(main())

@@ -1,0 +1,313 @@
+"""Tests a folder of records against each promise: `python -m tests.chaos.checker RECORDS`.
+
+Each check yields a sentence for each breach. None of them asks Gridlink anything.
+"""
+
+import sys
+from functools import cache, cached_property
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+
+from tests.chaos import record
+from tests.chaos.answers import Answers
+from tests.chaos.record import clock
+from tests.chaos.workload import OUTPUT, PATTERNS, STEP, Workload
+
+CLOCKS = 0.1
+"""Seconds by which the machines' clocks may disagree."""
+
+
+class History:
+    def __init__(self, workload, lives, faults, end):
+        self.workload, self.faults, self.end = workload, faults, end
+        self.lives = {rank: lives.get(rank, []) for rank in workload.ranks}
+        self.joined = {r: [life for life in found if life.join] for r, found in self.lives.items()}
+        self.answers = cache(lambda consumer, name: Answers(workload, consumer, name))
+
+    @classmethod
+    def load(cls, records):
+        lives, faults = record.read_lives(records), record.read_faults(records)
+        return cls(Workload.load(records), lives, faults, record.read_end(records))
+
+    def of(self, component):
+        """Each rank's lives that joined."""
+        ranks = range(self.workload.components[component].ranks)
+        return [self.joined[component, rank] for rank in ranks]
+
+    def inputs(self):
+        for consumer, component in self.workload.components.items():
+            for name, use in component.inputs.items():
+                yield consumer, name, use
+
+    def producers(self):
+        return [name for name, c in self.workload.components.items() if c.produces]
+
+    def author(self, lives, step):
+        """Of these lives of a rank, the one whose put stands: the last that found it unsaved."""
+        return next((life for life in reversed(lives) if self._unsaved[id(life)] <= step), None)
+
+    def reads(self, consumer, name):
+        """The frames of an input, by the power cuts before them and their step."""
+        found = {}
+        for lives in self.of(consumer):
+            for life in lives:
+                for call in life.made("get", name):
+                    if call.seen:
+                        found.setdefault((life.birth.power_cuts, call.step), []).append(
+                            (life, call)
+                        )
+        return found
+
+    @cached_property
+    def _unsaved(self):
+        lives = (life for found in self.joined.values() for life in found)
+        return {id(life): life.join.next.get(OUTPUT) for life in lives}
+
+
+def acknowledged_puts_survive(history):
+    """A later life finds every acknowledged put saved. That also fences off earlier lives."""
+    synced = history.workload.durability == "disk"
+    for name in history.producers():
+        for lives in history.of(name):
+            saved, power_cuts = 0, 0
+            for life in lives:
+                if life.birth.power_cuts > power_cuts and not synced:
+                    saved, power_cuts = life.join.restart, life.birth.power_cuts
+                if (unsaved := life.join.next[OUTPUT]) < saved:
+                    yield f"{life} found step {unsaved} unsaved, but {saved - 1} was acknowledged"
+                puts = [call.step + 1 for call in life.made("put") if call.returned]
+                saved = max([unsaved, *puts])
+
+
+def reads_hold_their_own_step(history):
+    """Every cell of every level comes from the read's window, and from nothing else."""
+    for consumer, name, use in history.inputs():
+        for (_, step), reads in history.reads(consumer, name).items():
+            window = use.window(step)
+            stamp = sum(window) / len(window)
+            for life, call in reads:
+                if call.seen.window != (window[0] * STEP, window[-1] * STEP):
+                    yield f"{life}: {name} at {step} gives the window {call.seen.window}"
+                if any(
+                    abs(found - stamp) > 1e-6 for found in call.seen.stamps if found is not None
+                ):
+                    yield f"{life}: {name} at {step} holds steps {call.seen.stamps}, not {stamp}"
+
+
+def reads_hold_the_first_saved_values(history):
+    """Values, missing cells and fractions are those of the puts that were saved first."""
+    for consumer, name, use in history.inputs():
+        answers, producers = history.answers(consumer, name), history.of(use.producer)
+
+        @cache
+        def variants(power_cuts, step, producers=producers):
+            so_far = ([x for x in lives if x.birth.power_cuts <= power_cuts] for lives in producers)
+            authors = [history.author(lives, step) for lives in so_far]
+            return np.array([life.birth.variant if life else -1 for life in authors])
+
+        for (power_cuts, step), reads in history.reads(consumer, name).items():
+            window = {put: variants(power_cuts, put) for put in use.window(step)}
+            for field, dtype in PATTERNS.items():
+                answer = answers.answer(field, dtype, window)
+                tolerance = 1e-3 if dtype == np.float32 else 1e-8
+                for life, call in reads:
+                    rows = answers.rows[life.birth.rank]
+                    if fault := _compare(answer, rows, call.seen, field, tolerance):
+                        yield f"{life}: {name} at {step}, at {clock(call.ended)}: {field} {fault}"
+
+
+def _compare(answer, rows, seen, field, tolerance):
+    value, fraction = np.frombuffer(seen.values[field]), np.frombuffer(seen.fractions[field])
+    missing, low, high = value == np.inf, answer.low[rows], answer.high[rows]
+    if (missing & answer.present[rows]).any():
+        return "lacks a cell that has valid sources"
+    if (~missing & answer.missing[rows]).any():
+        return "has a value in a cell with no valid source"
+    wrong = ~missing & ~((low - tolerance <= value) & (value <= high + tolerance))
+    if wrong.any():
+        at = wrong.argmax()
+        return f"is {value[at]}, not {low[at]} to {high[at]}, in {wrong.sum()} cells"
+    exact = answer.fraction is None or abs(fraction - answer.fraction[rows]).max() < 1e-9
+    return None if exact and ((fraction == 0) == missing).all() else "has wrong fractions"
+
+
+def repeated_reads_have_the_same_bits(history):
+    """Only a power cut can make a producer that drifts put a step anew."""
+    for consumer, name, use in history.inputs():
+        drifts, first = history.workload.components[use.producer].drifts, {}
+        for (power_cuts, step), reads in history.reads(consumer, name).items():
+            for life, call in reads:
+                key = life.birth.rank, step, power_cuts * drifts
+                if first.setdefault(key, call.seen.digest) != call.seen.digest:
+                    yield f"{life}: {name} at {step} differs from an earlier read of it"
+
+
+def no_read_is_skipped_or_doubled(history):
+    """A read that was under way at a kill counts as made if Gridlink says so to the next life."""
+    for consumer, name, use in history.inputs():
+        for rank, lives in enumerate(history.of(consumer)):
+            made, begun = set(), set()
+            for life in lives:
+                made |= {step for step in begun if step < life.join.next.get(name, 0)}
+                gets = life.made("get", name)
+                steps = [call.step for call in gets if call.returned]
+                for before, after in pairwise(steps):
+                    if after != before + use.every:
+                        yield f"{life} read {name} at {after} after {before}"
+                made.update(steps)
+                begun = (begun - made) | {call.step for call in gets[-1:] if call.ended is None}
+            end = history.end or max(made, default=0)
+            if gaps := [step for step in range(end) if use.window(step) and step not in made]:
+                yield f"{consumer} rank {rank} never read {name} at {gaps[:5]}"
+
+
+def replays_are_told_apart(history):
+    """ReplayMismatch is raised exactly when the valid values differ from the saved ones."""
+    for name in history.producers():
+        exact = history.workload.components[name].replay == "exact"
+        for lives in history.of(name):
+            for count, life in enumerate(lives, 1):
+                for call in life.made("put"):
+                    if call.returned or call.error == "ReplayMismatch":
+                        author = history.author(lives[:count], call.step)
+                        differs = author is None or author.birth.variant != life.birth.variant
+                        if bool(call.error) != (exact and differs):
+                            outcome = call.error or "no error"
+                            yield f"{life}: the put at {call.step} gave {outcome}, after {author}"
+
+
+def puts_wait_for_slow_consumers(history):
+    """A step is saved only once all who need it have asked for the read `max_behind` before."""
+    for consumer, name, use in history.inputs():
+        needs, needed_by = history.answers(consumer, name).needs, {}
+        for rank, lives in enumerate(history.of(consumer)):
+            asked = {}
+            for call in (call for life in lives for call in life.made("get", name)):
+                asked.setdefault(call.step, call.began)
+            for producer in needs[rank]:
+                needed_by.setdefault(producer, []).append((rank, asked))
+        for producer, lives in enumerate(history.of(use.producer)):
+            for life, call in ((x, c) for x in lives for c in x.made("put") if c.returned):
+                due = ((call.step + use.lag) // use.every - use.max_behind) * use.every
+                for rank, asked in needed_by.get(producer, ()) if use.window(due) else ():
+                    if asked.get(due, np.inf) > call.ended + CLOCKS:
+                        yield f"{life} put {call.step} before {consumer} rank {rank} read {due}"
+
+
+def checkpoints_hold(history):
+    """A rank restarts from the last checkpoint that was complete, and never from a later one."""
+    for name, component in history.workload.components.items():
+        if not component.checkpoint_every:
+            continue
+        begun, taken = {}, {}
+        for rank, lives in enumerate(history.of(name)):
+            births = [life.birth.began for life in history.lives[name, rank]]
+            for life in lives:
+                replaced = next((birth for birth in births if birth > life.birth.began), np.inf)
+                for call in life.made("checkpoint"):
+                    begun.setdefault(call.step, {}).setdefault(rank, call.began)
+                    if call.returned:
+                        taken.setdefault(call.step, {})[rank] = call.ended, replaced
+        complete = {}
+        for step, spans in taken.items():
+            ends, withdrawals = zip(*spans.values(), strict=True)
+            if len(spans) == component.ranks and max(ends) + CLOCKS < min(withdrawals):
+                complete[step] = max(ends) + CLOCKS
+        for life in (life for lives in history.of(name) for life in lives):
+            join = life.join
+            least = max((step for step, at in complete.items() if at < join.began), default=0)
+            takers = [at for at in begun.get(join.restart, {}).values() if at < join.ended + CLOCKS]
+            if join.restart < least:
+                yield f"{life} restarts from {join.restart}, but {least} was complete"
+            if join.restart and len(takers) < component.ranks:
+                yield f"{life} restarts from {join.restart}, which not all ranks had taken"
+
+
+def errors_have_a_cause(history):
+    """Within the fault model, a call fails only for the reasons that its error stands for."""
+    for lives in history.lives.values():
+        for life in lives:
+            for call in life.calls:
+                if call.error and not _is_warranted(history, lives, life, call):
+                    yield f"{life} at {clock(call.ended)}: {call.error}: {call.text}"
+
+
+def _is_warranted(history, lives, life, call):
+    if call.error == "UsageError":
+        replaced = life is not lives[-1] and _successor(lives, life).began < call.ended + CLOCKS
+        return replaced and "taken its place" in call.text
+    if call.error == "EndOfStream":
+        return history.end is not None and call.step >= history.end
+    during = [f for f in history.faults if f.began < call.ended < (f.settled or np.inf)]
+    if call.error == "RunStopped":
+        return any(fault.kind == "down_and_up" for fault in during)
+    lost = history.workload.lost
+    if call.error == "PeerLost" and _was_dead(history, call.culprit, call.ended - lost, call.began):
+        return True
+    if call.error in ("PeerLost", "NotSaved"):
+        return any(f.began < call.ended - lost + 1 and f.kind != "abandon_rank" for f in during)
+    return call.error in ("ReplayMismatch", "Timeout")
+
+
+def _successor(lives, life):
+    return next(other.birth for other in lives if other.birth.began > life.birth.began)
+
+
+def _was_dead(history, rank, since, until):
+    """Whether a life made its last call before `since`, and the next joined after `until`."""
+    lives = history.joined.get(rank, [])
+    return any(
+        life.calls[-1].began < since + CLOCKS and (not after or after.join.ended > until - 1)
+        for life, after in zip(lives, [*lives[1:], None], strict=False)
+    )
+
+
+def a_dead_producer_is_named(history):
+    """A producer that stays dead makes calls fail with PeerLost, which names it."""
+    calls = [c for found in history.lives.values() for life in found for c in life.calls]
+    named = [(c.ended, "{}:{}".format(*c.culprit)) for c in calls if c.error == "PeerLost"]
+    for fault in history.faults:
+        if fault.kind == "abandon_rank":
+            found = {culprit for at, culprit in named if fault.began < at < fault.undone}
+            if found != {fault.target}:
+                yield f"{fault.target} was dead at {clock(fault.began)}, and errors named {found}"
+
+
+def every_rank_finishes(history):
+    """It closes at the end, and a consumer that reads on is told that the stream has ended."""
+    for (name, rank), lives in history.lives.items():
+        calls = lives[-1].calls if lives else []
+        if not (calls and calls[-1].call == "close" and calls[-1].returned):
+            last = f"{calls[-1].call} {calls[-1].name} {calls[-1].step}" if calls else "no call"
+            yield f"{name} rank {rank} did not finish: it got to {last}"
+        elif not history.workload.components[name].produces and calls[-2].error != "EndOfStream":
+            yield f"{name} rank {rank} read past the end without EndOfStream"
+
+
+CHECKS = [
+    acknowledged_puts_survive,
+    reads_hold_their_own_step,
+    reads_hold_the_first_saved_values,
+    repeated_reads_have_the_same_bits,
+    no_read_is_skipped_or_doubled,
+    replays_are_told_apart,
+    puts_wait_for_slow_consumers,
+    checkpoints_hold,
+    errors_have_a_cause,
+    a_dead_producer_is_named,
+    every_rank_finishes,
+]
+
+
+def breaches(history):
+    """By the name of each check that failed."""
+    return {check.__name__: found for check in CHECKS if (found := list(check(history)))}
+
+
+if __name__ == "__main__":
+    from tests.chaos.summary import report
+
+    recorded = History.load(Path(sys.argv[1]))
+    sys.exit(report(recorded, breaches(recorded)))

@@ -1,0 +1,216 @@
+"""The machines of a chaos run: their brokers, ranks and disks, and what is known of them."""
+
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+import gridlink
+from gridlink.client import control
+from gridlink.cluster.etcd_credentials import seed_login
+from gridlink.cluster.etcd_gateway import Gateway
+from gridlink.cluster.etcd_process import die_with
+from gridlink.cluster.store import StoreUnavailable
+from gridlink.config.runfile import load
+from gridlink.launch.local import ONE_THREAD, broker_names, is_alive, local_manifest
+from gridlink.wire.folder import RunFolder, write_whole
+from tests.chaos import record
+from tests.chaos.network import Network, address
+
+PATIENCE = 120
+"""Seconds before a wait is called a hang. It is no speed limit."""
+SEEDS = range(3)
+_PORT = 7700
+
+
+class Breakdown(Exception):
+    """The run hangs, or a process ended that should not have."""
+
+
+class Cluster:
+    def __init__(self, workload, path: Path, namespaces):
+        self.workload, self.path, self.records = workload, path, path / "records"
+        self.machines = range(workload.machines)
+        self.names = broker_names(workload.machines)
+        self.where = {rank: m for m in self.machines for rank in workload.share(m)}
+        self.power_cuts = 0
+        self.brokers = {}
+        """Those that should be running."""
+        self._supervisors = {machine: [] for machine in self.machines}
+        self._log_starts = {}
+        workload.save(self.records)
+        (path / "logs").mkdir()
+        self.network = Network(self.names) if namespaces else None
+        self.folders = [RunFolder(path / (n if namespaces else "run")) for n in self.names]
+        if namespaces:
+            write_whole(path / "token", secrets.token_hex(32).encode())
+        else:
+            run, folder = load(self.records / "run.toml"), self.folders[0]
+            folder.create(local_manifest(run, folder, workload.machines, simulate_machines=True))
+
+    def close(self):
+        self.kill(*self.machines)
+        if self.network:
+            self.network.close()
+
+    def disk(self, machine):
+        return self.folders[machine].data_dir(self.names[machine])
+
+    def log(self, machine):
+        return self.path / "logs" / f"{self.names[machine]}.log"
+
+    def start_brokers(self, *machines):
+        """Returns when they listen."""
+        for machine in machines:
+            name, folder = self.names[machine], self.folders[machine]
+            words = ["gridlink", "broker", self.records / "run.toml", "--dir", folder.path]
+            words += ["--name", name, "--machine", name]
+            if self.network:
+                seeds = ",".join(f"{address(seed)}:{_PORT}" for seed in SEEDS)
+                words += ["--seeds", seeds, "--token-file", self.path / "token"]
+                words += ["--listen", address(machine)]
+            self.log(machine).touch()
+            self._log_starts[machine] = self.log(machine).stat().st_size
+            self.brokers[machine] = self._start(machine, words, self.log(machine))
+        self.wait("brokers to listen", lambda: all(map(self._listens, machines)))
+
+    def start_ranks(self, machine, ranks=None):
+        """By default, those that were last on the machine."""
+        ranks = ranks or [rank for rank, place in self.where.items() if place == machine]
+        self.where.update(dict.fromkeys(ranks, machine))
+        words = ["tests.chaos.machine", self.records, self.folders[machine].path]
+        words += [*(f"{name}:{rank}" for name, rank in ranks), f"--power-cuts={self.power_cuts}"]
+        log = self.path / "logs" / f"{self.names[machine]}-ranks.log"
+        self._supervisors[machine].append(self._start(machine, words, log))
+
+    def start_all(self):
+        self.start_brokers(*self.machines)
+        for machine in self.machines:
+            self.start_ranks(machine)
+
+    def processes(self, machine, ranks=True):
+        """The broker with its etcd member, and the ranks with their supervisors."""
+        found = []
+        for root in [self.brokers.get(machine), *(self._supervisors[machine] if ranks else ())]:
+            if root and root.poll() is None:
+                with suppress(psutil.NoSuchProcess):
+                    found += [root, *root.children(recursive=True)]
+        return found
+
+    def kill(self, *machines, ranks=True):
+        """All stop before any dies, so that none of them sees another's end."""
+        doomed = [process for m in machines for process in self.processes(m, ranks)]
+        send(doomed, signal.SIGSTOP)
+        send(doomed, signal.SIGKILL)
+        for machine in machines:
+            self.brokers.pop(machine, None)
+        while any(map(is_alive, doomed)):
+            time.sleep(0.005)
+
+    def copy_disk(self, machine):
+        """As a snapshot does. `restore_disk` goes back to it."""
+        processes, copy = self.processes(machine, ranks=False), self.path / f"old-disk-{machine}"
+        shutil.rmtree(copy, ignore_errors=True)
+        send(processes, signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.disk(machine), copy], stderr=subprocess.DEVNULL)
+        send(processes, signal.SIGCONT)
+
+    def restore_disk(self, machine):
+        shutil.rmtree(self.disk(machine))
+        subprocess.run(["cp", "-a", self.path / f"old-disk-{machine}", self.disk(machine)])
+
+    def progress(self):
+        return {rank: record.read_progress(self.records, *rank) for rank in self.where}
+
+    def rank_process(self, rank):
+        """A list of the rank's process, if it has one that has joined."""
+        progress = record.read_progress(self.records, *rank)
+        mine = self.processes(self.where[rank])
+        return [process for process in mine if process.pid == progress.pid and progress.joined]
+
+    def ranks_running(self):
+        return any(s.poll() is None for found in self._supervisors.values() for s in found)
+
+    def status(self):
+        with suppress(gridlink.Timeout):
+            return control.status(self.folders[min(self.brokers, default=0)], timeout=3)
+        return None
+
+    def coordinator(self):
+        status = self.wait("a coordinator", self.status)
+        return next(self.names.index(b.name) for b in status.brokers if b.coordinator)
+
+    def etcd_leader(self):
+        def leader():
+            for seed in SEEDS:
+                gateway = Gateway([f"https://{address(seed)}:{_PORT + 1}"], login)
+                with suppress(StoreUnavailable):
+                    found = gateway.call("maintenance/status", {})
+                    if found.get("leader") == found["header"]["member_id"]:
+                        return [seed]
+            return None
+
+        if not self.network:
+            return self.coordinator()
+        login = seed_login(self.disk(0) / "etcd")
+        return self.wait("etcd to have a leader", leader)[0]
+
+    def etcd_serves(self, seed):
+        if not self.network:
+            return True
+        lines = self.log(seed).read_bytes()[self._log_starts[seed] :].splitlines()
+        states = [line for line in lines if b"etcd member:" in line]
+        return bool(states) and states[-1].endswith(b"serving")
+
+    def has_two_copies(self):
+        """Whether the coordinator says that every rank's data is on two running brokers."""
+        status = self.status()
+        if status is None:
+            return False
+        running = {(self.names[machine], broker.pid) for machine, broker in self.brokers.items()}
+        serving = {(broker.name, broker.pid) for broker in status.brokers if broker.state == "up"}
+        return serving == running and all(len(rank.holders) == 2 for rank in status.ranks)
+
+    def wait(self, what, condition):
+        deadline = time.monotonic() + PATIENCE
+        while not (value := condition()):
+            for machine, broker in self.brokers.items():
+                if broker.poll() is not None:
+                    name = self.names[machine]
+                    raise Breakdown(f"broker {name} ended by itself with status {broker.poll()}")
+            if time.monotonic() > deadline:
+                raise Breakdown(f"a hang: waited {PATIENCE} s for {what}")
+            time.sleep(0.05)
+        return value
+
+    def _listens(self, machine):
+        card = self.folders[machine].card(self.names[machine])
+        return card and card.pid == self.brokers[machine].pid
+
+    def _start(self, machine, words, log):
+        with open(log, "ab") as file:
+            return psutil.Popen(
+                [*(self.network.enter(machine) if self.network else ()), sys.executable, "-m"]
+                + [str(word) for word in words],
+                cwd=Path(__file__).parents[2],
+                env=os.environ | ONE_THREAD | {"GRIDLINK_BROKER": self.names[machine]},
+                stdin=subprocess.DEVNULL,
+                stdout=file,
+                stderr=file,
+                start_new_session=True,
+                preexec_fn=partial(die_with, os.getpid()),
+            )
+
+
+def send(processes, number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)

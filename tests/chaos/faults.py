@@ -1,0 +1,211 @@
+"""The faults. Each strikes, yields while it lasts, and is then undone.
+
+They come in rounds. A round destroys one broker's memory or disk at most, among any number of
+pauses, cuts and restarts of ranks, and the next begins only when two copies are back.
+"""
+
+import random
+import shutil
+import signal
+import time
+from itertools import product
+
+from gridlink.client import control
+from gridlink.launch.local import is_alive
+from tests.chaos.cluster import PATIENCE, SEEDS, send
+
+
+class Faults:
+    def __init__(self, cluster, chance: random.Random):
+        self._cluster, self._chance = cluster, chance
+
+    # Faults that destroy a copy.
+
+    def kill_broker(self, machine):
+        cluster = self._cluster
+        broker, *members = cluster.processes(machine, ranks=False)
+        cluster.brokers.pop(machine).kill()
+        yield
+        send(members, signal.SIGCONT)
+        cluster.wait("etcd to die with its broker", lambda: not any(map(is_alive, members)))
+        broker.wait()
+        self._restart(machine)
+
+    def terminate_broker(self, machine):
+        broker = self._cluster.brokers.pop(machine)
+        broker.terminate()
+        yield
+        self._await_exit(broker)
+        self._restart(machine)
+
+    def crash_machine(self, machine):
+        """Its ranks die too, and nobody is told. They come back there or on another machine."""
+        cluster = self._cluster
+        paths = self._both_ways([machine], cluster.machines) if cluster.network else []
+        if paths:
+            cluster.network.cut(paths)
+        cluster.kill(machine)
+        ranks = [rank for rank, place in cluster.where.items() if place == machine]
+        spare = self._chance.choice([m for m in cluster.machines if m != machine])
+        if moved := self._chance.random() < 0.3 and ranks:
+            cluster.start_ranks(spare, ranks)
+        yield
+        if paths:
+            cluster.network.heal(paths)
+        self._restart(machine)
+        if not moved:
+            cluster.start_ranks(machine)
+
+    def drain(self, machine):
+        cluster = self._cluster
+        broker = cluster.brokers.pop(machine)
+        control.drain(cluster.folders[machine - 1], cluster.names[machine], PATIENCE)
+        self._await_exit(broker)
+        yield
+        self._restart(machine)
+
+    def lose_two_in_turn(self, machine):
+        """The second loss comes as soon as two copies are said to be back."""
+        cluster = self._cluster
+        cluster.kill(machine, ranks=False)
+        cluster.wait("two copies", cluster.has_two_copies)
+        second = self._chance.choice([m for m in cluster.machines if m not in (*SEEDS, machine)])
+        cluster.kill(second, ranks=False)
+        yield
+        self._restart(machine)
+        self._restart(second)
+
+    # Faults that destroy none.
+
+    def pause_broker(self, machine):
+        """Its etcd member, if it has one, goes on."""
+        yield from self._pause(self._cluster.processes(machine, ranks=False)[:1])
+
+    def pause_machine(self, machine):
+        yield from self._pause(self._cluster.processes(machine))
+
+    def cut_off(self, machine):
+        yield from self._cut(self._both_ways([machine], self._cluster.machines))
+
+    def deafen(self, machine):
+        yield from self._cut([(m, machine) for m in self._cluster.machines if m != machine])
+
+    def mute(self, machine):
+        yield from self._cut([(machine, m) for m in self._cluster.machines if m != machine])
+
+    def cut_one_link(self, machine):
+        other = self._chance.choice([m for m in self._cluster.machines if m != machine])
+        yield from self._cut(self._both_ways([machine], [other])[: self._chance.choice([1, 2])])
+
+    def split(self, machine):
+        others = [m for m in self._cluster.machines if m != machine]
+        self._chance.shuffle(others)
+        half = len(others) // 2
+        yield from self._cut(
+            self._both_ways([machine, *others[1:half]], [others[0], *others[half:]])
+        )
+
+    # Faults of ranks.
+
+    def kill_rank(self, rank):
+        send(self._cluster.rank_process(rank), signal.SIGKILL)
+        yield
+
+    def pause_rank(self, rank):
+        yield from self._pause(self._cluster.rank_process(rank))
+
+    def roll_back(self, rank):
+        """All ranks of the component start again."""
+        cluster = self._cluster
+        ranks = [other for other in cluster.where if other[0] == rank[0]]
+        send([p for other in ranks for p in cluster.rank_process(other)], signal.SIGKILL)
+        yield
+
+    def replace_rank(self, rank):
+        """A frozen rank is started again elsewhere, and then wakes up."""
+        cluster = self._cluster
+        zombie, machine = cluster.rank_process(rank), self._chance.choice(cluster.machines)
+        send(zombie, signal.SIGSTOP)
+        if zombie:
+            cluster.start_ranks(
+                machine if machine in cluster.brokers else cluster.where[rank], [rank]
+            )
+        yield
+        if cluster.rank_process(rank) in ([], zombie):
+            send(zombie, signal.SIGTERM)
+        send(zombie, signal.SIGCONT)
+
+    def abandon_rank(self, rank):
+        """A producer stays dead until another rank's call has failed for it."""
+        cluster = self._cluster
+        before = {r for r, progress in cluster.progress().items() if progress.error == "PeerLost"}
+        send(cluster.rank_process(rank), signal.SIGTERM)
+        yield
+        cluster.wait(
+            f"PeerLost, with {rank} dead",
+            lambda: {r for r, p in cluster.progress().items() if p.error == "PeerLost"} - before,
+        )
+        cluster.start_ranks(cluster.where[rank], [rank])
+
+    # Faults of the whole run. The machine given may get another disk meanwhile.
+
+    def down_and_up(self, machine):
+        cluster = self._cluster
+        brokers, cluster.brokers = cluster.brokers, {}
+        try:
+            control.stop(cluster.folders[machine], PATIENCE)
+            for broker in brokers.values():
+                self._await_exit(broker)
+        except BaseException:
+            cluster.brokers = brokers
+            raise
+        cluster.wait("the ranks to hear of the stop", lambda: not cluster.ranks_running())
+        yield
+        self._change_disk(machine)
+        cluster.start_all()
+
+    def power_cut(self, machine):
+        cluster = self._cluster
+        cluster.kill(*cluster.machines)
+        cluster.power_cuts += 1
+        yield
+        self._change_disk(machine)
+        cluster.start_all()
+
+    def _restart(self, machine):
+        self._change_disk(machine)
+        self._cluster.start_brokers(machine)
+
+    def _change_disk(self, machine):
+        cluster = self._cluster
+        disk = self._chance.choice(["good", "good", "old", "empty", "damaged"])
+        print(f"    {cluster.names[machine]} gets its disk back {disk}", flush=True)
+        if disk == "old":
+            cluster.restore_disk(machine)
+        elif disk == "empty":
+            shutil.rmtree(cluster.disk(machine))
+        elif disk == "damaged":
+            for path in cluster.disk(machine).glob("*.shard"):
+                if content := bytearray(path.read_bytes()):
+                    for _ in range(4):
+                        content[random.randrange(len(content))] ^= 0x10
+                    path.write_bytes(content)
+
+    def _await_exit(self, broker):
+        self._cluster.wait("a broker to exit", lambda: broker.poll() is not None)
+        time.sleep(0.05)
+
+    def _pause(self, processes):
+        send(processes, signal.SIGSTOP)
+        yield
+        send(processes, signal.SIGCONT)
+
+    def _cut(self, paths):
+        self._cluster.network.cut(paths)
+        yield
+        self._cluster.network.heal(paths)
+
+    @staticmethod
+    def _both_ways(these, those):
+        pairs = [(one, other) for one, other in product(these, those) if one != other]
+        return pairs + [(other, one) for one, other in pairs]

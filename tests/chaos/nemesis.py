@@ -1,0 +1,110 @@
+"""Draws rounds of faults from a seed, and sees the run recover from each."""
+
+import random
+import time
+
+from tests.chaos import record
+from tests.chaos.cluster import SEEDS, Breakdown
+from tests.chaos.faults import Faults
+from tests.chaos.record import Fault
+
+LOSSES = {"kill_broker": 10, "crash_machine": 7, "terminate_broker": 2}
+PAUSES = {"pause_broker": 4, "pause_machine": 3}
+CUTS = {"cut_off": 4, "deafen": 2, "mute": 2, "cut_one_link": 3, "split": 2}
+RANKS = {"kill_rank": 5, "roll_back": 3, "pause_rank": 2, "replace_rank": 3}
+SOLOS = {"drain": 2, "lose_two_in_turn": 3, "down_and_up": 3, "power_cut": 4, "abandon_rank": 0.7}
+"""These wait for the run to act, so nothing else strikes meanwhile."""
+KINDS = LOSSES | PAUSES | CUTS | RANKS | SOLOS
+_LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
+"""In seconds: on both sides of each of Gridlink's own timeouts, but short of `lost`."""
+
+
+class Nemesis:
+    def __init__(self, cluster, kinds):
+        self._cluster, self._chance = cluster, random.Random(cluster.workload.seed)
+        self._kinds = {k: KINDS[k] for k in kinds if cluster.network or k not in CUTS}
+        self.faults = []
+
+    def run(self, seconds, count):
+        """Strike for at least this long, and this often. Then let the ranks finish."""
+        cluster = self._cluster
+        cluster.start_all()
+        self._settle()
+        self._await_etcd(SEEDS)
+        for machine in cluster.machines:
+            cluster.copy_disk(machine)
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline or len(self.faults) < count:
+            self._round(random.Random(self._chance.random()))
+        end = max(progress.step for progress in cluster.progress().values())
+        (cluster.records / "end").write_text(str(end + 3 + int(1 / cluster.workload.step_seconds)))
+        cluster.wait("the ranks to finish", lambda: not cluster.ranks_running())
+
+    def _round(self, chance):
+        cluster, faults = self._cluster, Faults(self._cluster, random.Random(chance.random()))
+        kinds = self._draw(chance)
+        targets = [self._target(kind, chance) for kind in kinds]
+        if kinds[0] in ("down_and_up", "power_cut") or targets[0][0] in SEEDS:
+            self._await_etcd(SEEDS)
+        if chance.random() < 0.3:
+            cluster.copy_disk(chance.choice(cluster.machines))
+        first, struck = len(self.faults), []
+        for kind, (target, label) in zip(kinds, targets, strict=True):
+            fault = Fault(kind, label, time.time(), alone=len(kinds) == 1)
+            self.faults.append(fault)
+            print(f"{record.clock(fault.began)} {len(self.faults):4} {kind} {label}", flush=True)
+            next(course := getattr(faults, kind)(target))
+            struck.append((fault, course))
+            time.sleep(chance.choice(_LENGTHS) / len(kinds) if kind != "kill_rank" else 0.05)
+        for fault, course in reversed(struck):
+            next(course, None)
+            fault.undone = time.time()
+        self._settle()
+        for fault in self.faults[first:]:
+            fault.settled = time.time()
+
+    def _draw(self, chance):
+        """The first fault of a round is undone last."""
+
+        def one_of(names):
+            return chance.choices(names, [self._kinds[name] for name in names])[0]
+
+        kinds = [one_of(list(self._kinds))]
+        harmless = [kind for kind in self._kinds if kind in PAUSES | CUTS | RANKS]
+        while kinds[0] not in SOLOS and harmless and len(kinds) < 4 and chance.random() < 0.45:
+            kinds.append(one_of(harmless))
+            harmless.remove(kinds[-1])
+        return kinds
+
+    def _target(self, kind, chance):
+        cluster = self._cluster
+        if kind in RANKS or kind == "abandon_rank":
+            components = cluster.workload.components
+            name = chance.choice([n for n, c in components.items() if c.produces or kind in RANKS])
+            rank = chance.randrange(components[name].ranks)
+            return (name, rank), f"{name}:{rank}"
+        machine = chance.choice(cluster.machines)
+        role = chance.choice(["", "", "", "coordinator", "etcd_leader"])
+        machine = getattr(cluster, role)() if role else machine
+        return machine, f"{cluster.names[machine]} {role}".strip()
+
+    def _await_etcd(self, seeds):
+        cluster = self._cluster
+        cluster.wait("etcd's members to serve", lambda: all(map(cluster.etcd_serves, seeds)))
+
+    def _settle(self):
+        """Wait until every rank has got further than any had, and two copies are back."""
+        cluster = self._cluster
+        components = cluster.workload.components
+        models = [name for name, c in components.items() if c.produces and c.inputs]
+        furthest = max(p.step for (name, _), p in cluster.progress().items() if name in models)
+
+        def moved_on():
+            progress = cluster.progress()
+            for rank, found in progress.items():
+                if found.error not in ("", "PeerLost", "NotSaved", "RunStopped"):
+                    raise Breakdown(f"{rank[0]} rank {rank[1]} raised {found.error}")
+            return all(found.joined and found.step > furthest + 1 for found in progress.values())
+
+        cluster.wait("the ranks to move on", moved_on)
+        cluster.wait("two copies", cluster.has_two_copies)

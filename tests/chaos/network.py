@@ -1,0 +1,91 @@
+"""A network namespace and a host name for each machine, joined by a bridge.
+
+This process first moves to a namespace of its own, so the host's network is never touched. No
+namespace has a name, so each ends with its last process.
+"""
+
+import ctypes
+import os
+import shutil
+import subprocess
+from functools import partial
+
+from gridlink.cluster.etcd_process import die_with
+
+_CLONE_NEWNET = 0x40000000
+_TOOLS = "ip", "nft", "nsenter", "unshare"
+_TABLE = """
+table ip chaos {
+    set unheard { type ipv4_addr; }
+    chain input { type filter hook input priority 0; ip saddr @unheard drop; }
+}
+"""
+
+
+def leave_host_network():
+    """False if this process lacks the tools or the rights."""
+    return all(map(shutil.which, _TOOLS)) and ctypes.CDLL(None).unshare(_CLONE_NEWNET) == 0
+
+
+def address(machine):
+    return f"10.1.0.{machine + 1}"
+
+
+def _run(*command, script):
+    subprocess.run(command, input=script, text=True, check=True)
+
+
+class Network:
+    """To be made only after `leave_host_network` has succeeded."""
+
+    def __init__(self, names):
+        self._anchors, self._cuts = [], []
+        bridge = "link add name switch type bridge\naddress add 10.1.0.254/24 dev switch\n"
+        _run("ip", "-batch", "-", script=f"{bridge}link set switch up\nlink set lo up\n")
+        for machine, name in enumerate(names):
+            self._add(machine, name)
+
+    def _add(self, machine, name):
+        anchor = subprocess.Popen(
+            ["unshare", "--net", "--uts", "sh", "-c", f"hostname {name} && echo && exec cat"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            preexec_fn=partial(die_with, os.getpid()),
+        )
+        self._anchors.append(anchor)
+        anchor.stdout.readline()
+        outside = (
+            f"link add name port{machine} type veth peer name eth0 netns {anchor.pid}\n"
+            f"link set port{machine} master switch up\n"
+        )
+        inside = f"address add {address(machine)}/24 dev eth0\nlink set eth0 up\nlink set lo up\n"
+        _run("ip", "-batch", "-", script=outside)
+        _run(*self.enter(machine), "ip", "-batch", "-", script=inside)
+        _run(*self.enter(machine), "nft", "-f", "-", script=_TABLE)
+
+    def enter(self, machine):
+        """The words that run a command on a machine."""
+        return ["nsenter", "--target", str(self._anchors[machine].pid), "--net", "--uts"]
+
+    def cut(self, paths):
+        """Silently lose all packets on these (sender, receiver) paths."""
+        self._cuts += paths
+        self._apply(paths)
+
+    def heal(self, paths):
+        for path in paths:
+            self._cuts.remove(path)
+        self._apply(paths)
+
+    def _apply(self, paths):
+        changes = []
+        for machine in {receiver for _, receiver in paths}:
+            senders = {address(sender) for sender, receiver in self._cuts if receiver == machine}
+            script = "flush set ip chaos unheard"
+            script += "".join(f"; add element ip chaos unheard {{ {ip} }}" for ip in senders)
+            changes.append(subprocess.Popen([*self.enter(machine), "nft", script]))
+        assert not any([change.wait() for change in changes]), "nft failed"  # noqa: C419
+
+    def close(self):
+        for anchor in self._anchors:
+            anchor.communicate()

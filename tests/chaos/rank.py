@@ -1,0 +1,168 @@
+"""One life of one rank: a synthetic model that records every call and what came back."""
+
+import os
+import random
+import time
+import traceback
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+import xxhash
+
+import gridlink
+from tests.chaos import record
+from tests.chaos.record import Birth, Call, Seen
+from tests.chaos.workload import OUTPUT, PATTERNS, STEP, invalid, level_offsets, values
+
+CHANGE_NOTHING = (gridlink.PeerLost, gridlink.PeerStalled, gridlink.NotSaved, gridlink.Timeout)
+"""After these errors the call is tried again."""
+
+
+class Rank:
+    def __init__(self, workload, records: Path, name, rank, power_cuts):
+        self._workload, self._records, self._name, self._rank = workload, records, name, rank
+        self._component = workload.components[name]
+        self._cells = self._component.cells(rank)
+        self._offsets = level_offsets(workload.levels)
+        self._chance = random.Random()
+        self._variant = self._chance.randrange(3) if self._component.drifts else 0
+        self._progress = record.ProgressFile(records, name, rank)
+        birth = Birth(name, rank, time.time(), power_cuts, self._variant)
+        self._file = record.begin_life(records, birth)
+        self._link = None
+
+    def live(self, run, grid):
+        first = self._call("join", "", 0, lambda call: self._join(call, run, grid))
+        component, progress = self._component, self._progress
+        with self._link as link:
+            for step in count(min(first.values())):
+                if step >= (end := record.read_end(self._records) or step + 1):
+                    break
+                progress.now.step = step
+                progress.write()
+                if component.checkpoint_every and step % component.checkpoint_every == 0:
+                    self._call("checkpoint", "", step, lambda c: link.checkpoint(c.step * STEP))
+                if component.produces:
+                    self._call("put", OUTPUT, step, self._put)
+                for name, use in component.inputs.items():
+                    if use.window(step) and step >= first[name]:
+                        progress.now.reads[name] = step
+                        progress.write()
+                        self._call("get", name, step, self._get)
+                self._compute()
+            if not component.produces:
+                self._read_past(end)
+            self._call("close", "", end, lambda _: link.close())
+        progress.now.closed = True
+        progress.write()
+
+    def _call(self, kind, name, step, action):
+        while True:
+            call = Call(kind, name, step, time.time())
+            record.append(self._file, call)
+            try:
+                return action(call)
+            except gridlink.GridlinkError as error:
+                call.error, call.text = type(error).__name__, str(error)
+                call.culprit = error.component, error.rank
+                if isinstance(error, gridlink.ReplayMismatch | gridlink.EndOfStream):
+                    return None
+                if not isinstance(error, gridlink.Timeout):
+                    print(record.clock(time.time()), call.error, error, flush=True)
+                    self._progress.now.error = call.error
+                    self._progress.write()
+                if kind == "close" or not isinstance(error, CHANGE_NOTHING):
+                    raise
+            except Exception as error:
+                call.error, call.text = type(error).__name__, str(error)
+                raise
+            finally:
+                if kind in ("join", "checkpoint") and not call.error:
+                    call.restart = self._link.restart_time // STEP
+                call.ended = time.time()
+                record.append(self._file, call)
+
+    def _join(self, call, run, grid):
+        """Returns the step at which this life begins each of its inputs and outputs."""
+        component, progress = self._component, self._progress
+        if self._link:
+            self._link.abort()
+        self._link = link = gridlink.join(self._name, self._rank, grid, self._cells, run=run)
+        first = {}
+        if component.produces:
+            call.next[OUTPUT] = unsaved = link.next_time(OUTPUT) // STEP
+            first[OUTPUT] = max(0, unsaved - self._chance.randrange(6))
+        if component.checkpoint_every:
+            first = dict.fromkeys([*first, *component.inputs], link.restart_time // STEP)
+        else:
+            forgetful = self._chance.random() < 0.3
+            for name in component.inputs:
+                if forgetful or name not in progress.now.reads:
+                    call.next[name] = progress.now.reads[name] = link.next_time(name) // STEP
+                first[name] = progress.now.reads[name]
+        progress.now.joined = True
+        progress.write()
+        return first
+
+    def _put(self, call):
+        """What lies under a mask is different each time, and must never matter."""
+        cells, mask = self._cells, self._component.mesh.mask
+        rubbish = self._chance.choice([np.nan, np.inf, self._chance.random()])
+        fields = {"stamp": np.repeat(call.step + self._offsets, len(cells), axis=1)}
+        for name, dtype in PATTERNS.items():
+            hidden = invalid(name, cells, len(mask), call.step)
+            data = values(cells, len(mask), call.step, self._variant).astype(dtype)
+            data[hidden | ~mask[cells]] = rubbish
+            fields[name] = np.ma.array(data, mask=hidden)
+        receipt = self._link.put(OUTPUT, call.step * STEP, fields, self._chance.random() < 0.8)
+        for array in fields.values():
+            np.ma.getdata(array).fill(-1)
+        if receipt:
+            receipt.wait()
+
+    def _get(self, call):
+        timeout = self._chance.random() * 0.03 if self._chance.random() < 0.05 else None
+        frame = self._link.get(call.name, call.step * STEP, timeout)
+        sampled = self._workload.sampled(len(self._cells))
+        seen, digest = Seen(frame.window, "", (None, None), {}, {}), xxhash.xxh3_64()
+        for name in PATTERNS:
+            data, fraction = frame[name].filled(np.inf).astype(float), frame.fraction(name)
+            seen.values[name] = data[sampled].tobytes()
+            seen.fractions[name] = fraction[sampled].tobytes()
+            digest.update(data.tobytes() + fraction.tobytes())
+        present = ~np.ma.getmaskarray(frame["smooth"])
+        if present.any():
+            stamps = frame["stamp"].filled(np.nan)[:, present] - self._offsets
+            digest.update(stamps.tobytes())
+            seen.stamps = tuple(
+                float(np.nan_to_num(s, nan=-1)) for s in (stamps.min(), stamps.max())
+            )
+        seen.digest = digest.hexdigest()
+        call.seen = seen
+
+    def _read_past(self, end):
+        use = self._component.inputs["atmosphere"]
+        step = next(step for step in count(end) if use.window(step))
+        self._call("get", "atmosphere", step, self._get)
+
+    def _compute(self):
+        """Uneven work. Now and then a pure consumer falls far enough behind to hold the others."""
+        steps = self._chance.uniform(0.2, 1.2)
+        if not self._component.produces:
+            steps = 8 if self._chance.random() < 0.01 else steps / 4
+        time.sleep(steps * self._workload.step_seconds)
+
+
+def main(workload, records, run, grid, name, rank, power_cuts):
+    """Never returns. A rank that ends by itself has status 0 if it closed."""
+    status = 1
+    try:
+        Rank(workload, records, name, rank, power_cuts).live(run, grid)
+        status = 0
+    except gridlink.GridlinkError:
+        pass
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(status)

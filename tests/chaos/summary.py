@@ -1,0 +1,46 @@
+"""What a chaos run did, how long each kind of fault stalled it, and its breaches."""
+
+from collections import Counter
+from statistics import median
+
+import numpy as np
+
+
+def report(history, breaches):
+    """Print it, and return the exit status."""
+    lives = [life for found in history.lives.values() for life in found]
+    calls = [call for life in lives for call in life.calls]
+    made = Counter(call.call for call in calls if call.returned)
+    errors = Counter(call.error for call in calls if call.error)
+    print(f"\n{len(history.faults)} faults, {history.end} steps, {len(lives)} lives of ranks")
+    print(f"{made['put']} puts, {made['get']} gets, {made['checkpoint']} checkpoints")
+    print("Errors:", ", ".join(f"{count} {name}" for name, count in errors.items()) or "none")
+    _print_stalls(history)
+    for name, found in breaches.items():
+        print(f"\nBREACH of {name}, {len(found)} times:", *found[:6], sep="\n  ")
+    print("\nFAILED" if breaches else "\nEvery promise held.")
+    return int(bool(breaches))
+
+
+def _print_stalls(history):
+    """A stall is the longest time in which the ocean as a whole got no step further."""
+    reached = {}
+    for rank, lives in enumerate(history.of("ocean")):
+        for call in (call for life in lives for call in life.made("put") if call.returned):
+            reached.setdefault(call.step, {}).setdefault(rank, call.ended)
+    moments = np.sort([max(by_rank.values()) for by_rank in reached.values()])
+    starts, gaps = moments[:-1], np.diff(moments)
+    print(f"\n{'Seconds; median and worst':27} {'count':>5} {'stall, alone':>15} {'recovery':>15}")
+    for kind, count in sorted(Counter(fault.kind for fault in history.faults).items()):
+        faults = [fault for fault in history.faults if fault.kind == kind and fault.settled]
+        stalls = [
+            gaps[(starts + gaps > fault.began) & (starts < fault.settled)].max(initial=0)
+            for fault in faults
+            if fault.alone
+        ]
+        recoveries = [fault.settled - fault.undone for fault in faults]
+        print(f"{kind:27} {count:5} {_spread(stalls):>15} {_spread(recoveries):>15}")
+
+
+def _spread(seconds):
+    return f"{median(seconds):6.2f} {max(seconds):6.2f}" if seconds else ""

@@ -1,0 +1,240 @@
+"""The coupled run that the faults strike: its components, and every value that they put."""
+
+import random
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from tests.chaos.meshes import Lattice, Scrip
+
+STEP = 1800
+OUTPUT = "state"
+PATTERNS = {"smooth": np.float64, "patchy": np.float32}
+"""The fields that differ from cell to cell. The third field, `stamp`, holds its own step."""
+
+
+@dataclass(frozen=True)
+class Input:
+    """Times are in steps."""
+
+    producer: str
+    every: int = 1
+    lag: int = 0
+    mean: bool = False
+    max_behind: int = 4
+    delivery: str = "auto"
+
+    def window(self, step):
+        """The steps of the puts in a read. It is empty if there is no such read."""
+        last = step - self.lag
+        first = last - self.every + 1 if self.mean else last
+        return range(first, last + 1) if first >= 0 and step % self.every == 0 else range(0)
+
+
+@dataclass(frozen=True)
+class Component:
+    ranks: int
+    mesh: Lattice | Scrip
+    inputs: dict[str, Input] = field(default_factory=dict)
+    produces: bool = True
+    checkpoint_every: int = 0
+    replay: str = "exact"
+    drifts: bool = False
+    """Whether a restarted rank may put other values than it did before."""
+    blocks_a_rank: int = 1
+
+    @cached_property
+    def owner(self):
+        """Each cell's rank. Runs of cells with equally many unmasked ones are dealt in turn."""
+        mask = self.mesh.mask
+        before = np.cumsum(mask) - mask
+        return before * self.ranks * self.blocks_a_rank // mask.sum() % self.ranks
+
+    def cells(self, rank):
+        return np.flatnonzero(self.owner == rank)
+
+
+@dataclass(frozen=True)
+class Workload:
+    seed: int
+    components: dict[str, Component]
+    machines: int
+    step_seconds: float = 0.04
+    levels: int = 4
+    """Of `stamp`, which gives a piece its bulk."""
+    sample: int = 96
+    """The most cells of a frame that are recorded one by one."""
+    lost: float = 15
+    memory: str = "2GiB"
+    durability: str = "auto"
+
+    @property
+    def ranks(self):
+        return [(name, rank) for name, c in self.components.items() for rank in range(c.ranks)]
+
+    def share(self, machine):
+        """The ranks that begin on a machine."""
+        ranks = self.ranks
+        return [r for at, r in enumerate(ranks) if at * self.machines // len(ranks) == machine]
+
+    def sampled(self, count):
+        """The places, among a rank's `count` cells, of those that are recorded."""
+        return np.linspace(0, count - 1, min(count, self.sample)).round().astype(int)
+
+    def run_file(self):
+        lines = [
+            f'timeouts = {{ lost = "{self.lost:g}s" }}',
+            f'storage = {{ memory = "{self.memory}", durability = "{self.durability}" }}',
+        ]
+        for name, component in self.components.items():
+            lines += [f"[components.{name}]", f"ranks = {component.ranks}"]
+            if component.checkpoint_every:
+                lines.append(f"checkpoint_every = {component.checkpoint_every * STEP}")
+            if component.produces:
+                lines += [
+                    f'replay = "{component.replay}"',
+                    f"[components.{name}.outputs.{OUTPUT}]",
+                    f"every = {STEP}",
+                    f"fields.stamp.levels = {self.levels}",
+                    *(f'fields.{f}.dtype = "{dtype.__name__}"' for f, dtype in PATTERNS.items()),
+                ]
+            for key, use in component.inputs.items():
+                lines += [
+                    f"[components.{name}.inputs.{key}]",
+                    f'from = "{use.producer}.{OUTPUT}"',
+                    f"every = {use.every * STEP}",
+                    f"lag = {use.lag * STEP}",
+                    f'reduce = "{"mean" if use.mean else "instant"}"',
+                    f"max_behind = {use.max_behind}",
+                    f'delivery = "{use.delivery}"',
+                ]
+        return "\n".join(lines) + "\n"
+
+    def save(self, records: Path):
+        records.mkdir(parents=True, exist_ok=True)
+        (records / "workload.json").write_bytes(msgspec.json.encode(self))
+        (records / "run.toml").write_text(self.run_file())
+
+    @staticmethod
+    def load(records: Path):
+        return msgspec.json.decode((records / "workload.json").read_bytes(), type=Workload)
+
+
+def values(cells, size, step, variant):
+    """What `smooth` and `patchy` hold in these cells of a grid of `size`."""
+    return 3000.0 * variant + 20 * (step % 101) + 8 * cells / size + cells * 0.618 % 1
+
+
+def invalid(name, cells, size, step):
+    """`patchy` lacks scattered cells, and a band that is wide enough to hide whole targets."""
+    if name == "smooth":
+        return np.zeros(len(cells), bool)
+    return ((cells // 5 + step) % 7 == 0) | ((cells * 6 // size + step) % 5 == 0)
+
+
+def level_offsets(levels):
+    return np.arange(levels)[:, None] / 1024
+
+
+def small(seed, machines=5):
+    """Fifteen ranks. The seed chooses the size of a piece, and how much goes to disk."""
+    chance = random.Random(seed)
+    sea = Lattice(24, 14, west=-3.0, islands=True)
+    components = {
+        "ocean": Component(
+            4,
+            sea,
+            {
+                "air": Input("atmosphere", lag=1, delivery="bundled"),
+                "runoff": Input("river", every=2, lag=1, mean=True),
+            },
+            checkpoint_every=8,
+        ),
+        "atmosphere": Component(
+            4,
+            Lattice(17, 11, west=10.0),
+            {
+                "sea": Input("ocean", delivery="direct"),
+                "floes": Input("ice", every=2, lag=1, delivery="direct"),
+            },
+            checkpoint_every=12,
+            drifts=True,
+            blocks_a_rank=3,
+        ),
+        "river": Component(1, Lattice(9, 5), drifts=True),
+        "ice": Component(
+            2,
+            sea,
+            {
+                "sea": Input("ocean", delivery="bundled"),
+                "air": Input("atmosphere", every=3, lag=1, mean=True),
+            },
+            checkpoint_every=10,
+            replay="keep-first",
+            drifts=True,
+        ),
+        "archiver": Component(
+            2,
+            Lattice(12, 6),
+            {name: Input(name, every=7, mean=True) for name in ("ocean", "atmosphere")},
+            produces=False,
+            checkpoint_every=14,
+        ),
+        "viewer": Component(
+            2,
+            Lattice(10, 8, west=-180.0),
+            {
+                "ocean": Input("ocean", every=2, max_behind=2, delivery="bundled"),
+                "atmosphere": Input("atmosphere", every=2, max_behind=2, delivery="direct"),
+            },
+            produces=False,
+        ),
+    }
+    levels, memory = chance.choice([(4, "2GiB"), (200, "2GiB"), (200, "4MiB")])
+    durability = chance.choice(["auto", "auto", "auto", "disk"])
+    return Workload(seed, components, machines, levels=levels, memory=memory, durability=durability)
+
+
+def real(seed, machines, folder: Path):
+    """The same on a displaced-pole ocean, a cubed sphere and other grids of real models."""
+    base = small(seed, machines)
+    files = {
+        "ocean": "scrip_pop43_displaced_pole_radians.nc",
+        "ice": "scrip_mpas_qu240_ocean_radians.nc",
+        "atmosphere": "scrip_cubed_sphere_ne30pg2.nc",
+        "river": "scrip_ne4np4_pentagons.nc",
+        "archiver": "scrip_gaussian_t42.nc",
+        "viewer": "scrip_ne4np4_pentagons.nc",
+    }
+    components = {
+        name: replace(component, mesh=Scrip(str(folder.absolute() / files[name])))
+        for name, component in base.components.items()
+    }
+    return replace(base, components=components, levels=2, step_seconds=0.08)
+
+
+def halvard(seed, machines=60):
+    """960 model ranks, which put about 180 MB a step."""
+    sea, degree = Lattice(1440, 720, islands=True), Lattice(360, 180)
+    daily = {name: Input(name, every=48, mean=True) for name in ("ocean", "atmosphere")}
+    hourly = {name: Input(name, every=2) for name in ("ocean", "atmosphere")}
+    air, water = Input("atmosphere", lag=1), Input("ocean")
+    components = {
+        "ocean": Component(384, sea, {"air": air}, checkpoint_every=6),
+        "atmosphere": Component(
+            512,
+            degree,
+            {"sea": water, "floes": Input("ice", lag=1)},
+            checkpoint_every=6,
+            drifts=True,
+        ),
+        "ice": Component(
+            64, degree, {"sea": water, "air": air}, checkpoint_every=6, replay="keep-first"
+        ),
+        "archiver": Component(1, degree, daily, produces=False),
+        "viewer": Component(1, degree, hourly, produces=False),
+    }
+    return Workload(seed, components, machines, step_seconds=1, levels=19, sample=24, lost=60)
