@@ -1,10 +1,11 @@
 """What all parts of one broker share."""
 
+import gc
 from typing import Literal
 
 from gridlink.broker.blob import Meter
 from gridlink.cluster.view import View
-from gridlink.wire.env import Env, Peer
+from gridlink.wire.env import Alarm, Env, Peer
 from gridlink.wire.messages import Message
 from gridlink.wire.records import Holder
 
@@ -21,6 +22,8 @@ class Context:
         self.coordinator: Peer | None = None
         self.standing: dict[str, Message] = {}
         """What every new coordinator is told again."""
+        self.sweep = Alarm(env, _collect)
+        """An ended epoch's parts refer to each other, and would keep its pieces in memory."""
         self._peers: dict[tuple[int, bool], Peer] = {}
 
     def peer(self, holder: Holder, control: bool = False) -> Peer:
@@ -43,3 +46,7 @@ class Context:
             self.standing[topic] = message
         if self.coordinator:
             self.coordinator.send(message)
+
+
+def _collect() -> None:
+    gc.collect()

@@ -57,8 +57,9 @@ class Holding:
         self._alarms.append(alarm := Alarm(self.env, action))
         return alarm
 
-    def broken(self) -> None:
-        self.context.tell(m.Broken(self.shard, self.epoch), f"epoch/{self.shard}")
+    def broken(self, damaged: bool = False) -> None:
+        broken = m.Broken(self.shard, self.epoch, self.context.me.life if damaged else 0)
+        self.context.tell(broken, f"epoch/{self.shard}")
 
     def apply(self, entry: m.Entry, blob: Blob | None) -> m.Outcome:
         ledger, write = self.ledger, entry.write
@@ -101,7 +102,8 @@ class Holding:
     ) -> None:
         """Run a job on the blobs' bytes. One that is unreadable here is fetched from the partner.
 
-        The job fails with `Unreadable` if the partner has no sound copy either.
+        The partner may have folded it into another blob, so if it has none, the shard is seeded
+        anew from the partner. If that has not helped, the job fails with `Unreadable`.
         """
         readers = [self.storage.reader(blob) for blob in blobs]
 
@@ -110,6 +112,8 @@ class Holding:
                 done(result)
 
         def repaired(error: Unreadable, data: Buffer | None) -> None:
+            if data is None and self.context.me.life not in self.placement.damaged:
+                return self.broken(damaged=True)
             if data is None:
                 return failed(error)
             for blob in blobs:

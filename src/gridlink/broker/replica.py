@@ -23,6 +23,7 @@ from gridlink.wire.records import Placement
 
 MAX_EARLY = 100_000
 """The most messages kept for an epoch that this broker has not reached."""
+_SWEEP_AFTER = 0.5
 
 
 class Replica:
@@ -68,6 +69,7 @@ class Replica:
             self._serve(placement)
         elif placement.active and all(holder.name != me.name for holder in placement.holders):
             self.ledger = None
+            self._context.sweep.set(_SWEEP_AFTER)
             self.storage.erase()
         early, self._early = self._early, []
         return [item for item in early if not item[0].closed]
@@ -139,6 +141,8 @@ class Replica:
 
     def _serve(self, placement: Placement) -> None:
         assert self.ledger is not None
+        if placement.epoch > 1:
+            self._context.sweep.set(_SWEEP_AFTER)
         holding = Holding(self._context, placement, self.ledger, self.storage, self.sessions)
         if placement.source == self._context.me and placement.start != "memory":
             holding.scrub()

@@ -147,6 +147,10 @@ class Newcomer:
         if body and body.digest == blob.digest:
             blob.fill(body.data)
             self._received.append(blob)
+        elif self._placement.source and not self._placement.last_resort:
+            self.seal()
+            broken = m.Broken(fill.shard, fill.epoch, self._placement.source.life)
+            return self._context.tell(broken, f"epoch/{fill.shard}")
         else:
             log.error("%s: neither holder has a sound copy of a step", self._placement.shard)
         if self._window:

@@ -53,7 +53,11 @@ class Inflow:
     def next_time(self) -> int:
         if self._expected is not None:
             return self._expected
-        return max(self._unread, self._oldest(inf)) if self._may_have_gaps else self._unread
+        if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
+            # No producer is to wait for the reads that this rank can no longer make.
+            self._session.done(m.Done("", 0, 0, self._name, oldest - self.coupling.input.every))
+            return oldest
+        return self._unread
 
     def get(self, time: int, timeout: float | None, out: Out | None) -> Frame:
         session, receiver = self._session, self._receiver

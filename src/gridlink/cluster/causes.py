@@ -129,6 +129,13 @@ class Inquest:
             for key in self._blockers(coupling, holdup, time)
         ]
         if not needs and not holdup.blockers:
+            needs = [
+                self._shard_root(shard, name, time)
+                for name in (coupling.producer, coupling.consumer)
+                for shard in self._view.components[name].shards
+                if shard in self._unserved
+            ]
+        if not needs and not holdup.blockers:
             state = f"is still being given its schedule for {coupling.name!r}"
             planning = Root("computing", coupling.consumer, 0, holdup.time, state)
             needs = [self._roots.setdefault(coupling.key, planning)]
@@ -141,7 +148,8 @@ class Inquest:
     def _blockers(self, coupling: Coupling, holdup: Holdup, time: int) -> list[Rank]:
         producer, consumer = coupling.producer, coupling.consumer
         if not holdup.blockers:
-            return self._missing(producer) + self._missing(consumer)
+            unplanned = self._missing(producer) + self._missing(consumer)
+            return unplanned + (self._absconded(consumer) if holdup.call == "put" else [])
         if holdup.call == "get":
             output = coupling.input.output
             return [
@@ -173,6 +181,14 @@ class Inquest:
                 key for key in keys if not (key in self._ranks and self._ranks[key].registered)
             ]
         return self._unregistered[component]
+
+    def _absconded(self, component: str) -> list[Rank]:
+        """A plan that has failed is tried again only by a get, which these ranks cannot make."""
+        return [
+            key
+            for key, report in self._ranks.items()
+            if key[0] == component and report.registered and report.away != 0 and not report.closed
+        ]
 
     def _link_shards(self, key: Rank, wait: Wait) -> None:
         """A wait that no rank explains lies with the brokers."""

@@ -34,7 +34,7 @@ class Coordinator:
         self._roster = Roster(self.view, records, self._brokers, self._publish)
         self._surveyor = Surveyor(env, self.view, self._brokers, self._roster, card.name)
         self._ready: dict[str, dict[int, m.Ready]] = {}
-        self._broken: dict[str, int] = {}
+        self._broken: dict[str, m.Broken] = {}
         self._deferred: list[tuple[Broker, m.Request]] = []
         self._stopped: Failure | bool = False
         self._review_alarm = Alarm(env, self._review)
@@ -69,7 +69,8 @@ class Coordinator:
         elif isinstance(message, m.Ready):
             self._holder_ready(broker, message)
         elif isinstance(message, m.Broken):
-            self._broken[message.shard] = max(message.epoch, self._broken.get(message.shard, 0))
+            earlier = self._broken.get(message.shard, message)
+            self._broken[message.shard] = max(earlier, message, key=lambda b: (b.epoch, b.damaged))
             self._brokers.changed = True
         elif isinstance(message, m.Suspect):
             self._brokers.suspect(broker, message.life)
@@ -169,6 +170,7 @@ class Coordinator:
             synced=placement.durable,
             floor=(placement.epoch, 0) if ready.stored else (0, 0),
             closed_at=NEVER,
+            damaged=placement.damaged if placement.last_resort else (),
         )
         self._place(active)
         self._brokers.changed = True
@@ -198,7 +200,11 @@ class Coordinator:
             return
         placer = Placer(view, brokers, waited)
         for shard, old in list(view.placements.items()):
-            if new := placer.review(old, self._broken.get(shard) == old.epoch):
+            report = self._broken.get(shard)
+            broken = report if report and report.epoch == old.epoch else None
+            if broken and broken.damaged:
+                old = replace(old, damaged=(*old.damaged, broken.damaged))
+            if new := placer.review(old, broken is not None):
                 if new.lost:
                     log.error("shard %s is lost: %s", shard, new.lost)
                 elif old.complete:

@@ -69,11 +69,15 @@ class Placer:
         return (
             not self._suit(*placement.holders)
             or (home is not None and home not in placement.holders)
-            or (home is not None and any(self._overloaded(h) for h in _guests(placement)))
+            or (home is not None and any(self._overloaded(h, home) for h in _guests(placement)))
         )
 
-    def _overloaded(self, holder: Holder) -> bool:
-        return self._load[holder.name] > 1 and self._load[holder.name] > self._lightest + 1
+    def _overloaded(self, holder: Holder, home: Holder) -> bool:
+        """Only a broker that could take its place counts, or a shard would move to and fro."""
+        light = self._load[holder.name] - 1
+        return light > self._lightest and any(
+            self._load[other.name] < light and self._suit(home, other) for other in self._fit
+        )
 
     @cached_property
     def _lightest(self) -> int:
@@ -132,9 +136,15 @@ class Placer:
         )
 
     def _best_first(self, old: Placement, holders: Iterable[Holder]) -> list[Holder]:
-        def rank(holder: Holder) -> tuple[bool, bool, bool, int]:
+        def rank(holder: Holder) -> tuple[bool, bool, bool, bool, int]:
             unfit, away = not self._brokers.fit(holder), holder.name != old.shard
-            return unfit, away, holder != old.tail, self._load[holder.name]
+            return (
+                holder.life in old.damaged,
+                unfit,
+                away,
+                holder != old.tail,
+                self._load[holder.name],
+            )
 
         return sorted(holders, key=rank)
 
@@ -151,7 +161,7 @@ class Placer:
         suitable = [(at, holder) for at, holder in enumerate(ring) if self._suit(source, holder)]
         names = {holder.name for holder in (*old.holders, *old.complete)}
         for _, holder in suitable:
-            if holder.name in names and not (home and self._overloaded(holder)):
+            if holder.name in names and not (home and self._overloaded(holder, home)):
                 return holder
         opposite = (ring.index(source) if source in ring else 0) + len(ring) // 2
         best = min(

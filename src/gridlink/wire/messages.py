@@ -476,6 +476,8 @@ class Broken(Message):
 
     shard: str
     epoch: int
+    damaged: int = 0
+    """The life of a holder whose copy has rotted, if that is why."""
 
 
 class Suspect(Message):

@@ -38,6 +38,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     source: Holder | None = None
     spare: Holder | None = None
     """A third broker with a copy, for any blob that has rotted on the source's disk."""
+    damaged: tuple[int, ...] = ()
+    """Lives whose copies have rotted. One is the source only if no other can be."""
     start: Literal["memory", "empty", "disk", "rollback"] = "empty"
     """Where the source takes the shard from. In a rollback, the disk may lack saved steps."""
     active: bool = False
@@ -59,6 +61,11 @@ class Placement(Struct, frozen=True, kw_only=True):
     @property
     def holders(self) -> tuple[Holder, ...]:
         return (self.tail, self.head) if self.tail and self.head else ()
+
+    @property
+    def last_resort(self) -> bool:
+        """Whether the source is known to be damaged, so that no better copy is to be had."""
+        return self.source is not None and self.source.life in self.damaged
 
 
 class RunRecord(Struct, frozen=True, kw_only=True):
