@@ -1,5 +1,6 @@
 import os
 import re
+import shutil
 import subprocess
 
 import numpy as np
@@ -142,6 +143,15 @@ def test_pkg_config_gives_flags_that_link(tmp_path):
     env = {**os.environ, "PKG_CONFIG_PATH": config("--pkg-config-path")[0]}
     done = subprocess.run(script, shell=True, cwd=tmp_path, env=env, capture_output=True, text=True)
     assert done.stderr.startswith("gridlink: ConfigError: ") and "GRIDLINK_RUN" in done.stderr
+
+
+def test_a_model_needs_no_build_folder_and_searches_none_of_pythons(tmp_path):
+    flags = config("--cflags", "--libs", "--into", tmp_path / "built")
+    subprocess.run(["cc", "-o", "relay", PROGRAMS / "relay.c", *flags], cwd=tmp_path, check=True)
+    shutil.rmtree(tmp_path / "built")
+    assert "PATH" not in subprocess.check_output(["readelf", "-d", tmp_path / "relay"], text=True)
+    done = subprocess.run(tmp_path / "relay", env={}, capture_output=True, text=True)
+    assert "GRIDLINK_RUN" in done.stderr
 
 
 def test_a_missing_compiler_is_named():

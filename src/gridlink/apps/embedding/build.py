@@ -9,6 +9,7 @@ import fcntl
 import importlib.metadata
 import json
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -37,7 +38,11 @@ class Library:
         self.prefix = (prefix or cache / "gridlink" / self._key).absolute()
         self.pkg_config_path = self.prefix / "lib" / "pkgconfig"
         self.cflags = [f"-I{self.prefix}/include"]
-        self.libs = [f"-L{self.prefix}/lib", "-lgridlink", *_python_libs()]
+        self._static = _libpython().suffix == ".a"
+        # Extension modules find the symbols of a static libpython in the program itself.
+        python = [str(_libpython()), "-Wl,--export-dynamic"] if self._static else ["-lgridlink_py"]
+        self._needs = [*python, "-lm", "-lpthread", "-ldl", "-lutil"]
+        self.libs = [f"-L{self.prefix}/lib", "-lgridlink", *self._needs]
 
     def build(self) -> None:
         """Do nothing if it is built already. Many processes may call at once, as under make -j."""
@@ -85,6 +90,20 @@ class Library:
         shutil.copy(scratch / "libgridlink.a", self.prefix / "lib")
         for file in (SOURCES / "gridlink.h", *scratch.glob("*.mod")):
             shutil.copy(file, self.prefix / "include")
+        if not self._static:
+            self._compile_signpost(scratch)
+
+    def _compile_signpost(self, scratch: Path) -> None:
+        """A stand-in for libpython at link time, which makes the model load it by its full path.
+
+        With -L and -rpath instead, a conda environment's MPI, netCDF and libgfortran would take
+        the place of the model's own, since they lie in the same folder.
+        """
+        symbols = set(re.findall(r"\b_?Py\w+", _run(["nm", "-u", "libgridlink.a"], scratch)))
+        (scratch / "signpost.c").write_text("".join(f"void {s}(void) {{}}\n" for s in symbols))
+        made = self.prefix / "lib" / "libgridlink_py.so"
+        flags = ["-shared", "-fPIC", f"-Wl,-soname,{_libpython()}", "-o", str(made)]
+        _run([*self._cc, *flags, "signpost.c"], scratch)
 
     def _write_finders(self) -> None:
         version = importlib.metadata.version("gridlink")
@@ -102,7 +121,8 @@ class Library:
             "  set_target_properties(Gridlink::gridlink PROPERTIES\n"
             f'    IMPORTED_LOCATION "{self.prefix}/lib/libgridlink.a"\n'
             f'    INTERFACE_INCLUDE_DIRECTORIES "{self.prefix}/include"\n'
-            f'    INTERFACE_LINK_LIBRARIES "{";".join(_python_libs())}")\n'
+            f'    INTERFACE_LINK_LIBRARIES "{";".join(self._needs)}"\n'
+            f'    INTERFACE_LINK_DIRECTORIES "{self.prefix}/lib")\n'
             "endif()\n"
         )
 
@@ -112,16 +132,10 @@ def _python() -> str:
     return str(Path(sys.executable).with_name(f"python{sysconfig.get_python_version()}"))
 
 
-def _python_libs() -> list[str]:
+def _libpython() -> Path:
     setting = sysconfig.get_config_vars()
-    folder = setting["LIBDIR"]
-    # A static libpython lies in LIBPL, and extension modules then find its symbols in the program.
-    return [
-        *(f"-L{folder}", f"-L{setting['LIBPL']}", f"-Wl,-rpath,{folder}", "-Wl,--export-dynamic"),
-        f"-lpython{setting['LDVERSION']}",
-        *setting["LIBS"].split(),
-        *("-lm", "-lpthread"),
-    ]
+    shared = Path(setting["LIBDIR"], f"libpython{setting['LDVERSION']}.so")
+    return shared.resolve() if shared.exists() else Path(setting["LIBPL"], setting["LIBRARY"])
 
 
 def _holds(stamp: Path, key: str) -> bool:

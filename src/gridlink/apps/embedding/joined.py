@@ -16,7 +16,7 @@ Field = tuple[str, bytes | None, bytes | None, bytes | None, float | None]
 """gridlink_field: name, values, valid, fraction, fill."""
 Arrays = dict[str, NDArray[Any]]
 
-_IN_PLACE_FROM = 1 << 14
+_IN_PLACE_FROM = 1 << 16
 """Bytes in a field. A smaller one is quicker copied out of the frame than handed to get(out=)."""
 
 
