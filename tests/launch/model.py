@@ -14,11 +14,13 @@ from pathlib import Path
 import numpy as np
 
 import gridlink
+from gridlink.client.environment import find_rank
 from gridlink.wire.folder import RunFolder
 
 component, steps = sys.argv[1], int(sys.argv[2])
-rank = int(os.environ.get("GRIDLINK_RANK") or os.environ["SLURM_PROCID"])
+
 ranks = RunFolder(os.environ["GRIDLINK_RUN"]).manifest().run.components[component].ranks
+rank = find_rank(component, ranks)
 grid = gridlink.Grid.rectilinear(np.linspace(0, 360, 13), np.linspace(-90, 90, 7))
 index = np.arange(grid.size)
 cells = index[rank::ranks] if component == "ocean" else np.array_split(index, ranks)[rank]

@@ -5,9 +5,10 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from gridlink.cluster.etcd_member import find_etcd
 from gridlink.errors import ConfigError
-from gridlink.launch.station import Station, locate
-from tests.harness import cli, gridlink_command, results
+from gridlink.launch.station import Station, locate, split_address
+from tests.harness import cli, gridlink_command, results, wait_until
 from tests.launch.runs import EVERY_STEP, coupled, reads
 
 HOSTS = [f"127.0.0.{n}" for n in range(1, 5)]
@@ -24,6 +25,11 @@ def free_seeds():
             return ",".join(f"{host}:{port}" for host in HOSTS[:3])
 
 
+def is_listening(url):
+    with socket.socket() as probe:
+        return probe.connect_ex(split_address(url.removeprefix("http://"))) == 0
+
+
 @pytest.fixture
 def token(tmp_path):
     path = tmp_path / "token"
@@ -32,14 +38,14 @@ def token(tmp_path):
     return path
 
 
-def start_machines(run, token):
+def start_machines(run, token, *options):
     seeds = free_seeds()
     return [
         run.start(
             gridlink_command(
                 *("broker", run.file, "--dir", run.path / f"disk{index}", "--name", f"m{index}"),
                 *("--seeds", seeds, "--token-file", token, "--listen", host),
-                *("--machine", f"m{index}", "--share", f"{index}/{len(HOSTS)}"),
+                *("--machine", f"m{index}", "--share", f"{index}/{len(HOSTS)}", *options),
             )
         )
         for index, host in enumerate(HOSTS)
@@ -54,6 +60,17 @@ def test_one_command_on_each_machine_runs_the_whole_run_and_ends(start_run, toke
     ):
         assert f"{rank} begins" in output
     assert reads(run, "ocean", 1) == reads(run, "atmosphere", 1) == EVERY_STEP
+
+
+def test_the_users_own_etcd_replaces_the_seeds_members(start_run, token):
+    run = start_run(coupled(), up=False)
+    clients, peers, _ = (f"http://{address}" for address in free_seeds().split(","))
+    etcd = [find_etcd(), "--listen-client-urls", clients, "--advertise-client-urls", clients]
+    run.start([*etcd, "--listen-peer-urls", peers])
+    wait_until(lambda: is_listening(clients) and is_listening(peers))
+    results(start_machines(run, token, "--etcd", clients))
+    assert reads(run, "atmosphere", 1) == EVERY_STEP
+    assert not list(run.path.glob("disk*/data/*/etcd"))
 
 
 def test_a_crash_on_one_machine_ends_the_run_on_all(start_run, token):

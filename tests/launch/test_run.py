@@ -3,6 +3,7 @@ import signal
 import psutil
 import pytest
 
+from gridlink.launch import claims
 from gridlink.launch.local import is_alive
 from gridlink.launch.tasks import has_launcher
 from tests.harness import cli, gridlink_command, wait_until
@@ -92,6 +93,17 @@ def test_sigterm_leaves_no_process_and_the_next_run_resumes(start_run):
     (run.path / "hold-ocean-6").unlink()
     assert "ocean 0 begins at 4" in supervise(run).result()
     assert reads(run, "ocean") == [*range(6), *range(4, 12)]
+
+
+def test_sigterm_while_the_brokers_start_leaves_none(start_run):
+    run = start_run(coupled(), up=False)
+    (run.path / "hold-ocean-0").touch()
+    supervisor = supervise(run)
+    wait_until(psutil.Process(supervisor.pid).children)
+    supervisor.signal(signal.SIGTERM)
+    assert supervisor.wait() == 128 + signal.SIGTERM
+    with claims.turn(run.folder):
+        assert not run.broker_processes()
 
 
 def test_down_from_outside_ends_the_run_without_restarts(start_run):

@@ -33,11 +33,11 @@ class Keeper:
             raise
 
     def watch(self) -> bool:
-        """False once the broker has ended in good order."""
-        if self._process.poll():
+        """False once the broker has ended in good order, or after `down`."""
+        if self._process.poll() and not self._folder.stopped_file.exists():
             self._deaths.add()
             self._process = self._start()
-        return self._process.returncode != 0
+        return self._process.returncode is None
 
     def stop(self) -> None:
         self._process.terminate()

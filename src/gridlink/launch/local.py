@@ -17,7 +17,7 @@ from gridlink.errors import ConfigError, GridlinkError, Timeout
 from gridlink.launch import claims
 from gridlink.launch.logs import tail
 from gridlink.launch.resume import refuse_memory_only, resumed
-from gridlink.wire.folder import Manifest, RunFolder, write_whole
+from gridlink.wire.folder import Card, Manifest, RunFolder, write_whole
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +40,7 @@ def up(
         folder.stopped_file.unlink(missing_ok=True)
         running = claims.running(folder)
         missing = [name for name in manifest.local if name not in running]
+        stale = {card for card in folder.cards() if card.name in missing}
 
         def check() -> None:
             for name in missing:
@@ -49,7 +50,7 @@ def up(
 
         try:
             _fork(folder, missing, turn)
-            await_brokers(folder, manifest.local, START_TIMEOUT + run.lost, check)
+            await_brokers(folder, manifest.local, stale, check)
         except BaseException:
             if not running:
                 started = claims.processes(folder).values()
@@ -119,18 +120,20 @@ def brokers_before(folder: RunFolder) -> int:
 
 
 def await_brokers(
-    folder: RunFolder, names: Collection[str], timeout: float, check: Callable[[], None]
+    folder: RunFolder, names: list[str], stale: Collection[Card], check: Callable[[], None]
 ) -> None:
-    """Wait until the coordinator has the present life of each. `check` raises to give up."""
+    """Wait until the coordinator has each, in a life that is not `stale`. `check` may raise."""
+    timeout = START_TIMEOUT + folder.manifest().run.lost
     deadline = time.monotonic() + timeout
-    waiting = list(names)
+    waiting = names
     while True:
         check()
         with suppress(Timeout):
-            serving = {
-                b.name: b.pid for b in control.status(folder, 1).brokers if b.state != "down"
-            }
-            waiting = [name for name in names if not _serves(folder, name, serving.get(name))]
+            brokers = control.status(folder, 1).brokers
+            heard = {(b.name, b.pid, b.address) for b in brokers if b.state != "down"}
+            cards = (card for card in folder.cards() if card not in stale)
+            serving = {card.name for card in cards if (card.name, card.pid, card.address) in heard}
+            waiting = [name for name in names if name not in serving]
         if not waiting:
             return
         if time.monotonic() > deadline:
@@ -141,29 +144,31 @@ def await_brokers(
         time.sleep(0.05)
 
 
-def _serves(folder: RunFolder, name: str, reported_pid: int | None) -> bool:
-    return reported_pid is not None and claims.holder(folder, name) in (reported_pid, 0)
-
-
 def _fork(folder: RunFolder, names: list[str], turn: int) -> None:
     """The nursery shares our turn, so that nobody looks for its brokers before they exist."""
     if not names:
         return
-    nursery = subprocess.run(
+    with subprocess.Popen(
         [sys.executable, "-P", "-m", "gridlink.launch.nursery", folder.path, str(turn)],
-        input=" ".join(names),
         text=True,
+        stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         env=os.environ | ONE_THREAD,
         pass_fds=[turn],
         start_new_session=True,
-        check=False,
-    )
+    ) as nursery:
+        assert nursery.stdin and nursery.stdout
+        try:
+            with nursery.stdin:
+                nursery.stdin.write(" ".join(names))
+            complaint = nursery.stdout.read()
+        finally:
+            nursery.stdout.read()  # Nor may we, when interrupted.
     if nursery.returncode:
-        raise GridlinkError(f"Cannot start the brokers:\n{nursery.stdout}")
-    if nursery.stdout:
-        log.warning("While starting the brokers:\n%s", nursery.stdout)
+        raise GridlinkError(f"Cannot start the brokers:\n{complaint}")
+    if complaint:
+        log.warning("While starting the brokers:\n%s", complaint)
 
 
 def _relatives(brokers: Collection[psutil.Process]) -> list[psutil.Process]:

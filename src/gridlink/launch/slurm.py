@@ -86,15 +86,15 @@ class Allocation(Site):
     def start(self) -> None:
         with claims.turn(self.folder):
             names = self._prepare_folder()
+            stale = set(self.folder.cards())
             self._srun = self._start_brokers(len(names))
             try:
-                timeout = local.START_TIMEOUT + self.run.lost
-                local.await_brokers(self.folder, names, timeout, self._check)
+                local.await_brokers(self.folder, names, stale, self._check)
             except BaseException:
                 self._srun.terminate()
                 self._srun.wait()
                 raise
-        log.info("%d brokers serve on %d nodes.", len(names), len(self._nodes))
+        log.info("%d brokers serve on %s.", len(names), os.environ["SLURM_JOB_NODELIST"])
 
     def watch(self) -> None:
         """Each node restarts its own broker."""
