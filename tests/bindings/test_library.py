@@ -86,11 +86,14 @@ def test_a_compiled_model_gets_and_puts_the_same_bits_as_python(source, start_ru
 
 def test_mistakes_give_a_status_and_a_message_in_fortrans_terms(start_run, tmp_path):
     program = build("mistakes.f90", tmp_path)
-    run = start_run(MODEL)
+    run = start_run('timeouts.lost = "5s"' + MODEL)
     with run.join("partner", grid=grid_of(4)) as link:
         link.put("out", 0, {"y": np.full((2, 4), 7.0)})
         model = run.start([program])
         assert model.wait() == 1
+        link.get("in", 0)
+        with pytest.raises(errors.PeerLost, match="t=61"):
+            link.get("in", 60)
     said = dict(line.partition(": ")[::2] for line in model.output.splitlines())
     assert "wrong status" not in model.output and "still running" not in model.output
     assert "has not joined" in said["unjoined"]

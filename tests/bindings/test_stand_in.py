@@ -4,6 +4,7 @@ import pytest
 from gridlink import ConfigError, EndOfStream
 from gridlink.apps.stand_in.component import Forcing, stand_in
 from gridlink.apps.stand_in.series import Series, find_records
+from gridlink.client.stored_field import GridCheck
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
 from gridlink.wire.folder import Manifest, RunFolder
@@ -73,9 +74,17 @@ def test_it_takes_a_models_place_and_survives_a_kill(start_run, tmp_path):
 )
 def test_daily_means_between_their_stamps(between, cycle, expected, tmp_path):
     files = saved([with_bounds(daily([0, 8], [0.5, 1.5]))], tmp_path)
-    records = find_records(parse(RUN), files, "sst", FieldSpec(), grid_of(4))
+    records = find_records(parse(RUN), files, "sst", FieldSpec(), GridCheck(grid_of(4)))
     series = Series(records, np.array([0]), 0, between, cycle * HOUR)
     assert {hour: series.at(hour * HOUR)[0] for hour in expected} == expected
+
+
+def test_dates_may_be_in_an_auxiliary_coordinate(tmp_path):
+    data = daily([0, 8], [0, 2])
+    data = data.assign_coords(time_centered=data.time).drop_vars("time")
+    files = saved([data], tmp_path)
+    records = find_records(parse(RUN), files, "sst", FieldSpec(), GridCheck(grid_of(4)))
+    assert [record.time for record in records] == [0, 48 * HOUR]
 
 
 @pytest.mark.parametrize(

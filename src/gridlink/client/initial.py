@@ -12,19 +12,19 @@ from gridlink.grids.grid import Grid
 
 def initial_frame(coupling: Coupling, grid: Grid, cells: ArrayLike | None, t: int) -> Frame:
     """The file is on the consumer's grid. It has one record for all such reads, or one for each."""
-    from gridlink.client.stored_field import StoredField
+    from gridlink.client.stored_field import GridCheck, StoredField
     from gridlink.grids.files.netcdf import open_file
 
     index = np.atleast_1d(np.asarray(grid.index if cells is None else cells, np.int64))
     absent = ~grid.mask[np.unravel_index(index, grid.shape)]
     reads = coupling.first // coupling.input.every
     fields: dict[str, Any] = {}
-    specs = {}
+    specs, check = {}, GridCheck(grid)
     for name, read in coupling.input.fields.items():
         spec = specs[name] = coupling.output.fields[read.source]
         with open_file(coupling.input.initial) as file:
             variable = read.source if name not in file and read.source in file else name
-            stored = StoredField(file, variable, spec, grid)
+            stored = StoredField(file, variable, spec, check)
             if stored.records not in (1, reads):
                 raise file.error(
                     f'"{variable}" has {stored.records} records, but {coupling.key} has {reads} '

@@ -14,8 +14,24 @@ from gridlink.grids.files.values import arranged, cell_dimensions
 from gridlink.grids.grid import Grid
 
 
+class GridCheck:
+    """Finds a grid in files. Comparing coordinates is slow, so it is done once for each set."""
+
+    def __init__(self, grid: Grid) -> None:
+        self._grid = grid
+        self._found: dict[tuple[Path, tuple[str, ...], str], tuple[str, ...]] = {}
+
+    def dimensions_in(self, file: File, variable: str) -> tuple[str, ...]:
+        key = file.path, file.dimensions(variable), file.text(variable, "coordinates")
+        if key not in self._found:
+            centres = self._grid.cells().centres() if self._grid.held is None else None
+            outline = Outline(self._grid.shape, centres=centres)
+            self._found[key] = cell_dimensions(file, variable, outline, same_file=False)
+        return self._found[key]
+
+
 class StoredField:
-    def __init__(self, file: File, variable: str, spec: FieldSpec, grid: Grid) -> None:
+    def __init__(self, file: File, variable: str, spec: FieldSpec, grid: GridCheck) -> None:
         self.path: Path = file.path
         self.variable = variable
         self._levels = spec.levels
@@ -26,8 +42,7 @@ class StoredField:
                 f'"{variable}" is in "{units}", but the run file says "{spec.units}". '
                 "Gridlink does not convert units: convert the file."
             )
-        centres = grid.cells().centres() if grid.held is None else None
-        self._across = cell_dimensions(file, variable, Outline(grid.shape, centres=centres), False)
+        self._across = grid.dimensions_in(file, variable)
         others = [dimension for dimension in sizes if dimension not in self._across]
         self.time_dimension = next(filter(file.is_time, others), "")
         self.records = sizes.get(self.time_dimension, 1)

@@ -12,6 +12,7 @@ from gridlink import Grid, Link
 from gridlink.apps.dates import time_label
 from gridlink.apps.stand_in.series import Between, Series, files_with, find_records
 from gridlink.client.environment import find_rank
+from gridlink.client.stored_field import GridCheck
 from gridlink.config.document import suggestion
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError, EndOfStream
@@ -51,9 +52,10 @@ def stand_in(folder: RunFolder, component: str, forcing: Forcing) -> None:
         name: np.arange(grid.size * rank // spec.ranks, grid.size * (rank + 1) // spec.ranks)
         for name, grid in grids.items()
     }
+    checks = {name: GridCheck(grid) for name, grid in grids.items()}
     records = {
         (key, name): find_records(
-            run, forcing.files, forcing.variable(name), field_spec, grids[output.grid]
+            run, forcing.files, forcing.variable(name), field_spec, checks[output.grid]
         )
         for key, output in spec.outputs.items()
         for name, field_spec in output.fields.items()

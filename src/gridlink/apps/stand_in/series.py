@@ -13,13 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.apps.dates import time_units
-from gridlink.client.stored_field import StoredField
+from gridlink.client.stored_field import GridCheck, StoredField
 from gridlink.config.document import suggestion
 from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.files.coordinates import bounds_of
 from gridlink.grids.files.netcdf import File, open_file
-from gridlink.grids.grid import Grid
 
 Between = Literal["linear", "hold"]
 
@@ -50,7 +49,7 @@ def files_with(variable: str, paths: Sequence[Path]) -> list[Path]:
 
 
 def find_records(
-    run: RunSpec, paths: Sequence[Path], variable: str, spec: FieldSpec, grid: Grid
+    run: RunSpec, paths: Sequence[Path], variable: str, spec: FieldSpec, grid: GridCheck
 ) -> list[Record]:
     """In order of time, which is counted from the run's start, or from 1970 if it has none."""
     records = []
@@ -58,7 +57,7 @@ def find_records(
         with open_file(path) as file:
             field = StoredField(file, variable, spec, grid)
             if field.time_dimension:
-                times = _times(run, file, field.time_dimension)
+                times = _times(run, file, _time_coordinate(file, field))
                 records += [Record(t, a, b, field, n) for n, (t, a, b) in enumerate(times)]
             else:
                 records.append(Record(0, 0, 0, field, 0))
@@ -77,10 +76,21 @@ def find_records(
     return records
 
 
+def _time_coordinate(file: File, field: StoredField) -> str:
+    """The dimension's own, or else an auxiliary one, such as NEMO's time_centered."""
+    axis = field.time_dimension
+    for name in (axis, *file.text(field.variable, "coordinates").split()):
+        if (
+            name in file
+            and file.dimensions(name) == (axis,)
+            and " since " in file.text(name, "units")
+        ):
+            return name
+    raise file.error(f'"{axis}" needs a coordinate with units like "days since 2030-01-01".')
+
+
 def _times(run: RunSpec, file: File, name: str) -> list[list[int]]:
     """The time, begin and end of each record."""
-    if name not in file or " since " not in file.text(name, "units"):
-        raise file.error(f'"{name}" needs a coordinate with units like "days since 2030-01-01".')
     stamps = file.numbers(name)
     bounds = bounds_of(file, name)
     ends = np.sort(file.numbers(bounds)) if bounds else np.stack([stamps, stamps], axis=-1)
