@@ -16,6 +16,7 @@ log = logging.getLogger(__name__)
 BATCH = 4
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
 _AFTER_EXCHANGE = 0.15
+"""How long a fold that no model waits for keeps out of the way, unless steps come too fast."""
 
 
 class Folding:
@@ -25,6 +26,7 @@ class Folding:
         self._folded = folded
         self._due: dict[tuple[str, int], None] = {}
         self._busy: set[tuple[str, int]] = set()
+        self._started = holding.env.now()
         self._alarm = holding.alarm(self._start)
         for component, rank, member in self._ledger.everyone():
             for stream in member.streams.values():
@@ -38,10 +40,11 @@ class Folding:
                 spec = self._holding.view.specs.get(coupling.consumer)
                 model_waits = self._folded and spec and spec.outputs
                 pressing = model_waits or len(feed.unfolded) >= 2 * BATCH
-                self._alarm.set(0 if pressing else _AFTER_EXCHANGE)
+                pause = min(_AFTER_EXCHANGE, (self._holding.env.now() - self._started) / 4)
+                self._alarm.set(0 if pressing else pause)
 
     def _start(self) -> None:
-        due, self._due = self._due, {}
+        due, self._due, self._started = self._due, {}, self._holding.env.now()
         for key, rank in due:
             if key in self._ledger.couplings and (key, rank) not in self._busy:
                 self._fold(self._ledger.couplings[key], rank)

@@ -94,6 +94,8 @@ class Replica:
         meter = self._context.meter
         if self.role and self.ledger and meter.used > SPILL_AT * meter.budget:
             self.storage.spill_from(self.ledger)
+        if self.role and self.ledger:
+            self.storage.shed(self.ledger)
 
     def closed(self, peer: Peer) -> None:
         self.sessions.closed(peer)

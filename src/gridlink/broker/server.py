@@ -57,6 +57,7 @@ def serve(
         host=socket.gethostname(),
         pid=os.getpid(),
         data_dir=str(folder.data_dir(name)),
+        seed=store is not None,
     )
     loop = uvloop.new_event_loop()
     with listener, sockets.listen(local_address(card.life)) as local:

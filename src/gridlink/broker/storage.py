@@ -97,6 +97,14 @@ class Storage:
         if any(blob.place is None for blob in blobs):
             self.save(ledger)
 
+    def shed(self, ledger: Ledger) -> None:
+        """Give back the files of a backlog that has been read, which no later write may do."""
+        if not self.busy and self.size > self._meter.budget:
+            needed = {blob.place.file for blob in freeze(ledger)[1] if blob.place}
+            spent = sum(size for number, size in self._files.items() if number not in needed)
+            if spent > self._meter.budget:
+                self.save(ledger)
+
     def reader(self, blob: Blob) -> Callable[[], Buffer]:
         """A job for any thread that gives the blob's bytes, or raises `Unreadable`."""
         data, place, digest, size = blob.data, blob.place, blob.digest, blob.size

@@ -1,9 +1,12 @@
 """A rank's link to the run: put, get, checkpoint and close."""
 
+import os
+import threading
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from types import TracebackType
 from typing import Any, Literal, Self, overload
+from weakref import WeakSet
 
 from numpy.typing import ArrayLike
 
@@ -67,6 +70,7 @@ class Link:
         self._last = 0.0, 0
         self._keeper = Keeper(session, self._busy)
         self._lock = self._keeper.lock
+        _links.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -289,6 +293,17 @@ class Link:
         if isinstance(error, PeerLost | PeerStalled | Deadlock):
             self._session.tell_both(m.Abort("", 0, 0, _parting(error)))
         return error
+
+
+def _disown_links() -> None:
+    """A forked child must neither speak for its parent, nor keep a dead parent's lines open."""
+    for link in _links:
+        link._closed, link._lock = True, threading.RLock()
+        link._port.disown()
+
+
+_links: WeakSet[Link] = WeakSet()
+os.register_at_fork(after_in_child=_disown_links)
 
 
 def _parting(error: BaseException) -> Failure:

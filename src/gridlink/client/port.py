@@ -75,6 +75,10 @@ class Line:
             self._port.forget(channel.sock)
             channel.close()
 
+    def disown(self) -> None:
+        if self._channel:
+            self._channel.close()
+
     @property
     def greeted(self) -> bool:
         return self._channel is not None and self._channel.expect is None
@@ -147,6 +151,12 @@ class Port:
     def close(self) -> None:
         for line in list(self._lines.values()):
             line.close()
+        self.disown()
+
+    def disown(self) -> None:
+        """Close this process's descriptors, and leave what it shares with its parent as it is."""
+        for line in self._lines.values():
+            line.disown()
         if self._listener:
             self._listener[0].close()
         self._epoll.close()

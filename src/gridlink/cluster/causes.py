@@ -31,6 +31,8 @@ GRAVITY: list[CauseKind] = [
 ]
 _UNEXPLAINED = 10.0
 """The least time that brokers are given to pass on what they have."""
+_IN_TRANSIT = 1.0
+"""Before this, such a wait is just an answer on its way."""
 
 
 @dataclass(eq=False)
@@ -202,6 +204,8 @@ class Inquest:
             since = self.memory.unexplained[call] = self._earlier.unexplained.get(
                 call, wait.seconds
             )
+            if wait.seconds - since < _IN_TRANSIT:
+                return
             shard = wait.shards[0] if wait.shards else self._roster.ranks(key[0]).shards[key[1]]
             root = self._shard_root(shard, other, wait.time)
             root.left = min(

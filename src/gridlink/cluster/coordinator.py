@@ -149,8 +149,15 @@ class Coordinator:
         brokers = self._brokers
         if name not in brokers.known:
             return f"The run has no broker {name}. It has {', '.join(brokers.known)}."
-        if sum(b.holder.name != name and brokers.fit(b.holder) for b in brokers.live()) < 2:
+        others = [b.holder for b in brokers.live() if b.holder.name != name]
+        left = [brokers.known[holder.name].card for holder in others if brokers.fit(holder)]
+        if len(left) < 2:
             return f"Without {name}, fewer than two brokers would be left. Add one first."
+        if brokers.known[name].card.seed and sum(card.seed for card in left) < 2:
+            return (
+                f"{name} is a seed, and without it fewer than two brokers could be the "
+                "coordinator. Start the other seeds first."
+            )
         brokers.drain(name)
         return None
 

@@ -35,6 +35,8 @@ class Card(Struct, frozen=True, kw_only=True):
     host: str = ""
     pid: int = 0
     data_dir: str = ""
+    seed: bool = False
+    """Whether it may be the coordinator."""
 
 
 def local_address(life: int) -> str:

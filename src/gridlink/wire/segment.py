@@ -5,6 +5,7 @@ belongs to one connection of one life, and the rank writes a slot again only whe
 dropped its last view of it, says so. Pages that were never written cost nothing.
 """
 
+import ctypes
 import fcntl
 import mmap
 import os
@@ -17,6 +18,10 @@ from gridlink.wire.body import Buffer
 
 _SLOTS = 1024
 _MAX_REGION = 64 << 30
+
+# Linux's own numbers, since conda's Python is built without these names and os.memfd_create.
+_MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
+_F_ADD_SEALS, _F_GET_SEALS, _F_SEAL_SHRINK = 1033, 1034, 2
 
 
 class Slots:
@@ -67,15 +72,18 @@ def size_for(capacities: Mapping[str, int]) -> int:
 
 def create(size: int) -> tuple[int, Buffer]:
     """A new segment: its file descriptor, which the caller closes, and its memory."""
-    descriptor = os.memfd_create("gridlink", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+    libc = ctypes.CDLL(None, use_errno=True)
+    descriptor = libc.memfd_create(b"gridlink", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     os.ftruncate(descriptor, size)
-    fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+    fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_SHRINK)
     return descriptor, np.frombuffer(mmap.mmap(descriptor, size), np.uint8)
 
 
 def adopt(descriptor: int) -> Segment:
     """Map a rank's segment. One that could shrink is refused, since reading it could then crash."""
-    if not fcntl.fcntl(descriptor, fcntl.F_GET_SEALS) & fcntl.F_SEAL_SHRINK:
+    if not fcntl.fcntl(descriptor, _F_GET_SEALS) & _F_SEAL_SHRINK:
         raise OSError("the segment is not sealed")
     return Segment(np.frombuffer(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ), np.uint8))
 
