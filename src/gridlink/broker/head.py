@@ -132,6 +132,8 @@ class Head:
         ):
             return
         stream = member.streams[put.output]
+        if not put.reads.keys() <= member.cursors.keys():
+            put.reads = {}
         if put.time > stream.next:
             text = (
                 f"the steps from t={stream.next} were saved, but no broker has them any more. "

@@ -72,11 +72,11 @@ class Holding:
             if isinstance(write, m.Put):
                 outcome = ledger.put(member, write, entry.digest, blob)
             elif isinstance(write, m.Ask):
-                ledger.ask(member, ledger.couplings[f"{entry.component}.{write.input}"], write.time)
+                member.time = write.time
+                member.cursors[write.input].ask(write.time)
             elif isinstance(write, m.Done):
-                ledger.done(
-                    member, ledger.couplings[f"{entry.component}.{write.input}"], write.time
-                )
+                cursor = member.cursors[write.input]
+                cursor.passed(write.time + cursor.every)
             elif isinstance(write, m.Checkpoint):
                 ledger.checkpoint(member, write.time)
             else:

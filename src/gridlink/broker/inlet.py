@@ -7,8 +7,8 @@ delivery when every shard that the rank needs has answered for exactly that read
 from dataclasses import dataclass, field
 
 from gridlink.broker.holding import Holding
-from gridlink.broker.ledger import Member
 from gridlink.broker.planning import Planning
+from gridlink.broker.progress import Progress
 from gridlink.broker.registry import Registry, as_failure
 from gridlink.broker.sessions import Session, Waiting
 from gridlink.broker.subscription import Subscription
@@ -19,8 +19,9 @@ from gridlink.plan.schedule import Intake
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.report import Failure
+from gridlink.wire.segment import Segment
 
-_AFTER_EXCHANGE = 0.05
+_AFTER_EXCHANGE = 0.1
 """How long cursors wait, when no producer can be short of credit for want of them."""
 
 
@@ -48,6 +49,10 @@ class Inlet:
         self._subscriptions: dict[str, Subscription] = {}
         self._shards_of: dict[int, list[str]] = {}
         self._asking: dict[int, tuple[Session, m.Ask]] = {}
+        self._pushing: dict[int, tuple[Session, int]] = {}
+        """The reads that puts have asked for, and that are to be delivered unbidden."""
+        self._advanced: dict[int, tuple[Session | None, int]] = {}
+        self.progress = Progress(holding.ledger, coupling)
         self._sounding: dict[Session, Sounding] = {}
         self._position: dict[int, int] = {}
         """The read that each rank is expected to need next."""
@@ -55,10 +60,6 @@ class Inlet:
         self._reads: dict[int, Read] = {}
         self._pull_alarm = holding.alarm(self._pull_asked)
         self._report_alarm = holding.alarm(self._report)
-
-    @property
-    def _members(self) -> dict[int, Member]:
-        return self._holding.ledger.members[self.coupling.consumer]
 
     def review(self) -> None:
         holding, coupling = self._holding, self.coupling
@@ -94,6 +95,7 @@ class Inlet:
 
     def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
         self._move(rank, ask.time)
+        self._pushing.pop(rank, None)
         self._report_alarm.set(_AFTER_EXCHANGE)
         if session is None or ask.ticket == session.cancelled:
             return
@@ -102,26 +104,48 @@ class Inlet:
         now = self._holding.env.now()
         session.waiting = Waiting(ask.ticket, "get", ask.input, ask.time, now)
         self._asking[rank] = session, ask
-        read = self._reads.get(ask.time)
         if self._intake is None:
             self._given_up = False
             self.review()
-        elif read is None or rank not in read.missing:
-            self._pull_alarm.set()
-        elif not read.missing[rank]:
-            self._deliver(rank, read)
+        else:
+            self._serve(rank, ask.time)
+
+    def ask_in_advance(
+        self, rank: int, session: Session | None, time: int, segment: Segment | None, word: int
+    ) -> None:
+        if self._advanced.get(rank) == (session, time):
+            return
+        self._advanced[rank] = session, time
+        self.progress.asked_in_advance(rank, time, segment, word)
+        self._passed(rank, time)
+        if session is None or segment is None:
+            return
+        if self._intake is None:
+            session.peer.send(m.Pushed(self.coupling.name, time))
+        elif not self._intake.parts[rank].lanes:
+            self._pushing[rank] = session, time
+            self._serve(rank, time)
 
     def done(self, rank: int, time: int) -> None:
+        self._passed(rank, time + self.coupling.input.every)
+
+    def _passed(self, rank: int, unread: int) -> None:
         spec = self.coupling.input
-        self._move(rank, time + spec.every)
-        unreported = (time + spec.every - self._reported.get(rank, 0)) // spec.every
+        self._move(rank, unread)
+        unreported = (unread - self._reported.get(rank, 0)) // spec.every
         self._report_alarm.set(0 if 2 * unreported >= spec.max_behind else _AFTER_EXCHANGE)
 
-    def report_now(self) -> None:
+    def tick(self) -> None:
+        """Notice the gets that sent nothing."""
+        if self._intake and self._advanced and self.progress.unread() != self._reported:
+            self._report_alarm.set(_AFTER_EXCHANGE)
+
+    def members_changed(self) -> None:
+        self.progress.forget_closed()
         self._report_alarm.set()
 
     def probe(self, session: Session, probe: m.Probe) -> None:
-        time = self._members[session.rank].cursors[probe.input].unread
+        time = self.progress.members[session.rank].cursors[probe.input].unread
         session.waiting = Waiting(probe.ticket, "get", probe.input, time, self._holding.env.now())
         self._sounding[session] = Sounding(probe.ticket)
         self._given_up = False
@@ -149,6 +173,8 @@ class Inlet:
                 if self._asks_for(rank, message.time):
                     session, ask = self._asking.pop(rank)
                     session.fail(ask.ticket, message.failure)
+                elif self._wants(rank, message.time):
+                    self._pushing.pop(rank)[0].peer.send(m.Pushed(self.coupling.name, message.time))
             return
         assert body is not None
         shard = message.origin
@@ -157,8 +183,8 @@ class Inlet:
         for rank in message.ranks or self._subscriptions[shard].needs:
             if missing := read.missing.get(rank):
                 missing.discard(shard)
-                if not missing and self._asks_for(rank, message.time):
-                    self._deliver(rank, read)
+                if not missing and self._wants(rank, message.time):
+                    self._deliver(rank, message.time, read)
 
     def _asks_for(self, rank: int, time: int) -> bool:
         if rank not in self._asking:
@@ -166,28 +192,44 @@ class Inlet:
         session, ask = self._asking[rank]
         return ask.time == time and bool(session.waiting and session.waiting.ticket == ask.ticket)
 
+    def _wants(self, rank: int, time: int) -> bool:
+        pushing = self._pushing.get(rank)
+        return pushing[1] == time if pushing else self._asks_for(rank, time)
+
+    def _serve(self, rank: int, time: int) -> None:
+        read = self._reads.get(time)
+        if read is None or rank not in read.missing:
+            self._pull_alarm.set()
+        elif not read.missing[rank]:
+            self._deliver(rank, time, read)
+
     def _move(self, rank: int, position: int) -> None:
         before = self._position.get(rank)
         self._position[rank] = position
         if before != position and before in self._reads and before not in self._position.values():
             del self._reads[before]
 
-    def _deliver(self, rank: int, read: Read) -> None:
+    def _deliver(self, rank: int, time: int, read: Read) -> None:
         assert self._intake is not None
+        delivery = Body(read.tray.take(rank))
+        self._move(rank, time + self.coupling.input.every)
+        if rank in self._pushing:
+            return self._pushing.pop(rank)[0].peer.send(
+                m.Pushed(self.coupling.name, time), delivery
+            )
         session, ask = self._asking.pop(rank)
         session.waiting, session.last_call = None, self._holding.env.now()
         part = self._intake.parts[rank]
         if ask.schedule:
             session.peer.send(m.Schedule(ask.ticket, ask.input), Body.of(codec.encode(part)))
         addresses = {producer: read.addresses[producer] for producer in part.lanes}
-        session.peer.send(m.Delivery(ask.ticket, addresses), Body(read.tray.take(rank)))
-        self._move(rank, ask.time + self.coupling.input.every)
+        session.peer.send(m.Delivery(ask.ticket, addresses), delivery)
 
     def _pull_asked(self) -> None:
         asked: dict[int, list[int]] = {}
-        for rank, (_, ask) in self._asking.items():
-            if self._asks_for(rank, ask.time):
-                asked.setdefault(ask.time, []).append(rank)
+        for rank, time in self._position.items():
+            if self._wants(rank, time):
+                asked.setdefault(time, []).append(rank)
         for time, ranks in asked.items():
             self._pull(time, ranks)
 
@@ -207,17 +249,16 @@ class Inlet:
             for subscription in self._subscriptions.values():
                 subscription.pull(time, ranks)
         for rank in ranks:
-            if not read.missing[rank] and self._asks_for(rank, time):
-                self._deliver(rank, read)
+            if not read.missing[rank] and self._wants(rank, time):
+                self._deliver(rank, time, read)
 
     def _report(self) -> None:
         """Forward the cursors, and leave a standing request for each next read."""
         if self._intake is None:
             return
-        members, name = self._members, self.coupling.name
-        self._reported = {rank: member.cursors[name].unread for rank, member in members.items()}
+        members, self._reported = self.progress.members, self.progress.unread()
         for subscription in self._subscriptions.values():
-            subscription.report(members)
+            subscription.report(members, self._reported)
         if not self._intake.direct:
             for time in {at for rank, at in self._position.items() if not members[rank].closed}:
                 self._pull(time, [])
@@ -236,15 +277,15 @@ class Inlet:
             )
             for rank in table.needs if table else ():
                 self._shards_of[rank].append(shard)
-        for rank, member in self._members.items():
+        for rank, member in self.progress.members.items():
             self._position.setdefault(rank, member.cursors[coupling.name].unread)
         self._renew()
         self._pull_asked()
 
     def _renew(self) -> None:
-        members = self._members
+        members, unread = self.progress.members, self.progress.unread()
         for shard, subscription in self._subscriptions.items():
-            if subscription.renew_head(members):
+            if subscription.renew_head(members, unread):
                 for session, sounding in self._sounding.items():
                     if shard in (sounding.missing or ()):
                         subscription.sound(session.rank, sounding.ticket)
@@ -257,7 +298,7 @@ class Inlet:
             if sounding.missing is None:
                 sounding.missing = set(self._shards_of[session.rank])
                 for shard in self._shards_of[session.rank]:
-                    self._subscriptions[shard].report(members)
+                    self._subscriptions[shard].report(members, unread)
                     self._subscriptions[shard].sound(session.rank, sounding.ticket)
                 self._answer_probe(session)
 
@@ -289,4 +330,6 @@ class Inlet:
         for session, sounding in self._sounding.items():
             if session.waiting and session.waiting.ticket == sounding.ticket:
                 session.fail(sounding.ticket, failure)
-        self._asking, self._sounding = {}, {}
+        for session, time in self._pushing.values():
+            session.peer.send(m.Pushed(self.coupling.name, time))
+        self._asking, self._pushing, self._sounding = {}, {}, {}

@@ -54,11 +54,24 @@ class Stream(Struct):
 class Cursor(Struct):
     """One input of one rank."""
 
+    every: int
     kept: int
     """The latest read asked for. Without checkpoints, those before it may go."""
     unread: int
     reach: int
     """The last read at which a new life may begin; ANY if later reads may have been forgotten."""
+    advance: int = 0
+    """A read that a put asked for in advance. It may have been made with no further write."""
+
+    def ask(self, time: int) -> None:
+        self.kept, self.unread = max(self.kept, time), max(self.unread, time)
+        self.reach = self.kept + self.every
+
+    def passed(self, unread: int) -> None:
+        """The rank has made the reads before `unread`."""
+        if unread > self.unread:
+            self.ask(unread - self.every)
+            self.unread = unread
 
 
 class Member(Struct):
@@ -110,6 +123,10 @@ class Ledger(Struct):
         """The first saved bytes of a step stand."""
         stream, time = member.streams[put.output], put.time
         member.time = time
+        for name, unread in put.reads.items():
+            cursor = member.cursors[name]
+            cursor.advance = max(cursor.advance, unread)
+            cursor.passed(unread)
         if time < stream.next:
             return stream.compare(time, digest)
         assert time == stream.next and piece is not None
@@ -127,18 +144,6 @@ class Ledger(Struct):
                     feed.reads[read] = piece
         return "same"
 
-    def ask(self, member: Member, coupling: Coupling, time: int) -> None:
-        cursor = member.cursors[coupling.name]
-        member.time = time
-        if time >= cursor.kept:
-            cursor.kept = time
-            cursor.unread = max(cursor.unread, time)
-        cursor.reach = cursor.kept + coupling.input.every
-
-    def done(self, member: Member, coupling: Coupling, time: int) -> None:
-        cursor = member.cursors[coupling.name]
-        cursor.unread = max(cursor.unread, time + coupling.input.every)
-
     def checkpoint(self, member: Member, time: int) -> None:
         member.checkpoint = max(member.checkpoint, time)
         self.stored = True
@@ -153,6 +158,7 @@ class Ledger(Struct):
     def close(self, member: Member) -> None:
         member.closed = member.has_closed = True
         for cursor in member.cursors.values():
+            cursor.advance = 0
             if cursor.reach != m.ANY:
                 cursor.reach = cursor.unread
 
@@ -213,7 +219,8 @@ class Ledger(Struct):
             if coupling.consumer == component:
                 first = coupling.first
                 reach = m.ANY if member.recovered else first
-                member.cursors.setdefault(coupling.name, Cursor(first, first, reach))
+                cursor = Cursor(coupling.input.every, first, first, reach)
+                member.cursors.setdefault(coupling.name, cursor)
 
 
 def freeze(ledger: Ledger) -> tuple[bytes, list[Blob]]:

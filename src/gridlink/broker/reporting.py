@@ -12,6 +12,8 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
     role, ledger, sessions = replica.role, replica.ledger, replica.sessions.by_rank
     holdups: list[Holdup] = list(role.outlets.holdups()) if isinstance(role, Tail) else []
     members = {(c, r): member for c, r, member in ledger.everyone()} if ledger else {}
+    inlets = role.inlets.values() if isinstance(role, Tail) else ()
+    unread = {inlet.coupling.key: inlet.progress.unread() for inlet in inlets}
     ranks = []
     for component, rank in {**members, **sessions}:
         member, session = members.get((component, rank)), sessions.get((component, rank))
@@ -23,7 +25,10 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
             found.closed, found.time = member.closed, member.time
             found.host, found.pid = member.host, member.pid
             found.outputs = {name: stream.next for name, stream in member.streams.items()}
-            found.inputs = {name: cursor.unread for name, cursor in member.cursors.items()}
+            found.inputs = {
+                name: unread.get(f"{component}.{name}", {}).get(rank, cursor.unread)
+                for name, cursor in member.cursors.items()
+            }
         if session:
             found.life, found.idle = session.attachment[0], now - session.last_call
             found.away = 0.0 if session.ended is None else max(now - session.ended, 1e-9)

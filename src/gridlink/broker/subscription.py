@@ -25,14 +25,14 @@ class Subscription:
         self._tail: Line | None = None
         self._reported: tuple[list[int], list[int], list[bool]] | None = None
 
-    def renew_head(self, members: Mapping[int, Member]) -> bool:
+    def renew_head(self, members: Mapping[int, Member], unread: Mapping[int, int]) -> bool:
         """True if the head is a new one, which knows of no earlier request."""
         line = self._holding.context.line(self.shard, "head")
         if line is None or line == self._head:
             return False
         self._head, self._reported = line, None
         line[0].send(m.Follow(self.shard, line[1], *self._origin, self.needs))
-        self.report(members)
+        self.report(members, unread)
         return True
 
     def renew_tail(self) -> bool:
@@ -45,12 +45,13 @@ class Subscription:
         line[0].send(offer, Body.of(codec.encode(self._table)))
         return True
 
-    def report(self, members: Mapping[int, Member]) -> None:
+    def report(self, members: Mapping[int, Member], unread: Mapping[int, int]) -> None:
+        """What may be released is taken from the ledger alone, which both holders have."""
         if not (self._head and self.needs):
             return
         name, ranks = self._coupling.name, [members[rank] for rank in self.needs]
-        cursors = [member.cursors[name] for member in ranks]
-        state = [c.unread for c in cursors], [c.kept for c in cursors], [r.closed for r in ranks]
+        kept = [member.cursors[name].kept for member in ranks]
+        state = [unread[rank] for rank in self.needs], kept, [member.closed for member in ranks]
         if state != self._reported:
             self._reported = state
             peer, epoch = self._head

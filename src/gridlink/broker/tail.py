@@ -62,6 +62,8 @@ class Tail:
 
     def tick(self) -> None:
         self.holding.tick()
+        for inlet in self.inlets.values():
+            inlet.tick()
         if self._lines_changed:
             self._lines_changed = False
             self.review()
@@ -83,6 +85,9 @@ class Tail:
             session.parting = None
         if isinstance(write, m.Put):
             self._when_safe(entry, partial(self._saved, entry, write, outcome, segment, blob))
+            for word, (name, read) in enumerate(write.reads.items()):
+                if inlet := self.inlets.get(f"{entry.component}.{name}"):
+                    inlet.ask_in_advance(entry.rank, session, read, segment, word)
         elif isinstance(write, m.Ask):
             self.inlets[f"{entry.component}.{write.input}"].ask(entry.rank, session, write)
         elif isinstance(write, m.Done):
@@ -100,7 +105,7 @@ class Tail:
             self.review()
             self.outlets.review()
             for inlet in self.inlets.values():
-                inlet.report_now()
+                inlet.members_changed()
         if session and isinstance(write, m.Call):
             joins = isinstance(write, m.Join)
             reply = self._joined(session, write.ticket) if joins else m.Okay(write.ticket)
@@ -111,7 +116,11 @@ class Tail:
         return m.Joined(
             ticket,
             {name: stream.next for name, stream in member.streams.items()},
-            {name: (at.kept, at.unread, at.reach) for name, at in member.cursors.items()},
+            {
+                inlet.coupling.name: inlet.progress.restart(session.rank)
+                for inlet in self.inlets.values()
+                if inlet.coupling.consumer == session.component
+            },
             member.recovered,
             member.has_closed,
         )

@@ -1,6 +1,6 @@
 """One input of one rank: the order of its reads, and the path that each takes."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from math import inf
 from typing import Any
@@ -9,18 +9,19 @@ from numpy.typing import NDArray
 
 from gridlink.client.direct import Receiver
 from gridlink.client.frame import Finisher, Frame
-from gridlink.client.session import Session
+from gridlink.client.session import Call, Session
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
 from gridlink.plan import codec
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import Part
 from gridlink.wire import messages as m
+from gridlink.wire.body import Buffer
 
 Out = Mapping[str, NDArray[Any]]
 
 TRUST = 0.5
-"""How long a rank waits for direct packets alone, before it asks the holders as well."""
+"""How long a rank waits for what is to come unbidden, before it asks the holders for it."""
 LEAST_TIMEOUT = 0.1
 """Time to ask the holders, without which polling with no timeout would never find a read."""
 
@@ -44,6 +45,8 @@ class Inflow:
         self._finisher: Finisher | None = None
         self._receiver: Receiver | None = None
         self.waited = 0.0
+        if coupling.first < self._unread <= self._reach < m.ANY:  # The head may not know yet.
+            session.post(m.Done("", 0, 0, self._name, self._unread - coupling.input.every))
 
     @property
     def made_before(self) -> int:
@@ -55,7 +58,7 @@ class Inflow:
             return self._expected
         if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
             # No producer is to wait for the reads that this rank can no longer make.
-            self._session.done(m.Done("", 0, 0, self._name, oldest - self.coupling.input.every))
+            self._session.tell(m.Done("", 0, 0, self._name, oldest - self.coupling.input.every))
             return oldest
         return self._unread
 
@@ -68,8 +71,7 @@ class Inflow:
         if out is not None and self._finisher:
             self._finisher.check(out)
         try:
-            direct = receiver is not None and self._await_packets(receiver, time, deadline)
-            delivery = None if direct else self._fetch(time, deadline, asked=direct is None)
+            delivery = self._receive(time, deadline)
         finally:
             self.waited += session.port.now() - began
         assert self._finisher is not None
@@ -77,39 +79,63 @@ class Inflow:
             assert receiver is not None
             frame = self._finisher.finish_packets(time, receiver.packets(time), out)
         else:
-            if out is not None:
-                self._finisher.check(out)
             frame = self._finisher.finish(time, delivery, out)
         if self._receiver:
             self._receiver.passed(time)
-        self._expected = time + self.coupling.input.every
-        session.done(m.Done("", 0, 0, self._name, time))
+        spec = self.coupling.input
+        self._expected = time + spec.every
+        session.passed(self._name, time, self._expected, quietly=spec.max_behind > 2)
         return frame
 
-    def _await_packets(self, receiver: Receiver, time: int, deadline: float) -> bool | None:
-        """True if they are here, False if they were not expected, None if they are late."""
-        session, port = self._session, self._session.port
-        if not receiver.expects(time) and not (port.wait(0) and receiver.expects(time)):
-            return False
-        session.wait(session.submit(m.Ask("", 0, 0, self._name, time, False, False)), deadline)
-        if receiver.has(time):
-            return True
-        end = min(deadline, port.now() + TRUST)
-        while receiver.expects(time) and (left := end - port.now()) > 0 and not session.fatal:
-            port.wait(left)
-            if receiver.has(time):
-                return True
-        return None
+    def _receive(self, time: int, deadline: float) -> Buffer | None:
+        """The holders' delivery, or None if the receiver has all its packets.
 
-    def _fetch(self, time: int, deadline: float, asked: bool) -> Any:
-        """The holders' delivery; or None if the read is on record, and packets came first."""
+        Either way the read is on record with both holders: by a put, or by asking now.
+        """
+        session, receiver, port = self._session, self._receiver, self._session.port
+        record = session.asked_in_advance(self._name, time)
+        if receiver and (receiver.expects(time) or (port.wait(0) and receiver.expects(time))):
+            if record is None:
+                record = session.submit(m.Ask("", 0, 0, self._name, time, False, False))
+                session.wait(record, deadline)
+        elif receiver or record is None:
+            return self._fetch(time, deadline, None)
+        end = 0.0
+        while not self._here(time, record):
+            now = port.now()
+            end = end or min(deadline, now + TRUST)
+            if now >= end or session.fatal or not self._expects(time, record):
+                return self._fetch(time, deadline, partial(self._here, time, record))
+            port.wait(end - now)
+        return self._take_pushed()
+
+    def _here(self, time: int, record: Call) -> bool:
+        if not isinstance(record.reply, m.Saved | m.Okay):
+            return False
+        if self._receiver:
+            return self._receiver.has(time)
+        pushed = self._session.pushed.get(self._name)
+        return pushed is not None and pushed[0] == time and pushed[1] is not None
+
+    def _expects(self, time: int, record: Call) -> bool:
+        session = self._session
+        if isinstance(record.reply, m.Failed) or not session.attached:
+            return False
+        if self._receiver:
+            return self._receiver.expects(time)
+        told = session.pushed.get(self._name) == (time, None)
+        return not told and session.asked_in_advance(self._name, time) is record
+
+    def _take_pushed(self) -> Buffer | None:
+        _, body = self._session.pushed.pop(self._name, (0, None))
+        return body.data if body and not self._receiver else None
+
+    def _fetch(self, time: int, deadline: float, until: Callable[[], bool] | None) -> Buffer | None:
         session, receiver = self._session, self._receiver
         call = session.submit(m.Ask("", 0, 0, self._name, time, True, self._finisher is None))
-        session.wait(
-            call, deadline, until=partial(receiver.has, time) if receiver and asked else None
-        )
-        if call.reply is None:
-            return session.drop(call)
+        if session.wait(call, deadline, until=until).reply is None:
+            session.drop(call)
+            return self._take_pushed()
         if self._finisher is None:
             part = codec.decode(session.schedules.pop(self._name).data, Part)
             self._finisher = Finisher(self.coupling, part, self._registration)

@@ -205,6 +205,7 @@ class Link:
             try:
                 self._finish_puts()
                 session.post(m.Timed("", 0, 0, self.timing))
+                session.post_reads()
                 with suppress(RunStopped, StepReleased):
                     session.wait(session.submit(m.Close("", 0, 0)))
                     if self.component not in self.run.components and self.spec.ranks == 1:

@@ -53,8 +53,8 @@ class Outflow:
             if slots and slot >= 0:
                 slots.give_back(slot)
             raise
-        put = m.Put("", 0, 0, name, time, slot if slots is session.slots else -1)
-        self.pending = call = session.submit(put, Body(piece))
+        slot = slot if slots is session.slots else -1
+        self.pending = call = session.put(name, time, slot, Body(piece))
         call.answered = self._answered
         return call
 

@@ -18,7 +18,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.folder import local_address
 from gridlink.wire.records import STOPPED, Placement
 from gridlink.wire.report import Failure
-from gridlink.wire.segment import Slots
+from gridlink.wire.segment import MAX_WORDS, Slots
 
 log = logging.getLogger("gridlink")
 
@@ -66,7 +66,12 @@ class Session:
         self._uneasy = 0
         self._tickets = count(1)
         self._calls: dict[int, Call] = {}
+        self._reads: dict[str, int] = {}
+        """For each input that this life has read, its next read."""
+        self._words: dict[str, int] = {}
         self._done: dict[str, m.Done] = {}
+        self._last_put: Call | None = None
+        self.pushed: dict[str, tuple[int, Body | None]] = {}
 
     def request(self, request: m.Request, patience: float | None = None) -> Any:
         """Ask the coordinator."""
@@ -95,10 +100,38 @@ class Session:
             self._send(call)
         return call
 
-    def done(self, done: m.Done) -> None:
+    def put(self, output: str, time: int, slot: int, piece: Body) -> Call:
+        """A put through shared memory also asks for the rank's next reads."""
+        reads = self._reads.copy() if slot >= 0 and len(self._reads) <= MAX_WORDS else {}
+        self._last_put = call = self.submit(m.Put("", 0, 0, output, time, slot, reads), piece)
+        return call
+
+    def asked_in_advance(self, input: str, time: int) -> Call | None:
+        """The put that has asked for this read, if the tail is still the one that it told."""
+        put = self._last_put
+        if put and put.message.reads.get(input) == time and put.attachment == self._attachment:
+            return put if self.slots else None
+        return None
+
+    def passed(self, input: str, time: int, unread: int, quietly: bool) -> None:
+        """A read has been made. If a put asked for it, the tail can be left to find that out."""
+        self._reads[input] = unread
+        word = self._words.setdefault(input, len(self._words))
+        self._done[input] = done = m.Done("", 0, 0, input, time)
+        if quietly and self.slots and self.asked_in_advance(input, time):
+            self.slots.words[word] = unread
+        else:
+            self.tell(done)
+
+    def tell(self, done: m.Done) -> None:
         self._done[done.input] = done
         if self.attached and self._lines:
             self._lines[1].send(self._addressed(done))
+
+    def post_reads(self) -> None:
+        """Tell the holders how far the rank has read, with the next call."""
+        for done in self._done.values():
+            self.post(done)
 
     def post(self, message: m.Call) -> None:
         """Send it with the next call, if it can be."""
@@ -182,7 +215,7 @@ class Session:
             call.line = lines[not isinstance(message, m.Probe)]
             message.shard, message.epoch = self.shard, self._epoch
             if call.attachment != self._attachment and isinstance(message, m.Put):
-                message.slot = -1
+                message.slot, message.reads = -1, {}
         if call.line:
             call.line.send(message, call.body)
 
@@ -245,8 +278,8 @@ class Session:
         self.attached, self._former, self._uneasy = True, lines, 0
         if lines[0].memory is not None:
             self.slots = Slots(lines[0].memory, self._capacities)
-        for done in self._done.values():
-            self.done(done)
+        self.post_reads()
+        lines[1].flush()
         for call in self._calls.values():
             if isinstance(call.message, m.Call):
                 call.line, call.attachment = None, -1
@@ -256,6 +289,8 @@ class Session:
     def _receive(self, line: Line, message: Any, body: Body | None) -> None:
         if isinstance(message, m.Reply):
             self._answer(line, message, body)
+        elif isinstance(message, m.Pushed):
+            self.pushed[message.input] = message.time, body
         elif isinstance(message, m.Moved):
             self._move(message.placement)
         elif isinstance(message, m.Checkpointed):

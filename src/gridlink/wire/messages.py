@@ -82,6 +82,8 @@ class Put(Call):
     output: str
     time: int
     slot: int
+    reads: dict[str, int] = {}
+    """Asks in advance for the next read of these inputs. Each has the word of its place here."""
 
 
 class Ask(Call):
@@ -186,6 +188,13 @@ class Delivery(Reply):
 
     addresses: dict[int, tuple[int, str]]
     """The life and address of producer ranks, for direct routes."""
+
+
+class Pushed(Message):
+    """The body is the delivery of a read that a put asked for. With none, ask again."""
+
+    input: str
+    time: int
 
 
 class Oldest(Reply):

@@ -3,6 +3,9 @@
 A paused rank may wake and write into a slot long after another life took its place. So a segment
 belongs to one connection of one life, and the rank writes a slot again only when the broker, having
 dropped its last view of it, says so. Pages that were never written cost nothing.
+
+It begins with a word for each input, in which the rank notes its next read as a get returns. The
+broker can look at that at any time, even after the rank's death, and it costs no message.
 """
 
 import ctypes
@@ -16,6 +19,7 @@ import numpy as np
 
 from gridlink.wire.body import Buffer
 
+MAX_WORDS = 512
 _SLOTS = 1024
 _MAX_REGION = 64 << 30
 
@@ -29,6 +33,7 @@ class Slots:
 
     def __init__(self, memory: Buffer, capacities: Mapping[str, int]) -> None:
         self._memory = memory
+        self.words = memory.data[: 8 * MAX_WORDS].cast("q")
         self._regions = _layout(capacities)
         self._fresh = {output: iter(region) for output, region in self._regions.items()}
         self._free: dict[str, list[int]] = {output: [] for output in capacities}
@@ -51,6 +56,7 @@ class Segment:
 
     def __init__(self, memory: Buffer) -> None:
         self._memory = memory.data
+        self.words = memory.data[: 8 * MAX_WORDS].cast("q")
         self._freed: list[int] = []
         self._pins: dict[int, weakref.ref[Buffer]] = {}
 
@@ -89,7 +95,7 @@ def adopt(descriptor: int) -> Segment:
 
 
 def _layout(capacities: Mapping[str, int]) -> dict[str, range]:
-    regions, start = {}, 0
+    regions, start = {}, 8 * MAX_WORDS
     for output, capacity in capacities.items():
         stride = capacity + -capacity % 64 or 64
         end = start + stride * max(2, min(_SLOTS, _MAX_REGION // stride))
