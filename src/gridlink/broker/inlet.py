@@ -136,8 +136,8 @@ class Inlet:
         self._report_alarm.set(0 if 2 * unreported >= spec.max_behind else _AFTER_EXCHANGE)
 
     def tick(self) -> None:
-        """Notice the gets that sent nothing."""
-        if self._intake and self._advanced and self.progress.unread() != self._reported:
+        """Notice progress that came with no message for this input."""
+        if self._intake and self.progress.unread() != self._reported:
             self._report_alarm.set(_AFTER_EXCHANGE)
 
     def members_changed(self) -> None:

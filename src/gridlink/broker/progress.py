@@ -7,8 +7,9 @@ tail, from the word, whether it was. If the tail is lost too, a new life may beg
 
 from typing import NamedTuple
 
-from gridlink.broker.ledger import Ledger, Member
+from gridlink.broker.ledger import Cursor, Ledger, Member
 from gridlink.config.coupling import Coupling
+from gridlink.wire.messages import ANY
 from gridlink.wire.segment import Segment
 
 
@@ -36,16 +37,27 @@ class Progress:
         self._advances = {r: asked for r, asked in self._advances.items() if not members[r].closed}
 
     def unread(self) -> dict[int, int]:
-        name = self._coupling.name
-        unread = {rank: member.cursors[name].unread for rank, member in self.members.items()}
-        for rank, (_, segment, word) in self._advances.items():
-            unread[rank] = max(unread[rank], segment.words[word])
+        """For each rank, the first read for which its producers wait.
+
+        A cursor that a power cut set back moves only with the input's next get. Until then it is
+        taken to be where the rank's other calls are, or a put held for it could starve them.
+        """
+        coupling, unread = self._coupling, {}
+        for rank, member in self.members.items():
+            cursor = member.cursors[coupling.name]
+            unread[rank] = self._known(rank, cursor)
+            if cursor.reach == ANY and member.time is not None:
+                unread[rank] = max(unread[rank], coupling.round_up(member.time))
         return unread
+
+    def _known(self, rank: int, cursor: Cursor) -> int:
+        asked = self._advances.get(rank)
+        return max(cursor.unread, asked.segment.words[asked.word]) if asked else cursor.unread
 
     def restart(self, rank: int) -> tuple[int, int, int]:
         """For a new life: the oldest read kept, the first unread, and the last it may begin at."""
         cursor = self.members[rank].cursors[self._coupling.name]
-        unread, asked = self.unread()[rank], self._advances.get(rank)
+        unread, asked = self._known(rank, cursor), self._advances.get(rank)
         reach = max(cursor.reach, unread)
         if cursor.advance and not (asked and asked.time == cursor.advance):
             reach = max(reach, cursor.advance + cursor.every)
