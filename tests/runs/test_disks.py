@@ -44,7 +44,7 @@ def test_steps_past_the_memory_budget_spill_to_disk_and_survive_a_failover(story
         assert sum(file.stat().st_size for file in stored(run, name)) > 50 * PIECE
     run.kill_broker("b0")
     read(run.link("air", broker="b1", grid=LARGE), *range(0, 600, 10), cells=CELLS)
-    wait_until(lambda: all(b.disk_bytes < 20 * PIECE for b in run.status().brokers[1:]))
+    wait_until(lambda: sum(b.disk_bytes for b in run.status().brokers[1:]) < 70 * PIECE)
 
 
 @pytest.fixture

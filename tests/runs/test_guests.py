@@ -205,3 +205,41 @@ def test_a_get_that_was_given_up_is_no_longer_a_wait(story):
     run.resume_broker(head)
     time.sleep(1.5)
     assert [rank.state for rank in run.status().ranks] == ["running", "running"]
+
+
+def test_guests_that_come_and_go_leave_nothing_behind(live):
+    run, ocean, air = live
+    brokers, samples = run.broker_processes().values(), []
+    for t in range(30, 430, 10):
+        with run.guest("probe", SEA) as guest:
+            assert guest.next_time("ocean") == t
+            exchange(ocean, air, t)
+            read(guest, t)
+        if t in (70, 420):
+            time.sleep(1.5)
+            held = sum(broker.memory_bytes for broker in run.status().brokers)
+            samples.append((held, sum(process.num_fds() for process in brokers)))
+    assert samples[1][0] <= samples[0][0] + 2000
+    assert samples[1][1] <= samples[0][1] + 3
+
+
+def test_two_guests_of_one_name_do_not_fence_each_other_off(live):
+    run, ocean, air = live
+    guests = [run.guest("notebook", SEA), run.guest("notebook", SEA, grid=globe(3, 2))]
+    assert [guest.next_time("ocean") for guest in guests] == [30, 30]
+    exchange(ocean, air, 30)
+    assert [guest.get("ocean", 30)["x"].shape for guest in guests] == [(4, 6), (2, 3)]
+
+
+def test_a_guest_that_attaches_first_begins_at_zero(story):
+    run = story(pair())
+    waiting = Pending(read, run.guest("probe", SEA), 0).still_waits(0.5)
+    put(run.link("ocean"), 0)
+    waiting.result()
+
+
+def test_a_guest_that_never_brings_its_other_rank_is_dropped(story):
+    run = story(table("timeouts", lost=3, stalled=600) + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    run.guest("probe", SEA, ranks=2).abort()
+    Pending(exchange, ocean, air, *range(0, 200, 10)).result()

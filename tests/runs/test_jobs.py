@@ -1,5 +1,8 @@
 """A run as a chain of jobs, each ended by `down` or by a power cut."""
 
+import shutil
+import time
+
 import numpy as np
 import pytest
 
@@ -176,3 +179,81 @@ def test_a_power_cut_before_any_checkpoint_restarts_from_zero(story):
     exchange(ocean, air, 0, 10, 20)
     cut_power(run, [ocean, air])
     exchange(run.up().link("ocean"), run.link("air"), 0, 10, 20, 30)
+
+
+def test_jobs_in_which_no_rank_runs_lose_nothing(story):
+    run = story(table("timeouts", lost=5) + pair())
+    put(run.link("ocean"), 0, 10, 20)
+    run.down()
+    run.up().down()
+    cut_power(run.up(), [])
+    cut_power(run.up(), [])
+    read(run.up().link("air"), 0, 10, 20)
+
+
+@pytest.mark.parametrize("loss", ["a broker before", "a disk with it"])
+def test_a_checkpoint_survives_a_power_cut_and_one_more_loss(story, loss):
+    every = {"checkpoint_every": 40}
+    run = story(table("timeouts", lost=5) + pair(every, every, reduce="mean", every=60))
+    ocean, air = run.link("ocean"), run.link("air")
+    put(ocean, 0, 10, 20, 30)
+    ocean.checkpoint(40)
+    air.checkpoint(40)
+    put(ocean, 40)
+    first, second = run.holders("ocean")
+    if loss == "a broker before":
+        run.kill_broker(first)
+        put(ocean, 50)
+    cut_power(run, [ocean, air])
+    shutil.rmtree(run.folder.data_dir(second if loss == "a broker before" else first))
+    ocean, air = run.up().link("ocean"), run.link("air")
+    put(ocean, *range(ocean.restart_time, 70, 10))
+    check(air.get("ocean", 60), 35)
+
+
+def test_after_a_power_cut_a_producer_without_checkpoints_catches_up_from_zero(story):
+    run = story(table("timeouts", lost=5) + pair(air={"checkpoint_every": 100}))
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, *range(0, 120, 10))
+    air.checkpoint(100)
+    cut_power(run, [ocean, air])
+    ocean, air = run.up().link("ocean"), run.link("air")
+    waiting = Pending(put, ocean, *range(0, 150, 10))
+    read(air, *range(air.restart_time, 150, 10))
+    waiting.result()
+
+
+def test_disks_older_than_the_last_checkpoint_are_data_lost(story, tmp_path):
+    every = {"checkpoint_every": 20}
+    run = story(table("timeouts", lost=3) + pair(every, every))
+    ocean, air = run.link("ocean"), run.link("air")
+    for t in (20, 40):
+        exchange(ocean, air, t - 20, t - 10)
+        ocean.checkpoint(t)
+        air.checkpoint(t)
+        if t == 20:
+            time.sleep(0.5)
+            shutil.copytree(run.dir / "data", tmp_path / "old")
+    cut_power(run, [ocean, air])
+    shutil.rmtree(run.dir / "data")
+    shutil.copytree(tmp_path / "old", run.dir / "data")
+    with pytest.raises(gridlink.DataLost):
+        put(run.up().link("ocean"), 40)
+
+
+def test_down_with_a_frozen_broker_and_puts_in_flight_keeps_all_that_was_acknowledged(story):
+    run = story(pair(max_behind=100_000))
+    ocean, saved = run.link("ocean"), []
+
+    def produce():
+        for t in range(0, 1_000_000, 10):
+            put(ocean, t)
+            saved.append(t)
+            time.sleep(0.002)
+
+    producer = Pending(produce).still_waits(0.5)
+    run.pause_broker(run.holders("ocean")[1])
+    run.down()
+    with pytest.raises(gridlink.RunStopped):
+        producer.result()
+    read(run.up().link("air"), *saved)

@@ -285,3 +285,79 @@ def test_a_consumer_that_rolled_back_is_named_while_it_holds_the_producer(story)
     assert cause(run, "behind").component == "air"
     read(air, *range(0, 120, 10))
     waiting.result()
+
+
+def test_a_consumer_that_closed_restarts_from_its_checkpoint_in_the_next_job(story):
+    run = story(pair(air=CHECKPOINTS))
+    ocean = run.link("ocean")
+    with run.link("air") as air:
+        exchange(ocean, air, *range(0, 70, 10))
+        air.checkpoint(40)
+    put(ocean, 70, 80)
+    time.sleep(0.5)
+    air = run.link("air")
+    read(air, *range(air.restart_time, 90, 10))
+
+
+def test_a_consumer_back_after_its_subscription_ended_is_never_given_part_of_a_mean(story):
+    run = story(pair(reduce="mean", every=50, max_behind=1))
+    ocean = run.link("ocean")
+    run.link("air").close()
+    put(ocean, *range(0, 230, 10))
+    time.sleep(0.5)
+    air = run.link("air")
+    first = air.next_time("ocean")
+    assert first in (250, 300)
+    put(ocean, *range(230, first + 10, 10))
+    check(air.get("ocean", first), first - 20)
+
+
+def test_a_consumer_that_comes_back_under_load_gets_every_step_from_next_time(story):
+    run = story(pair(ocean={"ranks": 2}))
+    going = True
+
+    def produce(link, cells):
+        t = 0
+        while going:
+            put(link, t, cells=cells)
+            t += 10
+
+    ranks = [(run.link("ocean", r, f"b{r}", cells=c), c) for r, c in enumerate((SOUTH, NORTH))]
+    loads = [Pending(produce, *rank) for rank in ranks]
+    for _ in range(20):
+        with run.link("air") as air:
+            first = air.next_time("ocean")
+            read(air, *range(first, first + 100, 10))
+        time.sleep(0.02)
+    going = False
+    for load in loads:
+        load.result()
+
+
+def test_a_producer_rank_that_closes_and_joins_again_is_waited_for(story):
+    run = story(pair(delivery="bundled"))
+    air = run.link("air")
+    for t in range(0, 100, 10):
+        with run.link("ocean") as ocean:
+            waiting = Pending(read, air, t).still_waits(0.1)
+            put(ocean, t)
+            waiting.result()
+
+
+def test_a_rank_killed_at_any_point_of_a_large_put_leaves_all_of_it_or_none(story):
+    run = story(pair())
+    grid = globe(1000, 1000)
+    cells = np.asarray(grid.index)
+
+    def ocean():
+        with gridlink.join("ocean", grid=grid) as link:
+            for t in range(link.next_time("out"), 100_000, 10):
+                link.put("out", t, {"x": t + cells / 64})
+
+    air, t = run.link("air", grid=grid), 0
+    for life in range(6):
+        process = run.spawn(ocean)
+        read(air, *range(t, t + 60, 10), cells=cells)
+        t += 60
+        time.sleep(0.003 * life)
+        process.kill()

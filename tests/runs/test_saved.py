@@ -3,6 +3,7 @@
 import shutil
 import time
 
+import numpy as np
 import pytest
 
 import gridlink
@@ -12,6 +13,7 @@ from tests.runs.stories import (
     blames,
     check,
     exchange,
+    globe,
     model,
     pair,
     put,
@@ -216,3 +218,86 @@ def test_an_added_broker_takes_over_from_one_that_is_drained_under_load(story):
     assert set(run.holders("ocean")) == set(run.holders("air")) == {"b1", "b2"}
     wait_until(lambda: "b0" not in run.broker_processes())
     exchange(ocean, air, t, t + 10)
+
+
+def test_on_one_machine_too_the_exchange_survives_a_broker(story):
+    run = story(pair(), simulate_machines=False)
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0, 10)
+    put(ocean, 20)
+    run.kill_broker(run.holders("ocean")[0])
+    read(air, 20)
+    exchange(ocean, air, 30, 40)
+
+
+def test_a_wait_is_still_judged_after_the_coordinator_dies(story):
+    run = story(table("timeouts", lost=5) + pair(), brokers=4)
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    ocean.abort()
+    waiting = Pending(air.get, "ocean", 10)
+    run.kill_broker(coordinator(run))
+    with blames(gridlink.PeerLost, "ocean", 0, 10):
+        waiting.result()
+
+
+def test_ranks_join_and_checkpoint_while_the_coordinator_is_being_replaced(story):
+    run = story(pair(air={"checkpoint_every": 20}), brokers=4)
+    ocean = run.link("ocean")
+    run.pause_broker(first := coordinator(run))
+    air = run.link("air", broker=first)
+    exchange(ocean, air, 0, 10)
+    repaired(run, first)
+    run.kill_broker(coordinator(run))
+    air.checkpoint(20)
+    assert run.link("air").restart_time == 20
+
+
+def test_a_frozen_consumer_is_not_taken_for_dead_when_its_broker_dies(story):
+    run = story(SOON_LOST + pair(max_behind=1))
+    ocean, air = run.link("ocean", broker="b0"), run.puppet("air", broker="b2")
+    exchange(ocean, air, 0)
+    air.pause()
+    run.kill_broker("b2")
+    waiting = Pending(put, ocean, 10, 20).still_waits(8)
+    air.resume()
+    read(air, 10, 20)
+    waiting.result()
+
+
+def test_a_consumer_frozen_in_a_large_read_over_tcp_is_not_taken_for_dead(story):
+    run = story(SOON_LOST + pair(max_behind=1, delivery="bundled"))
+    grid = globe(2000, 1500)
+    cells = np.asarray(grid.index)
+    ocean, air = run.link("ocean", grid=grid), run.puppet("air", broker="b2", grid=grid)
+    run.kill_broker("b2")
+    exchange(ocean, air, 0, cells=cells)
+    reading = Pending(read, air, 10, 20, cells=cells).still_waits()
+    air.pause()
+    waiting = Pending(put, ocean, 10, 20, cells=cells).still_waits(10)
+    run.kill_broker(run.up().holders("air")[0])
+    waiting.still_waits(6)
+    air.resume()
+    reading.result()
+    waiting.result()
+
+
+def test_two_brokers_that_can_be_the_coordinator_are_always_left_by_draining(story):
+    run = story(pair(), brokers=5)
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    assert [cli("drain", n, "--dir", run.dir).returncode for n in ("b0", "b3")] == [0, 0]
+    refusal = cli("drain", "b2", "--dir", run.dir)
+    assert refusal.returncode and "coordinator" in refusal.stderr
+    exchange(ocean, run.link("air"), 10)
+
+
+def test_a_drained_broker_serves_again_after_up(story):
+    run = story(pair())
+    ocean = run.link("ocean", broker="b2")
+    put(ocean, 0, 10)
+    assert cli("drain", "b2", "--dir", run.dir).returncode == 0
+    wait_until(lambda: "b2" not in run.broker_processes())
+    run.up()
+    wait_until(lambda: "b2" in run.holders("ocean"))
+    read(run.link("air"), 0, 10)

@@ -1,11 +1,13 @@
 """Which steps exist, in what order they are made, and what each read holds."""
 
+from datetime import datetime, timedelta
+
 import numpy as np
 import pytest
 
 import gridlink
 from tests.harness import cli
-from tests.runs.stories import Pending, check, model, pair, put, read, values
+from tests.runs.stories import Pending, check, model, pair, put, read, table, values
 
 
 def test_puts_go_in_order_on_the_period_and_a_refused_one_changes_nothing(story):
@@ -143,3 +145,13 @@ def test_steps_put_before_a_declared_consumer_starts_are_its_first_reads(story):
     air = run.link("air")
     assert air.next_time("ocean") == 0
     read(air, 0, 10, 20)
+
+
+def test_time_may_be_a_timedelta_or_a_date(story):
+    run = story(table("run", start="2030-01-01", calendar="noleap") + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    spellings = [timedelta(0), datetime(2030, 1, 1, 0, 0, 10), np.datetime64("2030-01-01T00:00:20")]
+    for t, spelling in zip((0, 10, 20), spellings, strict=True):
+        ocean.put("out", spelling, {"x": values(t)})
+        assert air.due("ocean", spelling)
+        assert air.get("ocean", spelling).time == t

@@ -1,6 +1,9 @@
 """Who is held up by whom, and how each wait ends."""
 
 import json
+import os
+import signal
+import sys
 import time
 
 import numpy as np
@@ -433,3 +436,81 @@ def test_status_gives_programs_the_brokers_and_each_ranks_holders(story):
         assert broker["state"] == "up" and broker["data_dir"].startswith(f"{run.dir}/")
     assert [(r["component"], r["rank"]) for r in status["ranks"]] == [("ocean", 0), ("air", 0)]
     assert all(len(set(rank["holders"]) & set(pids)) == 2 for rank in status["ranks"])
+
+
+def test_the_end_of_a_stream_passes_down_a_chain(story):
+    run = story(CHAIN)
+    waiting = Pending(run.link("air").get, "ice", 0)
+    run.link("ocean").close()
+    with pytest.raises(gridlink.EndOfStream), run.link("ice") as ice:
+        ice.get("ocean", 0)
+    with blames(gridlink.EndOfStream, "ocean", 0, 0):
+        waiting.result()
+
+
+def test_a_consumer_that_closed_before_the_producer_joined_holds_nothing(story):
+    run = story(pair(air={"ranks": 2}))
+    run.link("air", 0).close()
+    air = run.link("air", 1)
+    Pending(exchange, run.link("ocean"), air, *range(0, 300, 10)).result()
+
+
+def test_a_killed_rank_is_lost_although_a_child_that_it_forked_lives(story):
+    run = story(table("timeouts", lost=LOST, stalled=20) + pair())
+
+    def ocean():
+        with gridlink.join("ocean", grid=GRID) as link:
+            link.put("out", 0, {"x": values(0)})
+            if os.fork() == 0:
+                time.sleep(30)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    air, process = run.link("air"), run.spawn(ocean)
+    try:
+        with blames(gridlink.PeerLost, "ocean"):
+            read(air, 0, 10)
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_a_forked_child_that_leaves_the_with_block_does_not_disturb_its_parent(story):
+    run = story(SOON_LOST + pair())
+
+    def ocean():
+        with gridlink.join("ocean", grid=GRID) as link:
+            for t in range(0, 50, 10):
+                link.put("out", t, {"x": values(t)})
+                if os.fork() == 0:
+                    sys.exit(0)
+                os.wait()
+
+    air, process = run.link("air"), run.spawn(ocean)
+    read(air, *range(0, 50, 10))
+    process.result()
+
+
+def test_an_interrupted_get_can_be_made_again(story):
+    run = story(pair())
+
+    def air():
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with gridlink.join("air", grid=GRID) as link:
+            signal.alarm(1)
+            try:
+                link.get("ocean", 0)
+            except KeyboardInterrupt:
+                print("interrupted")
+            return link.get("ocean", 0)
+
+    ocean, process = run.link("ocean"), run.spawn(air)
+    wait_until(lambda: "interrupted" in process.output)
+    put(ocean, 0)
+    check(process.result(), 0)
+
+
+def test_status_never_blames_the_brokers_of_a_healthy_run(story):
+    run = story(pair(delivery="bundled"))
+    load = Pending(exchange, run.link("ocean"), run.link("air"), *range(0, 10_000, 10))
+    while not load.done():
+        assert "brokers" not in [cause.kind for cause in run.status().causes]
+    load.result()

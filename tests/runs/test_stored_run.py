@@ -1,0 +1,90 @@
+"""A run folder that format 1 wrote, which every later release must resume.
+
+Never write format_1.tar.gz anew to make this pass. For a new format, add an archive beside it:
+
+    python -m tests.runs.test_stored_run tests/runs/format_2.tar.gz
+"""
+
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import gridlink
+from tests.harness import Run
+from tests.runs.stories import GRID, NORTH, SOUTH, blames, check, globe, model, put, values
+
+COARSE = globe(3, 1)
+READS = {
+    "ocean": {"lag": 10},
+    "mean": {"source": "ocean", "reduce": "mean", "every": 80},
+    "coarse": {"source": "ocean", "grid": "coarse", "every": 20, "delivery": "direct"},
+}
+TEXT = model("ocean", 2, puts=True, checkpoint_every=40) + model(
+    "air", reads=READS, checkpoint_every=40
+)
+GRIDS = {"": GRID, "coarse": COARSE}
+
+
+def steps(ocean, air, times):
+    for t in times:
+        for link, cells in zip(ocean, (SOUTH, NORTH), strict=True):
+            put(link, t, cells=cells)
+        if air.due("ocean", t):
+            check(air.get("ocean", t), t - 10)
+        if air.due("mean", t):
+            check(air.get("mean", t), t - 35)
+        if air.due("coarse", t):
+            area = np.reshape(GRID.area, (4, 3, 2))
+            expected = np.average(values(t).reshape(4, 3, 2), (0, 2), area)
+            np.testing.assert_allclose(air.get("coarse", t)["x"][0].data, expected, rtol=1e-13)
+
+
+def store(archive):
+    """Stop a run in the middle of a mean, past a checkpoint."""
+    with tempfile.TemporaryDirectory() as scratch:
+        run = Run(scratch, TEXT).up()
+        ocean = [run.join("ocean", r, grid=GRID, cells=c) for r, c in enumerate((SOUTH, NORTH))]
+        air = run.join("air", grid=GRIDS)
+        steps(ocean, air, range(0, 70, 10))
+        for link in (*ocean, air):
+            link.checkpoint(40)
+            link.close()
+        run.down()
+        with tarfile.open(archive, "w:gz") as tar:
+            for pattern in ("run.json", "stopped", "cluster.sqlite*", "data"):
+                for path in run.dir.glob(pattern):
+                    tar.add(path, path.name)
+
+
+@pytest.mark.parametrize(
+    "archive", sorted(Path(__file__).parent.glob("format_*.tar.gz")), ids=lambda p: p.name
+)
+def test_a_stored_run_resumes_with_its_steps_digests_and_part_filled_mean(story, archive):
+    run = story(TEXT, up=False)
+    with tarfile.open(archive) as tar:
+        tar.extractall(run.dir, filter="data")
+    run.up()
+    ocean = [run.link("ocean", r, cells=c) for r, c in enumerate((SOUTH, NORTH))]
+    air = run.link("air", grid=GRIDS)
+    assert [link.restart_time for link in (*ocean, air)] == [40] * 3
+    assert ocean[0].next_time("out") == 70
+    with blames(gridlink.ReplayMismatch, "ocean", 0, 30):
+        ocean[0].put("out", 30, {"x": -values(30, SOUTH)})
+    steps(ocean, air, range(40, 110, 10))
+
+
+def test_a_folder_of_a_later_format_is_refused(story):
+    run = story(TEXT)
+    run.down()
+    manifest = run.folder.manifest_file
+    manifest.write_text(manifest.read_text().replace('"format":', '"format":9'))
+    with pytest.raises(gridlink.ConfigError, match="format 9"):
+        run.up()
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
