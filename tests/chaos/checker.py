@@ -185,7 +185,7 @@ def puts_wait_for_slow_consumers(history):
         for rank, lives in enumerate(history.of(consumer)):
             asked = {}
             for call in (call for life in lives for call in life.made("get", name)):
-                asked.setdefault(call.step, call.began)
+                asked[call.step] = min(call.began, asked.get(call.step, np.inf))
             for producer in needs[rank]:
                 needed_by.setdefault(producer, []).append((rank, asked))
         for producer, lives in enumerate(history.of(use.producer)):
@@ -207,7 +207,8 @@ def checkpoints_hold(history):
             for life in lives:
                 replaced = next((birth for birth in births if birth > life.birth.began), np.inf)
                 for call in life.made("checkpoint"):
-                    begun.setdefault(call.step, {}).setdefault(rank, call.began)
+                    takers = begun.setdefault(call.step, {})
+                    takers[rank] = min(call.began, takers.get(rank, np.inf))
                     if call.returned:
                         taken.setdefault(call.step, {})[rank] = call.ended, replaced
         complete = {}

@@ -26,7 +26,6 @@ class Faults:
         broker, *members = cluster.processes(machine, ranks=False)
         cluster.brokers.pop(machine).kill()
         yield
-        send(members, signal.SIGCONT)
         cluster.wait("etcd to die with its broker", lambda: not any(map(is_alive, members)))
         broker.wait()
         self._restart(machine)
@@ -35,6 +34,7 @@ class Faults:
         broker = self._cluster.brokers.pop(machine)
         broker.terminate()
         yield
+        send([broker], signal.SIGCONT)
         self._await_exit(broker)
         self._restart(machine)
 
@@ -67,8 +67,10 @@ class Faults:
     def lose_two_in_turn(self, machine):
         """The second loss comes as soon as two copies are said to be back."""
         cluster = self._cluster
+        began = time.monotonic()
         cluster.kill(machine, ranks=False)
         cluster.wait("two copies", cluster.has_two_copies)
+        print(f"    two copies are back after {time.monotonic() - began:.2f} s", flush=True)
         second = self._chance.choice([m for m in cluster.machines if m not in (*SEEDS, machine)])
         cluster.kill(second, ranks=False)
         yield
@@ -171,6 +173,11 @@ class Faults:
         yield
         self._change_disk(machine)
         cluster.start_all()
+
+    def power_cut_in_failover(self, machine):
+        self._cluster.kill(machine, ranks=False)
+        time.sleep(self._chance.choice([0.005, 0.02, 0.1, 1]))
+        yield from self.power_cut(machine)
 
     def _restart(self, machine):
         self._change_disk(machine)

@@ -12,7 +12,8 @@ LOSSES = {"kill_broker": 10, "crash_machine": 7, "terminate_broker": 2}
 PAUSES = {"pause_broker": 4, "pause_machine": 3}
 CUTS = {"cut_off": 4, "deafen": 2, "mute": 2, "cut_one_link": 3, "split": 2}
 RANKS = {"kill_rank": 5, "roll_back": 3, "pause_rank": 2, "replace_rank": 3}
-SOLOS = {"drain": 2, "lose_two_in_turn": 3, "down_and_up": 3, "power_cut": 4, "abandon_rank": 0.7}
+SOLOS = {"drain": 2, "lose_two_in_turn": 3, "down_and_up": 3, "power_cut": 3}
+SOLOS |= {"power_cut_in_failover": 2, "abandon_rank": 1}
 """These wait for the run to act, so nothing else strikes meanwhile."""
 KINDS = LOSSES | PAUSES | CUTS | RANKS | SOLOS
 _LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
@@ -28,11 +29,18 @@ class Nemesis:
     def run(self, seconds, count):
         """Strike for at least this long, and this often. Then let the ranks finish."""
         cluster = self._cluster
-        cluster.start_all()
-        self._settle()
-        self._await_etcd(SEEDS)
+        cluster.start_brokers(*cluster.machines)
+        self._await_etcd()
         for machine in cluster.machines:
             cluster.copy_disk(machine)
+            cluster.start_ranks(machine)
+        if self._chance.random() < 0.5 and "kill_broker" in self._kinds:
+            cluster.wait(
+                "a rank to join", lambda: any(p.joined for p in cluster.progress().values())
+            )
+            self._round(random.Random(self._chance.random()), ["kill_broker"])
+        else:
+            self._settle()
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline or len(self.faults) < count:
             self._round(random.Random(self._chance.random()))
@@ -40,12 +48,12 @@ class Nemesis:
         (cluster.records / "end").write_text(str(end + 3 + int(1 / cluster.workload.step_seconds)))
         cluster.wait("the ranks to finish", lambda: not cluster.ranks_running())
 
-    def _round(self, chance):
+    def _round(self, chance, kinds=None):
         cluster, faults = self._cluster, Faults(self._cluster, random.Random(chance.random()))
-        kinds = self._draw(chance)
+        kinds = kinds or self._draw(chance)
         targets = [self._target(kind, chance) for kind in kinds]
-        if kinds[0] in ("down_and_up", "power_cut") or targets[0][0] in SEEDS:
-            self._await_etcd(SEEDS)
+        if kinds[0] in SOLOS or any(target in SEEDS for target, _ in targets):
+            self._await_etcd()
         if chance.random() < 0.3:
             cluster.copy_disk(chance.choice(cluster.machines))
         first, struck = len(self.faults), []
@@ -64,8 +72,6 @@ class Nemesis:
             fault.settled = time.time()
 
     def _draw(self, chance):
-        """The first fault of a round is undone last."""
-
         def one_of(names):
             return chance.choices(names, [self._kinds[name] for name in names])[0]
 
@@ -74,6 +80,7 @@ class Nemesis:
         while kinds[0] not in SOLOS and harmless and len(kinds) < 4 and chance.random() < 0.45:
             kinds.append(one_of(harmless))
             harmless.remove(kinds[-1])
+        chance.shuffle(kinds)
         return kinds
 
     def _target(self, kind, chance):
@@ -88,9 +95,9 @@ class Nemesis:
         machine = getattr(cluster, role)() if role else machine
         return machine, f"{cluster.names[machine]} {role}".strip()
 
-    def _await_etcd(self, seeds):
+    def _await_etcd(self):
         cluster = self._cluster
-        cluster.wait("etcd's members to serve", lambda: all(map(cluster.etcd_serves, seeds)))
+        cluster.wait("etcd's members to serve", lambda: all(map(cluster.etcd_serves, SEEDS)))
 
     def _settle(self):
         """Wait until every rank has got further than any had, and two copies are back."""

@@ -27,7 +27,8 @@ def _print_stalls(history):
     reached = {}
     for rank, lives in enumerate(history.of("ocean")):
         for call in (call for life in lives for call in life.made("put") if call.returned):
-            reached.setdefault(call.step, {}).setdefault(rank, call.ended)
+            by_rank = reached.setdefault(call.step, {})
+            by_rank[rank] = min(call.ended, by_rank.get(rank, np.inf))
     moments = np.sort([max(by_rank.values()) for by_rank in reached.values()])
     starts, gaps = moments[:-1], np.diff(moments)
     print(f"\n{'Seconds; median and worst':27} {'count':>5} {'stall, alone':>15} {'recovery':>15}")

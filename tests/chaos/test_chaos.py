@@ -1,0 +1,58 @@
+"""A few short chaos runs. `make chaos` makes longer ones."""
+
+import subprocess
+import sys
+from contextlib import suppress
+
+import psutil
+import pytest
+
+from tests.chaos import record
+from tests.harness import REPOSITORY, wait_until
+
+
+@pytest.fixture
+def chaos(tmp_path):
+    """Starts a run. However that ends, it must leave no process."""
+    started = []
+
+    def start(*arguments):
+        command = [sys.executable, "-m", "tests.chaos", "--dir", tmp_path, *arguments]
+        started.append(subprocess.Popen(list(map(str, command)), cwd=REPOSITORY))
+        return started[-1]
+
+    yield start
+    for process in started:
+        process.kill()
+        process.wait()
+    wait_until(lambda: not processes_in(tmp_path))
+
+
+def processes_in(path):
+    found = []
+    for process in psutil.process_iter():
+        with suppress(psutil.Error):
+            if any(f"{path}/" in word for word in (*process.cmdline(), process.cwd())):
+                found.append(process)
+    return found
+
+
+@pytest.mark.parametrize("seed", [1, 5])
+def test_every_promise_holds_through_random_faults(chaos, seed):
+    assert chaos("--seed", seed, "--faults", 6).wait() == 0
+
+
+def test_every_promise_holds_on_loopback(chaos):
+    assert chaos("--seed", 2, "--faults", 6, "--loopback").wait() == 0
+
+
+def test_every_promise_holds_on_real_grids(chaos, real_grids):
+    assert chaos("--seed", 3, "--faults", 3, "--grids", real_grids).wait() == 0
+
+
+def test_a_chaos_run_that_is_killed_takes_its_cluster_along(chaos, tmp_path):
+    run = chaos("--seconds", 600, "--only", "pause_machine")
+    wait_until(lambda: record.read_progress(tmp_path / "records", "viewer", 0).step > 0)
+    assert len(processes_in(tmp_path)) > 20
+    run.kill()
+    wait_until(lambda: not processes_in(tmp_path))
