@@ -42,8 +42,9 @@ class Loss:
     broker: str
     step: int
     stall_s: float = 0.0
-    """The time that the exchanges from this loss until the next took beyond the usual."""
-    longest_exchange_s: float = 0.0
+    """The longest exchange from this loss until the next."""
+    overhead_s: float = 0.0
+    """All that those steps took beyond their compute time."""
     two_copies_s: float | None = None
 
 
@@ -122,8 +123,8 @@ def measure(fault: str, options: argparse.Namespace, directory: Path) -> tuple[f
     finished = records["ended"].max(axis=0)
     for loss, end in zip(saboteur.losses, (saboteur.losses[1].step, len(seconds)), strict=True):
         took = float(finished[end - 1] - finished[loss.step - 1])
-        loss.stall_s = round(took - (end - loss.step) * (scenario.step_seconds + usual), 3)
-        loss.longest_exchange_s = round(float(seconds[loss.step : end].max()), 3)
+        loss.overhead_s = round(took - (end - loss.step) * scenario.step_seconds, 3)
+        loss.stall_s = round(float(seconds[loss.step : end].max()), 3)
     return usual, saboteur.losses
 
 
@@ -145,9 +146,9 @@ def main() -> None:
             continue
         for which, loss in zip((fault, "then its partner"), losses, strict=True):
             print(
-                f"{which:<19} stall {loss.stall_s:.2f} s, longest exchange "
-                f"{loss.longest_exchange_s:.2f} s (usually {usual:.3f}), "
-                f"two copies after {loss.two_copies_s} s",
+                f"{which:<19} stall {loss.stall_s:.2f} s (a usual exchange: {usual:.3f} s), "
+                f"two copies after {loss.two_copies_s} s, "
+                f"overhead {loss.overhead_s:.2f} s over the next steps",
                 flush=True,
             )
 

@@ -42,7 +42,7 @@ def command(
     ] = Layout.blocks,
     steps: Annotated[int, _option("Half-hour steps.", min=1, max=100_000)] = 96,
     step_seconds: Annotated[
-        float | None, _option("A step's compute time: 2, or 0.3 if local.", min=0.001, max=600)
+        float | None, _option("A step's compute time: 2, or 0.2 if local.", min=0.001, max=600)
     ] = None,
     imbalance: Annotated[
         float, _option("The share of a step by which some ranks finish early.", min=0, max=0.9)

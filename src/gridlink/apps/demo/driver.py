@@ -56,8 +56,13 @@ def run_here(directory: Path, watch: "Callable[[Job], None]") -> None:
 
 
 def run_share(directory: Path, machine: int, start_at: float | None) -> None:
-    """Run one machine's ranks of a prepared demo, beside the broker that already runs here."""
+    """Run one machine's ranks of a prepared demo, beside a broker that may still be starting."""
     job = Job(directory, machine)
+    give_up = time.monotonic() + local.START_TIMEOUT
+    while not job.folder.cards():
+        if time.monotonic() > give_up:
+            raise ConfigError(f"No broker has started in {directory}. Run `gridlink broker` too.")
+        time.sleep(_POLL_SECONDS)
     if start_at is not None:
         job.ledger.set_start(start_at)
     job.run(lambda _: None)

@@ -92,7 +92,7 @@ def named(size: str) -> Scenario:
         return {"halvard": HALVARD, "large": LARGE}[size]
     pairs = max(2, min(16, len(os.sched_getaffinity(0)) // 2))
     ranks = {"ocean": pairs, "atmosphere": pairs, "ice": pairs // 2, "archiver": 1, "viewer": 1}
-    return Scenario(ranks=ranks, machines=3, step_seconds=0.3)
+    return Scenario(ranks=ranks, machines=3, step_seconds=0.2)
 
 
 HALVARD = Scenario(

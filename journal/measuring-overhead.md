@@ -1,0 +1,22 @@
+# Measuring overhead
+
+Overhead is the wall time beyond the same run with a free coupler. Nobody can run that coupler, so its
+time has to be known by construction.
+
+| Compute times | The free run's length | Why not, or why |
+| --- | --- | --- |
+| Random for each rank and step | The critical path through the schedule | The sum of each step's slowest rank overstates it, because a rank waits only for its partners, and so hides overhead. The true path needs the schedule, which for grids from files only Gridlink knows |
+| Fixed for each rank, one slowest | Steps × its time | Exact, but only that rank's own calls count, on idle cores |
+| Fixed, half the ranks slowest | Steps × their time | Exact for any schedule, and half the ranks still fire at once. Chosen |
+
+The clock starts at a common moment after the first exchange. Ranks finish planning seconds apart, and
+without that start the early ones would have slack that swallows the cost of many steps.
+
+Filling and checking one step of Halvard takes about 0.46 core-seconds, or 14 ms on 32 cores: a third of
+the 2% target. Done straight after the get it would take cores from ranks that are still exchanging, so
+it is done in the middle of the sleep.
+
+A wrong guess: that the longest round trip of a step is about that step's overhead. The dense run on a
+loaded host had a p50 of 270 ms with 167 ms of overhead a step, since a different rank is unlucky each
+time. The failover benchmark first subtracted the usual exchange from each step and got negative
+stalls. It now reports the longest exchange as it is.
