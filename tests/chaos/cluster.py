@@ -96,18 +96,21 @@ class Cluster:
         for machine in self.machines:
             self.start_ranks(machine)
 
-    def processes(self, machine, ranks=True):
-        """The broker with its etcd member, and the ranks with their supervisors."""
-        found = []
-        for root in [self.brokers.get(machine), *(self._supervisors[machine] if ranks else ())]:
-            if root and root.poll() is None:
-                with suppress(psutil.NoSuchProcess):
-                    found += [root, *root.children(recursive=True)]
+    def processes(self, *machines, ranks=True):
+        """The brokers, then the supervisors, then the etcd members and ranks in their sessions."""
+        roots = [self.brokers[machine] for machine in machines if machine in self.brokers]
+        roots += [root for machine in machines for root in self._supervisors[machine] if ranks]
+        found = [root for root in roots if root.poll() is None]
+        sessions = {root.pid for root in found}
+        for pid in set(psutil.pids()) - sessions:
+            with suppress(ProcessLookupError, psutil.NoSuchProcess):
+                if os.getsid(pid) in sessions:
+                    found.append(psutil.Process(pid))
         return found
 
     def kill(self, *machines, ranks=True):
         """All stop before any dies, so that none of them sees another's end."""
-        doomed = [process for m in machines for process in self.processes(m, ranks)]
+        doomed = self.processes(*machines, ranks=ranks)
         send(doomed, signal.SIGSTOP)
         send(doomed, signal.SIGKILL)
         for machine in machines:
@@ -130,11 +133,11 @@ class Cluster:
     def progress(self):
         return {rank: record.read_progress(self.records, *rank) for rank in self.where}
 
-    def rank_process(self, rank):
-        """A list of the rank's process, if it has one that has joined."""
-        progress = record.read_progress(self.records, *rank)
-        mine = self.processes(self.where[rank])
-        return [process for process in mine if process.pid == progress.pid and progress.joined]
+    def rank_processes(self, *ranks):
+        """Of those that have joined."""
+        found = (record.read_progress(self.records, *rank) for rank in ranks)
+        pids = {progress.pid for progress in found if progress.joined}
+        return [process for process in self.processes(*self.machines) if process.pid in pids]
 
     def ranks_running(self):
         return any(s.poll() is None for found in self._supervisors.values() for s in found)

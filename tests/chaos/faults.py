@@ -110,30 +110,30 @@ class Faults:
     # Faults of ranks.
 
     def kill_rank(self, rank):
-        send(self._cluster.rank_process(rank), signal.SIGKILL)
+        send(self._cluster.rank_processes(rank), signal.SIGKILL)
         yield
 
     def pause_rank(self, rank):
-        yield from self._pause(self._cluster.rank_process(rank))
+        yield from self._pause(self._cluster.rank_processes(rank))
 
     def roll_back(self, rank):
         """All ranks of the component start again."""
         cluster = self._cluster
         ranks = [other for other in cluster.where if other[0] == rank[0]]
-        send([p for other in ranks for p in cluster.rank_process(other)], signal.SIGKILL)
+        send(cluster.rank_processes(*ranks), signal.SIGKILL)
         yield
 
     def replace_rank(self, rank):
         """A frozen rank is started again elsewhere, and then wakes up."""
         cluster = self._cluster
-        zombie, machine = cluster.rank_process(rank), self._chance.choice(cluster.machines)
+        zombie, machine = cluster.rank_processes(rank), self._chance.choice(cluster.machines)
         send(zombie, signal.SIGSTOP)
         if zombie:
             cluster.start_ranks(
                 machine if machine in cluster.brokers else cluster.where[rank], [rank]
             )
         yield
-        if cluster.rank_process(rank) in ([], zombie):
+        if cluster.rank_processes(rank) in ([], zombie):
             send(zombie, signal.SIGTERM)
         send(zombie, signal.SIGCONT)
 
@@ -141,7 +141,7 @@ class Faults:
         """A producer stays dead until another rank's call has failed for it."""
         cluster = self._cluster
         before = {r for r, progress in cluster.progress().items() if progress.error == "PeerLost"}
-        send(cluster.rank_process(rank), signal.SIGTERM)
+        send(cluster.rank_processes(rank), signal.SIGTERM)
         yield
         cluster.wait(
             f"PeerLost, with {rank} dead",

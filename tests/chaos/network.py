@@ -13,6 +13,7 @@ from functools import partial
 from gridlink.cluster.etcd_process import die_with
 
 _CLONE_NEWNET = 0x40000000
+_SWITCH = 253
 _TOOLS = "ip", "nft", "nsenter", "unshare"
 _TABLE = """
 table ip chaos {
@@ -31,6 +32,20 @@ def address(machine):
     return f"10.1.0.{machine + 1}"
 
 
+def _interface(name, machine, count):
+    """Neighbours are fixed, since all namespaces share one table of about 1,000 learnt ones."""
+    lines = [
+        f"link set {name} address 02:00:00:00:00:{machine:02x} up",
+        f"address add {address(machine)}/24 dev {name}",
+        "link set lo up",
+        *(
+            f"neighbour add {address(other)} lladdr 02:00:00:00:00:{other:02x} dev {name}"
+            for other in (*range(count), _SWITCH)
+        ),
+    ]
+    return "\n".join(lines) + "\n"
+
+
 def _run(*command, script):
     subprocess.run(command, input=script, text=True, check=True)
 
@@ -40,8 +55,9 @@ class Network:
 
     def __init__(self, names):
         self._anchors, self._cuts = [], []
-        bridge = "link add name switch type bridge\naddress add 10.1.0.254/24 dev switch\n"
-        _run("ip", "-batch", "-", script=f"{bridge}link set switch up\nlink set lo up\n")
+        self._count = len(names)
+        bridge = "link add name switch type bridge\n" + _interface("switch", _SWITCH, len(names))
+        _run("ip", "-batch", "-", script=bridge)
         for machine, name in enumerate(names):
             self._add(machine, name)
 
@@ -58,7 +74,7 @@ class Network:
             f"link add name port{machine} type veth peer name eth0 netns {anchor.pid}\n"
             f"link set port{machine} master switch up\n"
         )
-        inside = f"address add {address(machine)}/24 dev eth0\nlink set eth0 up\nlink set lo up\n"
+        inside = _interface("eth0", machine, self._count)
         _run("ip", "-batch", "-", script=outside)
         _run(*self.enter(machine), "ip", "-batch", "-", script=inside)
         _run(*self.enter(machine), "nft", "-f", "-", script=_TABLE)
