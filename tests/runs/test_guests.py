@@ -223,12 +223,18 @@ def test_guests_that_come_and_go_leave_nothing_behind(live):
     assert samples[1][1] <= samples[0][1] + 3
 
 
-def test_two_guests_of_one_name_do_not_fence_each_other_off(live):
+def test_a_guest_that_attaches_again_takes_its_own_place(live):
     run, ocean, air = live
-    guests = [run.guest("notebook", SEA), run.guest("notebook", SEA, grid=globe(3, 2))]
-    assert [guest.next_time("ocean") for guest in guests] == [30, 30]
-    exchange(ocean, air, 30)
-    assert [guest.get("ocean", 30)["x"].shape for guest in guests] == [(4, 6), (2, 3)]
+    forgotten = run.guest("notebook", SEA)
+    assert forgotten.next_time("ocean") == 30
+    exchange(ocean, air, 30, 40)
+    read(forgotten, 30)
+    guest = run.guest("notebook", SEA)
+    load = Pending(exchange, ocean, air, *range(50, 400, 10))
+    read(guest, *range(guest.next_time("ocean"), 200, 10))
+    with pytest.raises(gridlink.ConfigError, match="first joined with"):
+        run.guest("notebook", SEA, grid=globe(3, 2))
+    load.result()
 
 
 def test_a_guest_that_attaches_first_begins_at_zero(story):

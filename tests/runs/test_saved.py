@@ -301,3 +301,11 @@ def test_a_drained_broker_serves_again_after_up(story):
     run.up()
     wait_until(lambda: "b2" in run.holders("ocean"))
     read(run.link("air"), 0, 10)
+
+
+@pytest.mark.parametrize("dead", ["b1", "b2", "b3"])
+def test_a_rank_joins_although_its_own_broker_is_frozen_and_another_is_dead(story, dead):
+    run = story(table("timeouts", lost=20) + pair(), brokers=4)
+    run.kill_broker(dead)
+    run.pause_broker("b0")
+    exchange(run.link("ocean", broker="b0"), run.link("air", broker="b0"), 0)
