@@ -1,11 +1,9 @@
 """Runs many seeds: `python -m tests.simulator --seeds 1000 --jobs 8`."""
 
 import argparse
-import gc
 import logging
 import sys
 import time
-import traceback
 from collections import Counter
 from multiprocessing import Pool
 
@@ -19,9 +17,6 @@ def outcome(seed):
         world = simulate(seed)
     except Breach as breach:
         return seed, str(breach), Counter()
-    except Exception as error:
-        place = traceback.extract_tb(error.__traceback__)[-1]
-        return seed, f"exception: {error!r} at {place.filename}:{place.lineno}", Counter()
     counts = Counter(world.faults)
     counts["seeds past the promise"] = world.beyond
     counts["simulated seconds"] = round(world.clock.now)
@@ -40,7 +35,6 @@ def main():
         simulate(options.first, print)
         return 0
     logging.disable()
-    gc.freeze()
     began, failed, totals = time.monotonic(), 0, Counter()
     with Pool(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)

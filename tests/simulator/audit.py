@@ -41,8 +41,12 @@ def check_retention(world):
 
 
 def check_storage(world):
-    """A disk has no more files than its shards' blobs can fill."""
+    """At rest, a broker has in memory only what its ledgers name, and few files besides."""
     for broker in world.brokers.values():
+        blobs = [blob for ledger in _ledgers(broker) for blob in freeze(ledger)[1]]
+        needed = sum(blob.size for blob in blobs if blob.data is not None)
+        if broker.alive and (used := broker.node._health().memory_bytes) > needed:
+            raise Breach("leak", f"{broker} has {used} bytes in memory, and needs {needed}")
         for shard, files in broker.disk.files().items() if broker.alive else ():
             stored = broker.node.replicas[shard].storage.load()
             if len(files) > (len(freeze(stored)[1]) if stored else 0) + 8:

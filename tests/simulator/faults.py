@@ -28,18 +28,29 @@ def _lose(world, name):
     if not world.can_lose(name):
         world.beyond = True
         world.referee.amnesia.add(_generation(world))
+        if world.scenario.durable and world.spoiled:
+            world.referee.relent()
 
 
 def _spoil(world, name, state):
     world.disks[name].become(state)
     world.rotted |= state == "corrupt"
+    world.spoiled |= state in ("old", "corrupt")
 
 
 def crash_broker(world, name, seconds, disk="good"):
-    _lose(world, name)
     world.brokers[name].kill()
     _spoil(world, name, disk)
+    _lose(world, name)
     _lasting(world, f"crash {name}, {disk} disk", seconds, partial(world.start_broker, name))
+
+
+def destroy_broker(world, name):
+    """It does not come back in this job, and its disk never does."""
+    _lose(world, name)
+    world.brokers[name].kill()
+    _spoil(world, name, "empty")
+    _lasting(world, f"destroy {name}", 0)
 
 
 def terminate_broker(world, name, seconds):
@@ -62,8 +73,8 @@ def crash_machine(world, name, seconds, disk="good"):
 
 
 def rot(world, name):
-    _lose(world, name)
     _spoil(world, name, "corrupt")
+    _lose(world, name)
     _lasting(world, f"rot {name}", 0)
 
 
@@ -159,17 +170,20 @@ def drain(world, name):
     over()
 
 
-def power_cut(world, seconds, spare_ranks=False, bad_disk=None):
-    """Every broker dies at once. `bad_disk` is a broker and what becomes of its disk."""
+def power_cut(world, seconds, spare_ranks=False, bad_disk=None, missing=None):
+    """Every broker dies at once. `bad_disk` is a broker and what becomes of its disk.
+
+    The broker `missing` does not come back.
+    """
     over = world.trouble(f"power cut, spare_ranks={spare_ranks}, bad_disk={bad_disk}")
     _end_generation(world, spare_ranks)
     if bad_disk:
         _spoil(world, *bad_disk)
-    _next_job(world, seconds, spare_ranks)
+    _next_job(world, seconds, missing)
     over()
 
 
-def down_and_up(world, seconds):
+def down_and_up(world, seconds, missing=None):
     over = world.trouble("down and up")
     world.fenced = inf
     try:
@@ -185,7 +199,7 @@ def down_and_up(world, seconds):
         for process in (*world.brokers.values(), *world.ranks.values()):
             process.kill()
     world.fenced = _generation(world)
-    _next_job(world, seconds, spare_ranks=False)
+    _next_job(world, seconds, missing)
     over()
 
 
@@ -204,15 +218,18 @@ def _end_generation(world, spare_ranks):
         rank.kill()
 
 
-def _next_job(world, seconds, spare_ranks):
+def _next_job(world, seconds, missing):
     sleep(seconds)
     world.folder.stopped = False
     for name in world.random.sample(world.names, len(world.names)):
-        world.start_broker(name)
+        if name != missing:
+            world.start_broker(name)
         sleep(world.random.choice([0, 0, 0.1, 1]))
     for key, rank in world.ranks.items():
         if not rank.alive:
             world.start_rank(key, world.scenario.differing and world.random.random() < 0.3)
+    if missing:
+        until(world.whole, world.scenario.run.lost + 5, 0.1)
 
 
 def on_message(world, wanted, seconds=5.0):

@@ -28,9 +28,9 @@ class Disk:
         return found
 
     def write(self, shard, number, chunks):
-        if self.full:
-            raise OSError(errno.ENOSPC, "No space left on device")
         content = b"".join(map(bytes, chunks))
+        if len(content) > self.free():
+            raise OSError(errno.ENOSPC, "No space left on device")
         if self.tearing:
             content = content[: self._random.randint(0, len(content))]
         else:
@@ -50,7 +50,7 @@ class Disk:
                 self._removed[name] = self.content.pop(name)
 
     def free(self):
-        return 0 if self.full else self.room
+        return 0 if self.full else self.room - sum(map(len, self.content.values()))
 
     def lose_power(self):
         """A removal is durable only once a later write has synced the folder."""

@@ -91,6 +91,14 @@ class Nemesis:
         if name := self._expendable(end):
             faults.crash_broker(self._world, name, self._seconds(), self._disk())
 
+    def strike_for_good(self, end):
+        if self._spared() and (name := self._expendable(end)):
+            faults.destroy_broker(self._world, name)
+
+    def _spared(self):
+        """Whether a broker can be done without: no other is away, so two seeds are left."""
+        return all(broker.alive and not broker.leaving for broker in self._world.brokers.values())
+
     def strike_machine(self, end):
         if not self._world.scenario.one_machine and (name := self._expendable(end)):
             faults.crash_machine(self._world, name, self._seconds(), self._disk())
@@ -151,8 +159,10 @@ class Nemesis:
         world, random = self._world, self._random
         if world.rotted:  # A rotten disk and a power cut are two faults, and leave one copy.
             return
+        victim = random.choice(world.names)
+        also = random.choice(["", "", "", "disk", "missing"]) if world.whole() else ""
+        missing = victim if also == "missing" else None
         if random.random() < 0.4:
-            return faults.down_and_up(world, random.random())
-        spoils = world.whole() and random.random() < 0.3
-        bad_disk = (random.choice(world.names), self._disk()) if spoils else None
-        faults.power_cut(world, random.random(), random.random() < 0.3, bad_disk)
+            return faults.down_and_up(world, random.random(), missing)
+        bad_disk = (victim, self._disk()) if also == "disk" else None
+        faults.power_cut(world, random.random(), random.random() < 0.3, bad_disk, missing)

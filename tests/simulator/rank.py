@@ -43,6 +43,7 @@ class Rank(Process):
             port, directory, name, self._spec, number, grid(name), mine, None, name == "guest"
         )
         self.generation = link._session.generation
+        world.notice_cold_start()
         self._referee.joined(self.key, self.generation, link.restart_time, before)
         return link
 
@@ -60,8 +61,10 @@ class Rank(Process):
             get_from = self._call(link.next_time, INPUT)
             if key[0] != "guest":
                 referee.resumes_gets(key, get_from)
-                if self._random.random() < 0.5 and self._world.keeps_last_read(self):
-                    get_from = min(get_from, referee.asked[key])
+                resume = self._random.choice(self._world.scenario.resumes)
+                if resume != "told" and self._world.keeps_last_read(self):
+                    every = link.couplings[INPUT].input.every
+                    get_from = referee.asked[key] + every * (resume == "next")
         return put_from, get_from
 
     def _step_through(self, put_from, get_from):
@@ -77,7 +80,7 @@ class Rank(Process):
                 self._put(time)
             if self._spec.inputs and time >= get_from and link.due(INPUT, time):
                 self._get(time)
-            sleep(self._random.uniform(0, 2 * scenario.pace) if self._spec.outputs else 0)
+            sleep(self._random.uniform(0, 2 * scenario.pace) if self._spec.outputs else 1e-3)
         if self.key[0] == "archive":
             self._read_past_the_end(max(get_from, scenario.steps))
 
@@ -85,17 +88,29 @@ class Rank(Process):
         piece = *self.key, time
         values = self._referee.offers(piece, self._variant)
         try:
-            self._call(self.link.put, OUTPUT, time, {FIELD: values})
+            self._call(
+                self._random.choice([self.link.put, self._put_early]), OUTPUT, time, {FIELD: values}
+            )
             same = True
         except errors.ReplayMismatch:
             same = False
         self._referee.acknowledged(piece, self._variant, same, self.generation)
         self._world.happened(self, "put", time)
+        sleep(1e-4)
+
+    def _put_early(self, output, time, fields):
+        receipt = self.link.put(output, time, fields, wait=False)
+        sleep(self._random.uniform(0, self._world.scenario.pace))
+        receipt.wait()
 
     def _get(self, time):
         referee = self._referee
         referee.asked[self.key] = max(referee.asked[self.key], time)
-        frame = self._call(self.link.get, INPUT, time)
+        try:
+            timeout = self._random.choice([None, None, 0.002, 0.3])
+            frame = self._call(self.link.get, INPUT, time, timeout)
+        except errors.Timeout:
+            frame = self._call(self.link.get, INPUT, time)
         referee.got(self.key, time, frame, self.generation)
         self._world.happened(self, "get", time)
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from itertools import product
+from math import inf
 
 import numpy as np
 
@@ -20,11 +21,12 @@ class Referee:
         if scenario.guest:
             self.specs["guest"] = scenario.guest
         self.couplings = {c.consumer: c for c in couplings(self.specs).values()}
-        self._values = np.random.default_rng(0)
         self._offered = defaultdict(dict)
         """Each piece's values, by variant."""
         self._stands = {}
         self._bits = {}
+        self.results = {}
+        """The bits that each read gave last."""
         self.saved = defaultdict(int)
         """Each rank's first put that has not been acknowledged."""
         self.made = defaultdict(set)
@@ -35,6 +37,7 @@ class Referee:
         self._closing = set()
         self.amnesia = set()
         """The generations in which all brokers may have died, until a later one begins."""
+        self.has_forgotten = False
         self._fence = 0
 
     def starts(self, rank):
@@ -60,7 +63,8 @@ class Referee:
     def offers(self, piece, variant):
         offered = self._offered[piece]
         if variant not in offered:
-            offered[variant] = self._values.uniform(1, 2, len(self._cells(piece[:2])))
+            random = np.random.default_rng([*piece[0].encode(), *piece[1:], variant])
+            offered[variant] = random.uniform(1, 2, len(self._cells(piece[:2])))
         return offered[variant]
 
     def acknowledged(self, piece, variant, same, generation):
@@ -85,20 +89,22 @@ class Referee:
         if tuple(frame.window) != (first, last) or not whole:
             raise Breach("wrong", f"{rank} at {time} got {values} of {frame.window}")
         self.made[rank].add(time)
-        if generation < self._fence:
-            return
+        self.results[rank, time] = values.tobytes()
+        binding = generation >= self._fence
         shares = {
             (*producer, step): share / (last - first + 1)
             for producer, share in self._needs(rank).items()
             for step in range(first, last + 1)
         }
-        for variants in product(*map(self._candidates, shares)):
+        for variants in product(*(self._candidates(piece, binding) for piece in shares)):
             parts = zip(shares.items(), variants, strict=True)
             expected = sum(share @ self._offered[piece][v] for (piece, share), v in parts)
             if abs(values.data - expected).max() < 1e-11:
                 break
         else:
             raise Breach("wrong", f"{rank} at {time} got {values}, which no saved puts give")
+        if not binding:
+            return
         for piece, variant in zip(shares, variants, strict=True):
             self._require_saved(piece)
             self._settle(piece, variant)
@@ -123,9 +129,18 @@ class Referee:
         if self._closing.isdisjoint(self._needs(rank)):
             raise Breach("error", f"{rank} was told EndOfStream, but no producer of its has closed")
 
+    def relent(self):
+        """Both disks may have gone back in time, which nothing that is left can show.
+
+        From now on a read has only to be made of values that were put for its steps.
+        """
+        self._fence, self._durable = inf, True
+        self.saved.clear()
+
     def _forget(self, generation):
         """What came after a checkpoint, and was only in memory, may be put again and differ."""
         self.amnesia = {ended for ended in self.amnesia if ended >= generation}
+        self.has_forgotten = True
         if self._durable:
             return
         self._fence, self._bits = generation, {}
@@ -133,8 +148,8 @@ class Referee:
         for rank, time in self.saved.items():
             self.saved[rank] = min(time, self.checkpoints[rank[0]])
 
-    def _candidates(self, piece):
-        return [self._stands[piece]] if piece in self._stands else list(self._offered[piece])
+    def _candidates(self, piece, binding):
+        return [self._stands[piece]] if binding and piece in self._stands else self._offered[piece]
 
     def _settle(self, piece, variant):
         if self._stands.setdefault(piece, variant) != variant:

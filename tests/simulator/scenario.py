@@ -34,6 +34,8 @@ class Scenario:
     window: int = 1000
     differing: bool = False
     """Whether a restarted rank may put other values than before."""
+    resumes: tuple[str, ...] = ("told", "last", "next")
+    """Where a new life may begin reading: at `next_time`, or at its last read, or after that."""
     guest: ComponentSpec | None = None
 
     @property

@@ -1,6 +1,7 @@
 """A whole run in one thread: its machines, brokers and ranks, and who restarts them."""
 
 import gc
+import traceback
 from random import Random
 
 from gridlink import errors
@@ -36,26 +37,37 @@ class World:
         self.watchers = []
         """Each is told the rank, call and time of whatever a rank has just done."""
         self.faults = []
-        self.rotted = self.beyond = False
+        self.rotted = self.spoiled = False
+        self.beyond = False
         """More has failed at once than Gridlink promises to survive."""
+        self.foreseen = ()
+        """The errors that a script brings about on purpose."""
         self.fenced = 0
         """Ranks of this generation, or an earlier one, may have been ended with the brokers."""
-        self._troubles = 0
+        self._troubles = self._longest_trouble = 0
         self._trouble_began = self._trouble_ended = -1e9
         if trace:
             self.network.taps.append(self._show)
 
     def play(self, script):
-        """Run the script as the operator. The collector is off, since it would free at random."""
+        """Run the script as the operator. Only a broker starts the collector, so replays agree."""
         gc.disable()
+        gc.freeze()
         try:
             with simulated_system(self.network):
                 operator = Process(self.clock, "operator", "login")
                 try:
                     self.clock.run(Thread(operator, lambda: script(self)))
+                except Breach:
+                    raise
+                except Exception as error:
+                    place = traceback.extract_tb(error.__traceback__)[-1]
+                    text = f"{error!r} at {place.filename}:{place.lineno}"
+                    raise Breach("exception", text) from error
                 finally:
                     self.clock.end()
         finally:
+            gc.unfreeze()
             gc.enable()
         return self
 
@@ -96,10 +108,12 @@ class World:
         for key in self.ranks:
             if key[0] in self.referee.couplings and key[0] != "guest":
                 self.referee.resumes_gets(key, self.scenario.steps)
-        if not until(self.whole, 20, 0.1):
-            raise Breach("unrepaired", f"{self.placements()}")
-        sleep(1)
-        audit.check_storage(self)
+        for _ in range(20):
+            before = self.placements()
+            sleep(1.5)
+            if self.whole() and self.placements() == before:
+                return audit.check_storage(self)
+        raise Breach("unrepaired", f"{self.placements()}")
 
     def _over(self):
         """A rank that the brokers have turned away is started again, as by `gridlink run`."""
@@ -150,18 +164,34 @@ class World:
             self.note(f"HEALED {text}")
             self._troubles -= 1
             self._trouble_ended = self.clock.now
+            self._longest_trouble = max(self._longest_trouble, self.clock.now - self._trouble_began)
 
         return over
 
     def _troubled(self):
         return self._troubles or self.clock.now < self._trouble_ended + _RECOVERY
 
+    def notice_cold_start(self):
+        """New brokers that hear of no old one for `lost` take the old ones for dead."""
+        run = self.records("run").run
+        lasting = self.clock.now - self._trouble_began if self._troubles else 0
+        long = max(self._longest_trouble, lasting) >= self.scenario.run.lost
+        if long and run.fenced_by == "crash" and run.fence - 1 > self.fenced:
+            self.beyond, self.fenced = True, run.fence - 1
+            self.referee.amnesia.add(self.fenced)
+
     def entitled(self, rank, error):
+        self.notice_cold_start()
+        if isinstance(error, self.foreseen):
+            return True
         if isinstance(error, errors.PeerLost | errors.NotSaved | errors.PeerStalled):
             run = self.scenario.run
             limit = run.stalled if isinstance(error, errors.PeerStalled) else run.lost
             long = self.clock.now - self._trouble_began >= limit - 1
             return self.beyond or rank.superseded or (self._troubled() and long)
+        if isinstance(error, errors.ConfigError) and "free disk" in str(error):
+            self.beyond |= "full" in self.faults  # as the registration was sealed
+            return self.beyond
         if "damaged" in str(error):
             # One copy has rotted, and the other could not be reached to take its place.
             cut = not {"partition", "one-way", "reset"}.isdisjoint(self.faults)
@@ -175,13 +205,16 @@ class World:
 
     def keeps_last_read(self, rank):
         """Whether a new life may repeat the last read that was asked for."""
-        return self.referee.asked[rank.key] in self.referee.made[rank.key] and not self.beyond
+        referee = self.referee
+        made = referee.asked[rank.key] in referee.made[rank.key]
+        return made and not (self.beyond or referee.has_forgotten)
 
     def await_close(self, rank):
         """The ranks of a component that may be rolled back end together, as under MPI."""
         if self.referee.specs[rank.key[0]].checkpoint_every:
             peers = [key for key in self.ranks if key[0] == rank.key[0]]
-            until(lambda: self.beyond or self.referee.all_closing(peers), 1e9, 0.1)
+            session = rank.link._session
+            until(lambda: self.beyond or session.fatal or self.referee.all_closing(peers), 1e9, 0.1)
 
     def happened(self, rank, call, time):
         self.note(f"{rank} {call} {time}")

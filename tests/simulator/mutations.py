@@ -1,0 +1,133 @@
+"""Each function takes one rule out of the production code, by pytest's `monkeypatch`."""
+
+from copy import copy
+
+import numpy as np
+
+from gridlink.broker import seeding
+from gridlink.broker.head import Head
+from gridlink.broker.ledger import Ledger
+from gridlink.broker.sessions import Sessions
+from gridlink.client import inflow
+from gridlink.client.outflow import Outflow
+from gridlink.cluster.placement import Placer
+from gridlink.cluster.roster import Roster
+from gridlink.wire import messages as m
+from gridlink.wire.segment import Segment
+
+
+def _around(owner, name):
+    """The decorated function is given the real method, and then the method's arguments."""
+
+    def mutation(wrapper):
+        def apply(monkeypatch):
+            real = getattr(owner, name)
+
+            def method(self, *arguments, **keywords):
+                return wrapper(real, self, *arguments, **keywords)
+
+            monkeypatch.setattr(owner, name, method)
+
+        return apply
+
+    return mutation
+
+
+@_around(Placer, "_sources")
+def seed_from_anyone(real, placer, old):
+    start, sources = real(placer, old)
+    return (start, sources) if sources else ("empty", placer._fit)
+
+
+@_around(Placer, "_sources")
+def seed_from_any_disk(real, placer, old):
+    start, sources = real(placer, old)
+    return start, sources or [b.holder for b in placer._brokers.live() if old.shard in b.disks]
+
+
+@_around(Placer, "_usable")
+def trust_any_disk(real, placer, placement, state):
+    return True
+
+
+@_around(Outflow, "_answered")
+def send_any_replay_directly(real, outflow, call):
+    reply = call.reply
+    if isinstance(reply, m.Saved):
+        call.reply = copy(reply)
+        call.reply.outcome = "same"
+    real(outflow, call)
+    call.reply = reply
+
+
+@_around(Head, "_put")
+def head_acknowledges_repeats(real, head, peer, put, body):
+    _, member = head._caller(peer)
+    if member and put.time < (stream := member.streams[put.output]).next:
+        peer.send(m.Saved(put.ticket, stream.compare(put.time, body.digest), stream.next, []))
+    else:
+        real(head, peer, put, body)
+
+
+@_around(Segment, "view")
+def unpinned_slots(real, segment, slot, size):
+    real(segment, slot, size)
+    return np.frombuffer(segment._memory, np.uint8, size, slot)
+
+
+@_around(seeding, "thaw")
+def copy_steps_without_their_total(real, frozen, find):
+    ledger = real(frozen, find)
+    for _, _, member in ledger.everyone():
+        for stream in member.streams.values():
+            for feed in stream.feeds.values():
+                feed.total = None
+    return ledger
+
+
+@_around(Ledger, "ask")
+def asking_is_not_recorded(real, ledger, member, coupling, time):
+    real(ledger, member, coupling, time)
+    member.cursors[coupling.name].reach = time
+
+
+@_around(Sessions, "attach")
+def _keep_earlier_lives(real, sessions, peer, attach):
+    sessions.by_rank.pop((attach.component, attach.rank), None)
+    return real(sessions, peer, attach)
+
+
+@_around(Head, "_caller")
+def _take_calls_of_any_life(real, head, peer):
+    session = head.holding.sessions.by_peer.get(peer)
+    return session, session and head._ledger.member(session.component, session.rank)
+
+
+def no_fence(monkeypatch):
+    _keep_earlier_lives(monkeypatch)
+    _take_calls_of_any_life(monkeypatch)
+
+
+@_around(Roster, "claim")
+def keep_marks(real, roster, claim):
+    ranks = roster.ranks(claim.component)
+    marks = {time: set(marked) for time, marked in ranks.marks.items()}
+    reply = real(roster, claim)
+    ranks.marks = marks
+    return reply
+
+
+@_around(Head, "_checkpoint")
+def checkpoints_are_not_synced(real, head, peer, checkpoint, _):
+    session, _ = head._caller(peer)
+    if session:
+        head._order(checkpoint, session)
+
+
+@_around(Roster, "_shortage")
+def no_storage_check(real, roster, component):
+    return ""
+
+
+def wait_for_packets_alone(monkeypatch):
+    monkeypatch.setattr(inflow, "TRUST", 1e6)

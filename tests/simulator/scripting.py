@@ -1,0 +1,69 @@
+"""What a scripted case is written with."""
+
+from contextlib import contextmanager
+
+from greenlet import getcurrent
+
+from gridlink.config.spec import RunSpec
+from tests.simulator.clock import Breach, until
+from tests.simulator.scenario import Scenario, component
+
+OCEAN, AIR, ARCHIVE = ("ocean", 0), ("air", 0), ("archive", 0)
+HOME = "b3"
+"""The ocean's broker, and so the name of its shard. It is no seed."""
+
+
+def one_way(ocean=None, air=None, run=None, **settings):
+    """The ocean feeds the air, and the archive its means of six steps."""
+    air = {"ranks": 1, "delivery": "direct"} | (air or {})
+    components = {
+        "ocean": component(1, **ocean or {}),
+        "air": component(source="ocean", **air),
+        "archive": component(1, "ocean", produces=False, every=6, reduce="mean"),
+    }
+    homes = {OCEAN: HOME, AIR: "b4", ("air", 1): "b1", ARCHIVE: "b2", ("guest", 0): "b1"}
+    spec = RunSpec(components=components, **{"stalled": 70.0} | (run or {}))
+    return Scenario(spec, homes, **{"brokers": 5, "steps": 14} | settings)
+
+
+def expect(condition, seconds=20):
+    if not until(condition, seconds):
+        raise Breach("hang", "the script's next moment never came")
+
+
+def after(world, key, call, time, pause=False):
+    """Wait until a rank has made this call. A pause takes hold when it next waits or computes."""
+    seen, thread = [], getcurrent()
+
+    def watch(rank, *event):
+        if not seen and (rank.key, *event) == (key, call, time):
+            seen.append(rank)
+            thread.wake()
+            if pause:
+                rank.pause()
+
+    world.watchers.append(watch)
+    expect(lambda: seen)
+    world.watchers.remove(watch)
+    return seen[0]
+
+
+@contextmanager
+def holding(world, kind, wanted=lambda end, message: True):
+    """Stop each connection on which such a message is sent, and list them."""
+    ends = []
+
+    def tap(end, message):
+        if isinstance(message, kind) and wanted(end, message):
+            end.held = True
+            ends.append(end)
+
+    world.network.taps.append(tap)
+    yield ends
+    world.network.taps.remove(tap)
+    for end in ends:
+        end.release()
+
+
+def head(world):
+    return world.placements()[HOME].head.name

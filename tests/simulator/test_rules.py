@@ -1,0 +1,218 @@
+"""Each rule of the failure design: the sequence that it closes, and the breach without it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import pytest
+
+from gridlink import errors
+from gridlink.wire import messages as m
+from tests.simulator import faults, mutations
+from tests.simulator.clock import Breach, sleep
+from tests.simulator.scenario import Scenario
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way
+from tests.simulator.world import World
+
+
+@dataclass
+class Case:
+    script: Callable
+    scenario: Scenario
+    mutation: Callable
+    breach: str
+
+    def play(self):
+        World(self.scenario, seed=0).play(self.script)
+
+
+CASES = []
+
+
+def case(scenario, without, breach):
+    return lambda script: CASES.append(Case(script, scenario, without, breach))
+
+
+@case(one_way(), mutations.seed_from_anyone, "^lost")
+def second_holder_goes_silent_before_the_newcomer_has_the_backlog(world):
+    world.start()
+    after(world, OCEAN, "put", 3, pause=True)
+    survivor = world.brokers[head(world)]
+    with holding(world, m.Snapshot) as seeding:
+        faults.destroy_broker(world, HOME)
+        expect(lambda: seeding)
+        faults.pause(world, survivor, 10)
+        faults.crash_rank(world, OCEAN, 0, differs=True)
+        sleep(9)
+    world.finish()
+
+
+@case(one_way(ocean={"checkpoint_every": 8}), mutations.send_any_replay_directly, "^wrong")
+def differing_replay_has_a_direct_route_to_a_consumer_that_lags(world):
+    world.start()
+    air = after(world, AIR, "put", 0)
+    with holding(world, m.Delivery, lambda end, _: end.other.process is air):
+        after(world, OCEAN, "put", 3)
+        faults.crash_rank(world, OCEAN, 0, differs=True)
+        ocean = after(world, OCEAN, "put", 0, pause=True)
+        faults.crash_rank(world, AIR, 0)
+        air = after(world, AIR, "get", 0, pause=True)
+    sleep(0.1)
+    ocean.resume()
+    after(world, OCEAN, "put", 3)
+    air.resume()
+    world.finish()
+
+
+@case(one_way(), mutations.head_acknowledges_repeats, "^unsaved")
+def put_that_only_the_head_has_is_tried_again(world):
+    def is_put(end, entry):
+        return entry.component == "ocean" and isinstance(entry.write, m.Put)
+
+    world.start()
+    ocean = after(world, OCEAN, "put", 2)
+    with holding(world, m.Entry, is_put) as chain:
+        expect(lambda: chain)
+        for end in list(ocean.ends):
+            faults.reset(world, end)
+        sleep(2)
+        faults.crash_broker(world, head(world), 1, "empty")
+    world.finish()
+
+
+@case(one_way(air={"delivery": "bundled"}), mutations.unpinned_slots, "^(wrong|damaged)")
+def ranks_write_slots_while_a_lagging_consumer_still_needs_their_pieces(world):
+    world.start()
+    air = after(world, AIR, "get", 0, pause=True)
+    after(world, OCEAN, "put", 3)
+    faults.zombie(world, OCEAN, 1, differs=True)
+    sleep(2)
+    air.resume()
+    world.finish()
+
+
+@case(one_way(), mutations.copy_steps_without_their_total, "^exception: ValueError")
+def both_holders_are_replaced_in_mid_window_and_the_steps_are_replayed(world):
+    world.start()
+    after(world, OCEAN, "put", 4, pause=True)
+    sleep(1)
+    for name in (HOME, head(world)):
+        faults.destroy_broker(world, name)
+        expect(world.whole)
+    faults.crash_rank(world, OCEAN, 0)
+    world.finish()
+
+
+@case(one_way(resumes=("next",)), mutations.asking_is_not_recorded, "would skip the read")
+def consumer_dies_between_its_get_and_its_report(world):
+    world.start()
+    after(world, AIR, "get", 2)
+    with holding(world, m.Done, lambda _, done: (done.shard, done.time) == ("b4", 3)):
+        after(world, AIR, "get", 3)
+        faults.crash_rank(world, AIR, 0)
+        after(world, AIR, "get", 4)
+    world.finish()
+
+
+@case(one_way(resumes=("last",), air={"produces": False}), mutations.no_fence, "StepReleased")
+def zombie_asks_for_the_next_read_while_its_successor_repeats_the_last(world):
+    world.start()
+    zombie = after(world, AIR, "get", 2, pause=True)
+    world.start_rank(AIR)
+    with holding(world, m.Ask, lambda end, _: end.process is world.ranks[AIR]) as asking:
+        expect(lambda: asking)
+        zombie.resume()
+        sleep(0.8)
+    world.finish()
+
+
+@case(one_way(air={"ranks": 2, "checkpoint_every": 4}), mutations.keep_marks, "StepReleased")
+def rank_rejoins_at_one_checkpoint_as_the_last_mark_of_the_next_arrives(world):
+    world.start()
+    with holding(
+        world, m.Mark, lambda end, mark: end.process.name == "air.1" and mark.time == 8
+    ) as marking:
+        after(world, AIR, "get", 8, pause=True)
+        expect(lambda: marking)
+        faults.crash_rank(world, AIR, 0)
+        air = after(world, AIR, "put", 4, pause=True)
+    sleep(1)
+    air.resume()
+    world.finish()
+
+
+_CHECKPOINTING = one_way(ocean={"checkpoint_every": 4}, air={"checkpoint_every": 4})
+
+
+@case(_CHECKPOINTING, mutations.checkpoints_are_not_synced, "DataLost")
+def power_is_cut_after_a_checkpoint_in_mid_window(world):
+    world.start()
+    after(world, OCEAN, "put", 9)
+    faults.power_cut(world, 1)
+    world.finish()
+
+
+@case(_CHECKPOINTING, mutations.trust_any_disk, "^lost")
+def every_disk_comes_back_older_than_the_checkpoint(world):
+    world.start()
+    after(world, OCEAN, "put", 5)
+    old = {name: dict(disk.content) for name, disk in world.disks.items()}
+    after(world, OCEAN, "put", 9)
+    for name, disk in world.disks.items():
+        disk.content = old[name]
+    world.beyond = True
+    faults.power_cut(world, 1)
+    world.finish()
+    assert world.ranks[OCEAN].error is errors.DataLost
+
+
+@case(one_way(run={"durability": "disk"}), mutations.seed_from_any_disk, "^lost|DataLost")
+def holder_returns_with_an_old_disk_while_its_partner_is_paused(world):
+    world.start()
+    after(world, OCEAN, "put", 2)
+    old = dict(world.disks[HOME].content)
+    after(world, OCEAN, "put", 6)
+    faults.pause(world, world.brokers[head(world)], 10)
+    faults.crash_broker(world, HOME, 0.1)
+    world.disks[HOME].content = old
+    faults.crash_rank(world, OCEAN, 0.1, differs=True)
+    sleep(10)
+    world.finish()
+
+
+_HOARDING = one_way(air={"checkpoint_every": 50}, run={"memory": 2000, "lost": 5.0}, steps=150)
+
+
+@case(_HOARDING, mutations.no_storage_check, "NotSaved")
+def disks_are_too_small_for_the_steps_up_to_the_next_checkpoint(world):
+    world.foreseen = errors.ConfigError
+    world.start()
+    for disk in world.disks.values():
+        disk.room = 12_000
+    expect(lambda: not world.ranks[OCEAN].alive, 100)
+    assert world.ranks[OCEAN].error is errors.ConfigError
+
+
+@case(one_way(window=2), mutations.wait_for_packets_alone, "^hang")
+def later_packets_fill_a_route_and_then_it_stands_still(world):
+    world.start()
+    after(world, AIR, "get", 1)
+    faults.pause(world, world.ranks[AIR], 2)
+    after(world, AIR, "get", 9)
+    with holding(world, m.Packet):
+        world.finish()
+
+
+def _named(case):
+    return case.script.__name__
+
+
+@pytest.mark.parametrize("case", CASES, ids=_named)
+def test_the_promises_hold_when(case):
+    case.play()
+
+
+@pytest.mark.parametrize("case", CASES, ids=_named)
+def test_without_its_rule_a_breach_is_found_when(case, monkeypatch):
+    case.mutation(monkeypatch)
+    with pytest.raises(Breach, match=case.breach):
+        case.play()

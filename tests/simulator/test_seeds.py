@@ -1,0 +1,46 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulator import mutations
+from tests.simulator.clock import Breach
+from tests.simulator.nemesis import simulate
+
+_HISTORIES = """
+from tests.simulator.nemesis import simulate
+print([simulate(seed).network.history.hexdigest() for seed in range(8)])
+"""
+
+
+@pytest.mark.parametrize("first", range(0, 120, 10))
+def test_random_faults_break_no_promise(first):
+    for seed in range(first, first + 10):
+        try:
+            simulate(seed)
+        except Breach as breach:
+            breach.add_note(f"See it with: python -m tests.simulator --first {seed} --trace")
+            raise
+
+
+def test_a_seed_sends_the_same_messages_at_the_same_times_in_any_process():
+    def histories(hash_seed):
+        return subprocess.run(
+            [sys.executable, "-c", _HISTORIES],
+            cwd=Path(__file__).parents[2],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+            capture_output=True,
+            check=True,
+        ).stdout
+
+    assert histories("1") == histories("2")
+
+
+@pytest.mark.parametrize("mutation", ["unpinned_slots", "checkpoints_are_not_synced"])
+def test_random_faults_alone_find_a_missing_rule(mutation, monkeypatch):
+    getattr(mutations, mutation)(monkeypatch)
+    with pytest.raises(Breach):
+        for seed in range(200):
+            simulate(seed)
