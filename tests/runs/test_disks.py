@@ -1,6 +1,7 @@
 """The disk tier: spilling, damage, a full disk, and a long run's footprint."""
 
 import os
+import shutil
 import subprocess
 import time
 
@@ -9,7 +10,7 @@ import psutil
 import pytest
 
 import gridlink
-from tests.harness import wait_until
+from tests.harness import cli, wait_until
 from tests.runs.stories import blames, check, exchange, globe, model, pair, put, read, table
 
 LARGE = globe(1000, 500)
@@ -191,3 +192,55 @@ def test_memory_disk_and_descriptors_stay_flat_over_ten_thousand_steps(story):
     for (rss, descriptors), (late_rss, late_descriptors) in zip(early, late, strict=True):
         assert late_rss < rss + 8e6
         assert late_descriptors <= descriptors + 2
+
+
+def test_a_checkpoint_that_no_disk_can_take_is_not_saved_and_not_complete(story, small_disk):
+    text = table("timeouts", lost=3) + pair(ocean={"checkpoint_every": 20})
+    run = story(text, brokers=2, up=False)
+    small_disk(disk := run.folder.data_dir("b1"))
+    ocean = run.up().link("ocean")
+    put(ocean, 0, 10)
+    fill(disk)
+    with pytest.raises(gridlink.NotSaved):
+        ocean.checkpoint(20)
+    assert ocean.restart_time == 0
+    (disk / "ballast").unlink()
+    ocean.checkpoint(20)
+    assert ocean.restart_time == 20
+
+
+@pytest.mark.parametrize("full", [["b0"], ["b0", "b1"]], ids=["one", "both"])
+def test_down_onto_full_disks_either_keeps_the_steps_or_fails(story, small_disk, full):
+    run = story(table("timeouts", lost=3) + pair(), brokers=2, up=False)
+    for name in full:
+        small_disk(run.folder.data_dir(name))
+    put(run.up().link("ocean"), 0, 10)
+    for name in full:
+        fill(run.folder.data_dir(name))
+    down = cli("down", "--dir", run.dir)
+    for name in full:
+        (run.folder.data_dir(name) / "ballast").unlink()
+    if len(full) == 1:
+        assert down.returncode == 0
+        read(run.up().link("air"), 0, 10)
+    else:
+        assert down.returncode and "disk" in down.stderr
+
+
+def test_a_data_folder_deleted_under_a_live_broker_loses_nothing(story):
+    run = story(table("storage", durability="disk") + pair())
+    ocean, air = run.link("ocean", broker="b0"), run.link("air")
+    put(ocean, 0, 10)
+    shutil.rmtree(run.folder.data_dir("b0"))
+    put(ocean, 20, 30)
+    ocean.abort()
+    air.abort()
+    run.kill_broker("b0", "b1", "b2")
+    read(run.up().link("air"), 0, 10, 20, 30)
+
+
+def test_a_spilled_step_that_rots_during_the_run_is_fetched_from_the_other_holder(story):
+    run = story(table("storage", memory="16MiB") + pair(max_behind=64))
+    put(run.link("ocean", broker="b0", grid=LARGE), *range(0, 150, 10), cells=CELLS)
+    damage(stored(run, "b0"), STEP_20)
+    read(run.link("air", grid=LARGE), *range(0, 150, 10), cells=CELLS)

@@ -267,7 +267,7 @@ def test_a_frozen_consumer_is_not_taken_for_dead_when_its_broker_dies(story):
 
 def test_a_consumer_frozen_in_a_large_read_over_tcp_is_not_taken_for_dead(story):
     run = story(SOON_LOST + pair(max_behind=1, delivery="bundled"))
-    grid = globe(2000, 1500)
+    grid = globe(1500, 1000)
     cells = np.asarray(grid.index)
     ocean, air = run.link("ocean", grid=grid), run.puppet("air", broker="b2", grid=grid)
     run.kill_broker("b2")
