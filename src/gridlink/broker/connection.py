@@ -6,6 +6,7 @@ import logging
 import os
 import select
 import socket
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Protocol
 
@@ -21,8 +22,35 @@ _LONG_BODY = 1 << 20
 _GREETING_SECONDS = 30
 
 
+class Hangups:
+    """Reads a broken socket to its end.
+
+    uvloop calls a reader once when its socket has an error, and never again. If that call finds
+    data before the error, as when a peer dies with bytes unread, the end would go unnoticed.
+    """
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._epoll = select.epoll()
+        self._readers: dict[int, Callable[[], None]] = {}
+        loop.add_reader(self._epoll.fileno(), self._read)
+
+    def watch(self, descriptor: int, read: Callable[[], None]) -> None:
+        self._readers[descriptor] = read
+        self._epoll.register(descriptor, select.EPOLLERR | select.EPOLLHUP)
+
+    def forget(self, descriptor: int) -> None:
+        if self._readers.pop(descriptor, None):
+            self._epoll.unregister(descriptor)
+
+    def _read(self) -> None:
+        for descriptor, _ in self._epoll.poll(0):
+            if read := self._readers.get(descriptor):
+                read()
+
+
 class Owner(Protocol):
     loop: asyncio.AbstractEventLoop
+    hangups: Hangups
     readers: ThreadPoolExecutor
 
     def redeliver(self, peer: Any, message: Message, body: Body | None) -> None: ...
@@ -46,6 +74,7 @@ class Connection:
             self.close()
             return
         self._loop.add_reader(self._descriptor, self._read)
+        owner.hangups.watch(self._descriptor, self._read)
         if expect:
             self._loop.call_later(_GREETING_SECONDS, self._require_greeting)
 
@@ -75,6 +104,7 @@ class Connection:
         self.closed, self.segment = True, None
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
+        self._owner.hangups.forget(self._descriptor)
         if not self._lent:
             self._channel.close()
         self._loop.call_soon(self._owner.closed, self)
@@ -84,6 +114,8 @@ class Connection:
             self.close()
 
     def _read(self) -> None:
+        if self._lent:
+            return
         channel = self._channel
         try:
             received = channel.receive()

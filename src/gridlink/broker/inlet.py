@@ -96,6 +96,7 @@ class Inlet:
     def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
         self._move(rank, ask.time)
         self._pushing.pop(rank, None)
+        self._advanced.pop(rank, None)  # If this get is given up, the next put asks anew.
         self._report_alarm.set(_AFTER_EXCHANGE)
         if session is None or ask.ticket == session.cancelled:
             return

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from gridlink.broker.connection import Connection
+from gridlink.broker.connection import Connection, Hangups
 from gridlink.broker.node import Node
 from gridlink.broker.vault import FolderDisk
 from gridlink.cluster.store import Store
@@ -92,6 +92,7 @@ class Server:
     ) -> None:
         self.loop, self._folder = loop, folder
         self.now = loop.time
+        self.hangups = Hangups(loop)
         self._manifest = folder.manifest()
         self._hello = Hello(PROTOCOL, folder.token(), "")
         cores = min(16, len(os.sched_getaffinity(0)))

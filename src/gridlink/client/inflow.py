@@ -103,7 +103,7 @@ class Inflow:
         end = 0.0
         while not self._here(time, record):
             now = port.now()
-            end = end or min(deadline, now + TRUST)
+            end = end or now + min(TRUST, (deadline - now) / 2)
             if now >= end or session.fatal or not self._expects(time, record):
                 return self._fetch(time, deadline, partial(self._here, time, record))
             port.wait(end - now)

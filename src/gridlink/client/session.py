@@ -196,6 +196,9 @@ class Session:
             return
         if self._uneasy % _GUIDE_TICKS == 0 or all(guide.closed for guide in self._guides):
             self._find_guide()
+            for call in self._calls.values():
+                if isinstance(call.message, m.Request):
+                    call.line = None  # The broker that has it may be frozen: ask the new one too.
         if any(line.closed for line in lines):
             self._attach()
         self._send_unsent()

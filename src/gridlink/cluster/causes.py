@@ -329,6 +329,8 @@ def call_text(wait: Wait) -> str:
 
 def _failing(kind: CauseKind, key: Rank, time: int, state: str, error: str, left: float) -> Root:
     text = f"it waits for {key[0]} rank {key[1]}, which {state}."
+    if error == "PeerStalled":
+        text += " If it is only slow, raise timeouts.stalled."
     return Root(kind, *key, time, state, Failure(error, text, *key, time), left)
 
 

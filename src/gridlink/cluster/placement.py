@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from gridlink.cluster.membership import Membership, natural_order
 from gridlink.cluster.view import View
-from gridlink.wire.records import DiskState, Holder, Placement
+from gridlink.wire.records import NEVER, DiskState, Holder, Placement
 
 MOVES_AT_ONCE = 4
 """The most shards that are moved at a time when nothing has failed."""
@@ -113,6 +113,13 @@ class Placer:
             for broker in brokers.live()
             if (state := broker.disks.get(old.shard)) and self._usable(old, state)
         }
+        # A sound copy beats a newer one that is damaged, unless it lacks what `down` saved.
+        sound = {
+            holder: stamp
+            for holder, stamp in copies.items()
+            if holder.life not in old.damaged and (old.closed_at == NEVER or stamp >= old.closed_at)
+        }
+        copies = sound or copies
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
         cold = old.complete_in < self._view.run.generation

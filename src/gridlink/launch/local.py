@@ -13,7 +13,7 @@ import psutil
 
 from gridlink.client import control
 from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError, GridlinkError, Timeout
+from gridlink.errors import ConfigError, GridlinkError, NotSaved, Timeout
 from gridlink.launch import claims
 from gridlink.launch.logs import tail
 from gridlink.launch.resume import refuse_memory_only, resumed
@@ -72,14 +72,19 @@ def down(folder: RunFolder) -> None:
         processes = claims.processes(folder)
         relatives = _relatives(processes.values())
         _signal(processes.values(), signal.SIGCONT)
+        unsaved = None
         may_lead = manifest.seeds or set(manifest.local[:3]) & set(processes)
         if may_lead and (processes or not folder.stopped_file.exists()):
             try:
                 control.stop(folder, timeout=STOP_TIMEOUT)
+            except NotSaved as error:
+                unsaved = error
             except GridlinkError as error:
                 log.warning("%s Stopping this machine's brokers one by one.", error)
         write_whole(folder.stopped_file, b"")
         _end(processes.values(), relatives)
+    if unsaved:
+        raise NotSaved(f"{unsaved} The next job has to start from the last checkpoints.")
 
 
 def local_manifest(
