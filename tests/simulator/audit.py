@@ -2,6 +2,7 @@
 
 from gridlink.broker.ledger import freeze
 from gridlink.broker.storage import Unreadable
+from gridlink.wire.messages import Broken
 from tests.simulator.clock import Breach
 from tests.simulator.scenario import OUTPUT
 
@@ -26,6 +27,11 @@ def readable(broker, shard):
     return True
 
 
+def check_message(world, end, message):
+    if isinstance(message, Broken) and message.damaged and not (world.rotted or world.beyond):
+        raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
+
+
 def check_retention(world):
     """No holder keeps more than `max_behind` and an overdue checkpoint explain."""
     for broker in world.brokers.values():
@@ -48,8 +54,9 @@ def check_storage(world):
         if broker.alive and (used := broker.node._health().memory_bytes) > needed:
             raise Breach("leak", f"{broker} has {used} bytes in memory, and needs {needed}")
         for shard, files in broker.disk.files().items() if broker.alive else ():
-            stored = broker.node.replicas[shard].storage.load()
-            if len(files) > (len(freeze(stored)[1]) if stored else 0) + 8:
+            replica = broker.node.replicas[shard]
+            stored = replica.ledger and (replica.storage.load() or replica.ledger)
+            if len(files) > (len(freeze(stored)[1]) + 8 if stored else 0):
                 raise Breach("unbounded", f"{broker} has {len(files)} files of {shard}")
 
 

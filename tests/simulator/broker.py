@@ -1,7 +1,10 @@
 """One life of a broker: the production `Node`, in a simulated `Env`."""
 
+from contextlib import ExitStack, contextmanager
 from functools import partial
+from unittest.mock import patch
 
+from gridlink.broker import outlet, seeding
 from gridlink.broker.node import Node
 from gridlink.broker.storage import Unreadable
 from gridlink.cluster.store import StoreUnavailable
@@ -14,6 +17,16 @@ from tests.simulator.clock import Process
 _SECONDS = {"compute": 0.004, "plan": 0.03, "disk": 0.02, "store": 0.01}
 _EXPECTED = (OSError, StoreUnavailable, Unreadable, GridlinkError)
 """Any other exception of a job is a bug, though a real broker would only log it."""
+
+
+@contextmanager
+def thresholds(scenario):
+    """Lowered, they send tiny pieces down the paths that large ones take."""
+    with ExitStack() as stack:
+        if scenario.as_if_large:
+            stack.enter_context(patch.object(seeding, "WINDOW", 200))
+            stack.enter_context(patch.object(outlet, "_INLINE", 0))
+        yield
 
 
 class Broker(Process):

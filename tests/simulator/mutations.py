@@ -6,7 +6,7 @@ import numpy as np
 
 from gridlink.broker import seeding
 from gridlink.broker.head import Head
-from gridlink.broker.ledger import Ledger
+from gridlink.broker.progress import Progress
 from gridlink.broker.sessions import Sessions
 from gridlink.client import inflow
 from gridlink.client.outflow import Outflow
@@ -85,10 +85,10 @@ def copy_steps_without_their_total(real, frozen, find):
     return ledger
 
 
-@_around(Ledger, "ask")
-def asking_is_not_recorded(real, ledger, member, coupling, time):
-    real(ledger, member, coupling, time)
-    member.cursors[coupling.name].reach = time
+@_around(Progress, "restart")
+def asking_is_not_recorded(real, progress, rank):
+    kept, unread, _ = real(progress, rank)
+    return kept, unread, unread
 
 
 @_around(Sessions, "attach")

@@ -160,7 +160,7 @@ class Nemesis:
         if world.rotted:  # A rotten disk and a power cut are two faults, and leave one copy.
             return
         victim = random.choice(world.names)
-        also = random.choice(["", "", "", "disk", "missing"]) if world.whole() else ""
+        also = random.choice(["", "", "", "disk", "missing"]) if world.calm else ""
         missing = victim if also == "missing" else None
         if random.random() < 0.4:
             return faults.down_and_up(world, random.random(), missing)

@@ -1,11 +1,13 @@
 """One life of a rank: a model that uses the production client, and tells the referee all."""
 
+import numpy as np
+
 from gridlink import errors
 from gridlink.client.environment import Directory
 from gridlink.client.joining import enter
 from tests.simulator.clock import Breach, Process, Thread, sleep
 from tests.simulator.port import Port
-from tests.simulator.scenario import FIELD, INPUT, OUTPUT, cells, grid
+from tests.simulator.scenario import FIELD, INPUT, OUTPUT, UNREAD, cells, grid
 
 
 class Rank(Process):
@@ -25,7 +27,7 @@ class Rank(Process):
         try:
             self.link = self._call(self._join)
             with self.link:
-                self._step_through(*self._restart_times())
+                self._step_through()
                 self._referee.closes(self.key)
                 self._world.await_close(self)
             self.finished = True
@@ -47,42 +49,46 @@ class Rank(Process):
         self._referee.joined(self.key, self.generation, link.restart_time, before)
         return link
 
-    def _restart_times(self):
-        """Its first put and its first get: any that the interface allows."""
-        link, referee, key = self.link, self._referee, self.key
-        put_from = get_from = self._world.scenario.steps
-        if self._spec.outputs:
-            unsaved = link.next_time(OUTPUT)
-            referee.resumes_puts(key, unsaved)
-            put_from = max(0, unsaved - self._random.choice([0, 1, 3]))
+    def _first_put(self):
+        """Like `_first_get`, it is any that the interface allows."""
+        unsaved = self.link.next_time(OUTPUT)
+        self._referee.resumes_puts(self.key, unsaved)
         if self._spec.checkpoint_every:
-            return link.restart_time, link.restart_time
-        if self._spec.inputs:
-            get_from = self._call(link.next_time, INPUT)
-            if key[0] != "guest":
-                referee.resumes_gets(key, get_from)
-                resume = self._random.choice(self._world.scenario.resumes)
-                if resume != "told" and self._world.keeps_last_read(self):
-                    every = link.couplings[INPUT].input.every
-                    get_from = referee.asked[key] + every * (resume == "next")
-        return put_from, get_from
+            return self.link.restart_time
+        return max(0, unsaved - self._random.choice([0, 1, 3]))
 
-    def _step_through(self, put_from, get_from):
+    def _first_get(self, name):
+        if self._spec.checkpoint_every:
+            return self.link.restart_time
+        time, reader = self._call(self.link.next_time, name), (*self.key, name)
+        if self.key[0] == "guest":
+            return time
+        self._referee.resumes_gets(reader, time)
+        resume = self._random.choice(self._world.scenario.resumes)
+        if resume == "told" or not self._world.keeps_last_read(reader):
+            return time
+        return self._referee.asked[reader] + self._spec.inputs[name].every * (resume == "next")
+
+    def _step_through(self):
         link, scenario, every = self.link, self._world.scenario, self._spec.checkpoint_every
-        start = min(put_from, get_from)
+        firsts = {OUTPUT: self._first_put()} if self._spec.outputs else {}
+        firsts |= {name: self._first_get(name) for name in self._spec.inputs}
+        start = min(firsts.values())
         for time in range(start, scenario.steps):
             if every and time % every == 0 and time > start:
                 self._referee.offers_checkpoint(self.key, time)
                 self._call(link.checkpoint, time)
                 if not self.superseded:
                     self._referee.checkpointed(self.key, time)
-            if self._spec.outputs and time >= put_from:
-                self._put(time)
-            if self._spec.inputs and time >= get_from and link.due(INPUT, time):
-                self._get(time)
+            for name, first in firsts.items():
+                if time >= first and link.due(name, time):
+                    self._put(time) if name == OUTPUT else self._get(name, time)
+                if name == OUTPUT and UNREAD in self._spec.outputs:
+                    blank = {FIELD: np.zeros(link.cell_shapes[""])}
+                    self._call(link.put, UNREAD, link.next_time(UNREAD), blank)
             sleep(self._random.uniform(0, 2 * scenario.pace) if self._spec.outputs else 1e-3)
         if self.key[0] == "archive":
-            self._read_past_the_end(max(get_from, scenario.steps))
+            self._read_past_the_end(max(firsts[INPUT], scenario.steps))
 
     def _put(self, time):
         piece = *self.key, time
@@ -103,15 +109,15 @@ class Rank(Process):
         sleep(self._random.uniform(0, self._world.scenario.pace))
         receipt.wait()
 
-    def _get(self, time):
-        referee = self._referee
-        referee.asked[self.key] = max(referee.asked[self.key], time)
+    def _get(self, name, time):
+        referee, reader = self._referee, (*self.key, name)
+        referee.asked[reader] = max(referee.asked[reader], time)
         try:
             timeout = self._random.choice([None, None, 0.002, 0.3])
-            frame = self._call(self.link.get, INPUT, time, timeout)
+            frame = self._call(self.link.get, name, time, timeout)
         except errors.Timeout:
-            frame = self._call(self.link.get, INPUT, time)
-        referee.got(self.key, time, frame, self.generation)
+            frame = self._call(self.link.get, name, time)
+        referee.got(reader, time, frame, self.generation)
         self._world.happened(self, "get", time)
 
     def _read_past_the_end(self, time):
@@ -119,10 +125,10 @@ class Rank(Process):
         time = max(coupling.round_up(time), coupling.first)
         try:
             while True:
-                self._get(time)
+                self._get(INPUT, time)
                 time += coupling.input.every
         except errors.EndOfStream:
-            self._referee.ended(self.key)
+            self._referee.ended((*self.key, INPUT))
             if coupling.window(time)[1] < self._world.scenario.steps:
                 raise
 

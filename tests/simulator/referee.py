@@ -8,11 +8,11 @@ import numpy as np
 
 from gridlink.config.coupling import couplings
 from tests.simulator.clock import Breach
-from tests.simulator.scenario import FIELD, INPUT, cells, weights
+from tests.simulator.scenario import FIELD, cells, weights
 
 
 class Referee:
-    """A rank is (component, number), and a piece (component, number, time)."""
+    """A rank is (component, number), a piece (*rank, time), and a reader (*rank, input)."""
 
     def __init__(self, scenario, copies):
         """`copies` counts the broker lives that have, or had, a piece."""
@@ -20,7 +20,11 @@ class Referee:
         self.specs = dict(scenario.run.components)
         if scenario.guest:
             self.specs["guest"] = scenario.guest
-        self.couplings = {c.consumer: c for c in couplings(self.specs).values()}
+        self.readers = {
+            (*rank, coupling.name): coupling
+            for coupling in couplings(self.specs).values()
+            for rank in self._ranks(coupling.consumer)
+        }
         self._offered = defaultdict(dict)
         """Each piece's values, by variant."""
         self._stands = {}
@@ -38,6 +42,8 @@ class Referee:
         self.amnesia = set()
         """The generations in which all brokers may have died, until a later one begins."""
         self.has_forgotten = False
+        self._set_back = set()
+        """Readers with no get since a power cut. They are taken to be where their rank is."""
         self._fence = 0
 
     def starts(self, rank):
@@ -55,10 +61,10 @@ class Referee:
         if unsaved < self.saved[rank]:
             raise Breach("lost", f"{rank} was acknowledged to {self.saved[rank]}, not {unsaved}")
 
-    def resumes_gets(self, rank, time):
-        coupling = self.couplings[rank[0]]
-        if skipped := set(range(coupling.first, time, coupling.input.every)) - self.made[rank]:
-            raise Breach("skipped", f"{rank} is to go on at {time}, without {sorted(skipped)}")
+    def resumes_gets(self, reader, time):
+        coupling = self.readers[reader]
+        if skipped := set(range(coupling.first, time, coupling.input.every)) - self.made[reader]:
+            raise Breach("skipped", f"{reader} goes on at {time}, without {sorted(skipped)}")
 
     def offers(self, piece, variant):
         offered = self._offered[piece]
@@ -77,23 +83,24 @@ class Referee:
         elif self._stands.get(piece) == variant or len(self._offered[piece]) == 1:
             raise Breach("mismatch", f"{piece} was replayed exactly, and is said to differ")
         self.saved[rank] = max(self.saved[rank], time + 1)
-        for name, coupling in self.couplings.items():
-            if coupling.producer == rank[0] and name != "guest":
-                self._require_credit(coupling, rank, time)
+        for reader in self.readers:
+            if reader[0] != "guest" and reader[:2] not in self._closing:
+                self._require_credit(reader, rank, time)
 
-    def got(self, rank, time, frame, generation):
-        coupling, values = self.couplings[rank[0]], frame[FIELD]
+    def got(self, reader, time, frame, generation):
+        coupling, values = self.readers[reader], frame[FIELD]
         last = time - coupling.input.lag
         first = last - coupling.input.every + 1 if coupling.input.reduce == "mean" else last
         whole = not np.ma.is_masked(values) and abs(frame.fraction(FIELD) - 1).max() < 1e-9
         if tuple(frame.window) != (first, last) or not whole:
-            raise Breach("wrong", f"{rank} at {time} got {values} of {frame.window}")
-        self.made[rank].add(time)
-        self.results[rank, time] = values.tobytes()
+            raise Breach("wrong", f"{reader} at {time} got {values} of {frame.window}")
+        self.made[reader].add(time)
+        self._set_back.discard(reader)
+        self.results[reader, time] = values.tobytes()
         binding = generation >= self._fence
         shares = {
             (*producer, step): share / (last - first + 1)
-            for producer, share in self._needs(rank).items()
+            for producer, share in self._needs(reader).items()
             for step in range(first, last + 1)
         }
         for variants in product(*(self._candidates(piece, binding) for piece in shares)):
@@ -102,14 +109,14 @@ class Referee:
             if abs(values.data - expected).max() < 1e-11:
                 break
         else:
-            raise Breach("wrong", f"{rank} at {time} got {values}, which no saved puts give")
+            raise Breach("wrong", f"{reader} at {time} got {values}, which no saved puts give")
         if not binding:
             return
         for piece, variant in zip(shares, variants, strict=True):
             self._require_saved(piece)
             self._settle(piece, variant)
-        if self._bits.setdefault((rank, time), values.tobytes()) != values.tobytes():
-            raise Breach("wrong", f"{rank} at {time} got other bits than before")
+        if self._bits.setdefault((reader, time), values.tobytes()) != values.tobytes():
+            raise Breach("wrong", f"{reader} at {time} got other bits than before")
 
     def offers_checkpoint(self, rank, time):
         self._offered_checkpoints[rank] = max(self._offered_checkpoints[rank], time)
@@ -125,9 +132,11 @@ class Referee:
     def all_closing(self, ranks):
         return self._closing.issuperset(ranks)
 
-    def ended(self, rank):
-        if self._closing.isdisjoint(self._needs(rank)):
-            raise Breach("error", f"{rank} was told EndOfStream, but no producer of its has closed")
+    def ended(self, reader):
+        if self._closing.isdisjoint(self._needs(reader)):
+            raise Breach(
+                "error", f"{reader} was told EndOfStream, but no producer of its has closed"
+            )
 
     def relent(self):
         """Both disks may have gone back in time, which nothing that is left can show.
@@ -141,6 +150,7 @@ class Referee:
         """What came after a checkpoint, and was only in memory, may be put again and differ."""
         self.amnesia = {ended for ended in self.amnesia if ended >= generation}
         self.has_forgotten = True
+        self._set_back = set(self.readers)
         if self._durable:
             return
         self._fence, self._bits = generation, {}
@@ -159,18 +169,17 @@ class Referee:
         if self._copies(*piece) < 2:
             raise Breach("unsaved", f"{piece} is acknowledged or seen, but not on two brokers")
 
-    def _require_credit(self, coupling, producer, time):
-        spec = coupling.input
-        for rank in self._ranks(coupling.consumer):
-            if producer in self._needs(rank) and rank not in self._closing:
-                reads = range(coupling.first, time + spec.lag + 1, spec.every)
-                if len(set(reads) - self.made[rank]) > spec.max_behind:
-                    raise Breach("behind", f"{producer} put {time}, too far ahead of {rank}")
+    def _require_credit(self, reader, producer, time):
+        coupling = self.readers[reader]
+        if producer in self._needs(reader) and reader not in self._set_back:
+            reads = range(coupling.first, time + coupling.input.lag + 1, coupling.input.every)
+            if len(set(reads) - self.made[reader]) > coupling.input.max_behind:
+                raise Breach("behind", f"{producer} put {time}, too far ahead of {reader}")
 
-    def _needs(self, rank):
+    def _needs(self, reader):
         """For each producer rank that it needs, the weights of that rank's cells."""
-        producer = self.specs[rank[0]].inputs[INPUT].producer
-        rows = weights(producer, rank[0])[self._cells(rank)]
+        producer = self.readers[reader].producer
+        rows = weights(producer, reader[0])[self._cells(reader)]
         shares = {other: rows[:, self._cells(other)] for other in self._ranks(producer)}
         return {other: share for other, share in shares.items() if share.any()}
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridlink.config.spec import (
     ComponentSpec,
@@ -17,6 +18,8 @@ from gridlink.grids.grid import Grid
 
 COLUMNS = {"ocean": 9, "air": 6, "archive": 4, "guest": 3}
 OUTPUT, INPUT, FIELD = "out", "in", "f"
+UNREAD = "unread"
+"""A second output, which nobody reads."""
 
 
 @dataclass
@@ -30,6 +33,7 @@ class Scenario:
     """The mean time that a rank computes in a step."""
     one_machine: bool = False
     fixed_ports: bool = False
+    as_if_large: bool = False
     hiccups: float = 0.0
     window: int = 1000
     differing: bool = False
@@ -53,6 +57,17 @@ def component(ranks, source=None, produces=True, checkpoint_every=0, every=1, **
     return ComponentSpec(
         ranks=ranks, checkpoint_every=checkpoint_every, outputs=outputs, inputs=inputs
     )
+
+
+def _enlarged(spec, random, source):
+    """At times with a second input, and a second output."""
+    if random.random() < 0.3:
+        reduce = random.choice(["instant", "mean"])
+        second = component(1, source, every=2, lag=1, reduce=reduce, delivery="direct")
+        spec = replace(spec, inputs=spec.inputs | {"second": second.inputs[INPUT]})
+    if spec.outputs and random.random() < 0.2:
+        spec = replace(spec, outputs=spec.outputs | {UNREAD: spec.outputs[OUTPUT]})
+    return spec
 
 
 def drawn(random):
@@ -82,8 +97,11 @@ def drawn(random):
         max_behind=choice([1, 2]),
     )
     run = RunSpec(
-        components={"ocean": model(choice(["air"] * 3 + [None])), "air": model("ocean")}
-        | {"archive": archive},
+        components={
+            "ocean": model(choice(["air", "air", "air", None])),
+            "air": _enlarged(model("ocean"), random, "ocean"),
+            "archive": _enlarged(archive, random, "air"),
+        },
         lost=choice([60.0, 60.0, 60.0, 6.0]),
         stalled=70.0,
         memory=choice([1 << 30, 1 << 30, 8000, 500]),
@@ -104,6 +122,7 @@ def drawn(random):
         pace=choice([0.03, 0.15, 0.3]),
         one_machine=random.random() < 0.1,
         fixed_ports=random.random() < 0.5,
+        as_if_large=random.random() < 0.5,
         hiccups=choice([0, 0.01, 0.05]),
         window=choice([2, 1000]),
         differing=random.random() < 0.5,

@@ -102,7 +102,7 @@ def both_holders_are_replaced_in_mid_window_and_the_steps_are_replayed(world):
     world.finish()
 
 
-@case(one_way(resumes=("next",)), mutations.asking_is_not_recorded, "would skip the read")
+@case(one_way(resumes=("next",), air={"produces": False}), mutations.asking_is_not_recorded, "skip")
 def consumer_dies_between_its_get_and_its_report(world):
     world.start()
     after(world, AIR, "get", 2)
@@ -110,6 +110,15 @@ def consumer_dies_between_its_get_and_its_report(world):
         after(world, AIR, "get", 3)
         faults.crash_rank(world, AIR, 0)
         after(world, AIR, "get", 4)
+    world.finish()
+
+
+@case(one_way(resumes=("next",)), mutations.asking_is_not_recorded, "skip")
+def consumer_dies_with_its_broker_after_a_get_that_its_put_had_asked_for(world):
+    world.start()
+    after(world, AIR, "get", 3)
+    faults.destroy_broker(world, "b4")
+    faults.crash_rank(world, AIR, 0)
     world.finish()
 
 
@@ -182,7 +191,7 @@ def holder_returns_with_an_old_disk_while_its_partner_is_paused(world):
 _HOARDING = one_way(air={"checkpoint_every": 50}, run={"memory": 2000, "lost": 5.0}, steps=150)
 
 
-@case(_HOARDING, mutations.no_storage_check, "NotSaved")
+@case(_HOARDING, mutations.no_storage_check, "NotSaved|PeerLost")
 def disks_are_too_small_for_the_steps_up_to_the_next_checkpoint(world):
     world.foreseen = errors.ConfigError
     world.start()

@@ -10,8 +10,18 @@ from gridlink.plan import planner
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
-from tests.simulator.scenario import component
-from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way
+from tests.simulator.scenario import INPUT, component
+from tests.simulator.scripting import (
+    AIR,
+    ARCHIVE,
+    HOME,
+    OCEAN,
+    after,
+    expect,
+    head,
+    holding,
+    one_way,
+)
 from tests.simulator.world import World
 
 CHECKPOINTING = one_way(ocean={"checkpoint_every": 4}, air={"checkpoint_every": 4})
@@ -36,7 +46,7 @@ def test_producer_and_its_broker_die_straight_after_the_acknowledgement():
         ocean.kill()
         faults.destroy_broker(world, HOME)
         air.resume()
-        expect(lambda: 6 in world.referee.made[AIR] and 6 in world.referee.made["archive", 0])
+        expect(lambda: all(6 in world.referee.made[*rank, INPUT] for rank in (AIR, ARCHIVE)))
         world.start_rank(OCEAN)
 
     play(one_way(air={"delivery": "bundled"}), story)
@@ -113,7 +123,7 @@ def test_a_guest_reaches_its_holders_before_its_record_does():
 
     scenario = one_way(guest=component(1, "air", produces=False), steps=30)
     scenario.homes["guest", 0] = "b2"
-    assert play(scenario, story).referee.made["guest", 0]
+    assert play(scenario, story).referee.made["guest", 0, INPUT]
 
 
 def test_a_put_does_not_wait_for_ever_for_a_consumer_whose_plan_failed(monkeypatch):

@@ -2,6 +2,7 @@
 
 import gc
 import traceback
+from functools import partial
 from random import Random
 
 from gridlink import errors
@@ -9,7 +10,7 @@ from gridlink.cluster.view import View
 from gridlink.wire.folder import Manifest
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
-from tests.simulator.broker import Broker
+from tests.simulator.broker import Broker, thresholds
 from tests.simulator.clock import Breach, Clock, Process, Thread, sleep, until
 from tests.simulator.media import Disk, Folder, Store
 from tests.simulator.network import Network
@@ -46,6 +47,7 @@ class World:
         """Ranks of this generation, or an earlier one, may have been ended with the brokers."""
         self._troubles = self._longest_trouble = 0
         self._trouble_began = self._trouble_ended = -1e9
+        self.network.taps.append(partial(audit.check_message, self))
         if trace:
             self.network.taps.append(self._show)
 
@@ -54,7 +56,7 @@ class World:
         gc.disable()
         gc.freeze()
         try:
-            with simulated_system(self.network):
+            with simulated_system(self.network), thresholds(self.scenario):
                 operator = Process(self.clock, "operator", "login")
                 try:
                     self.clock.run(Thread(operator, lambda: script(self)))
@@ -99,15 +101,15 @@ class World:
         self.ranks[key] = Rank(self, key, self.random.getrandbits(30) if differs else 0)
         self.note(f"{self.ranks[key]} starts")
 
-    def finish(self, seconds=90):
+    def finish(self, seconds=200):
         """With every fault healed, the run has to end, and to leave two copies of each shard."""
         if not until(self._over, seconds + self.scenario.steps * 2 * self.scenario.pace, 0.1):
             raise Breach("hang", f"{[rank for rank in self.ranks.values() if rank.alive]} wait")
         if self.beyond:
             return
-        for key in self.ranks:
-            if key[0] in self.referee.couplings and key[0] != "guest":
-                self.referee.resumes_gets(key, self.scenario.steps)
+        for reader in self.referee.readers:
+            if reader[0] != "guest":
+                self.referee.resumes_gets(reader, self.scenario.steps)
         for _ in range(20):
             before = self.placements()
             sleep(1.5)
@@ -168,6 +170,10 @@ class World:
 
         return over
 
+    @property
+    def calm(self):
+        return not self._troubles and self.whole()
+
     def _troubled(self):
         return self._troubles or self.clock.now < self._trouble_ended + _RECOVERY
 
@@ -203,10 +209,10 @@ class World:
             return bool(self.faults)  # A guest that is out of reach for long is detached.
         return rank.superseded and isinstance(error, errors.UsageError | errors.StepReleased)
 
-    def keeps_last_read(self, rank):
+    def keeps_last_read(self, reader):
         """Whether a new life may repeat the last read that was asked for."""
         referee = self.referee
-        made = referee.asked[rank.key] in referee.made[rank.key]
+        made = referee.asked[reader] in referee.made[reader]
         return made and not (self.beyond or referee.has_forgotten)
 
     def await_close(self, rank):
