@@ -157,7 +157,7 @@ def test_a_balanced_run_is_left_alone_and_a_slow_reader_is_blamed():
 
 
 def test_the_timeline_shows_a_wait_and_survives_a_restart_and_a_torn_line(tmp_path):
-    timings = [Timing(), Timing(1, 0), Timing(1, 0), Timing(1, 2), Timing(), Timing(1, 0)]
+    timings = [Timing(*pair) for pair in [(1, 0), (2, 0), (2, 0), (2, 2), (1, 0), (2, 0)]]
     samples = [
         history.Sample(100.0 + n, {"ocean": history.Reading(0, timing)}, HOSTILE)
         for n, timing in enumerate(timings)

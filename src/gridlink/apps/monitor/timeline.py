@@ -11,7 +11,7 @@ from rich.text import Text
 
 from gridlink.apps.dates import time_label
 from gridlink.apps.monitor.history import Reading, Sample
-from gridlink.apps.monitor.overview import Shares, shares_of
+from gridlink.apps.monitor.overview import Shares, shares_of, wall
 from gridlink.apps.monitor.text import plain, table
 from gridlink.config.spec import RunSpec
 from gridlink.wire.status import Timing
@@ -58,9 +58,9 @@ def timeline(samples: Sequence[Sample]) -> Timeline | None:
 
 
 def _between(old: Reading, new: Reading) -> Shares | None:
-    """None across a restart, which sets a rank's timing back to 0."""
+    """None before the first timing, and across a restart, which sets a rank's back to 0."""
     gains = [b - a for a, b in zip(astuple(old.timing), astuple(new.timing), strict=True)]
-    return shares_of(Timing(*gains)) if min(gains) >= 0 else None
+    return shares_of(Timing(*gains)) if wall(old.timing) and min(gains) >= 0 else None
 
 
 def strips(line: Timeline, columns: int = 60) -> Group:

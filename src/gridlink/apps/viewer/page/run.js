@@ -49,7 +49,7 @@ function lag({ name, inputs }) {
   const count = (input) => `${input.behind} of ${input.max_behind}`;
   const full = fullness(worst) >= 1;
   const line = element("div", "line",
-    element("span", "", name, element("span", "quiet", worst.behind ? ` ${worst.input}` : "")),
+    element("span", "", name, element("span", "quiet", worst.behind ? `.${worst.input}` : "")),
     meter({ [full ? "slow" : "well"]: fullness(worst) }),
     element("span", full ? "toned slow" : "quiet", count(worst)));
   line.title = inputs.map((each) => `${each.input}, from ${each.producer}.${each.output}: ${count(each)}`).join("\n");
