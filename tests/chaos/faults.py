@@ -140,12 +140,11 @@ class Faults:
     def abandon_rank(self, rank):
         """A producer stays dead until another rank's call has failed for it."""
         cluster = self._cluster
-        before = {r for r, progress in cluster.progress().items() if progress.error == "PeerLost"}
         send(cluster.rank_processes(rank), signal.SIGTERM)
         yield
         cluster.wait(
             f"PeerLost, with {rank} dead",
-            lambda: {r for r, p in cluster.progress().items() if p.error == "PeerLost"} - before,
+            lambda: any(progress.error == "PeerLost" for progress in cluster.progress().values()),
         )
         cluster.start_ranks(cluster.where[rank], [rank])
 

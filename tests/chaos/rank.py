@@ -39,7 +39,7 @@ class Rank:
             for step in count(min(first.values())):
                 if step >= (end := record.read_end(self._records) or step + 1):
                     break
-                progress.now.step = step
+                progress.now.step, progress.now.error = step, ""
                 progress.write()
                 if component.checkpoint_every and step % component.checkpoint_every == 0:
                     self._call("checkpoint", "", step, lambda c: link.checkpoint(c.step * STEP))
