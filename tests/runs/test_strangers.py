@@ -144,8 +144,8 @@ def test_silent_and_half_sent_connections_hold_nobody_up(story):
     hello = framed(m.Hello(m.PROTOCOL, run.folder.token(), ""))
     half = hello + framed(m.Ping(), bytes(4 << 20))[:100_000]
     with ExitStack() as held:
-        for _ in range(300):
-            held.enter_context(connect(listeners(ocean.pid)[0]))
+        for address in listeners(ocean.pid) * 300:
+            held.enter_context(connect(address))
         for card in run.folder.cards():
             (address,) = listeners(card.pid)
             for data in (b"", b"\1", half) * 20:
