@@ -7,8 +7,7 @@ from urllib.request import urlopen
 import pytest
 
 import gridlink
-from tests.apps import ocean
-from tests.apps.ocean import OCEAN, PERIOD
+from tests.apps.ocean import OCEAN, PERIOD, grid, run_ocean
 from tests.harness import cli, gridlink_command, results, wait_until
 
 COUPLED = f"""{OCEAN}
@@ -24,7 +23,7 @@ def first_line(run):
 
 
 def air(steps, seconds):
-    with gridlink.join("air", rank=0, grid=ocean.grid()) as link:
+    with gridlink.join("air", rank=0, grid=grid()) as link:
         for step in range(steps):
             link.get("sea", step * PERIOD)
             time.sleep(seconds)
@@ -32,7 +31,7 @@ def air(steps, seconds):
 
 def test_status_leads_with_the_cause_as_it_changes(start_run):
     run = start_run(COUPLED)
-    run.spawn(ocean.run_ocean, 10)
+    run.spawn(run_ocean, 10)
 
     def leads_with(kind):
         causes = run.status().causes
@@ -55,7 +54,7 @@ def test_the_report_after_the_run_tells_who_computed_and_who_waited(start_run):
     server = run.start(gridlink_command("metrics", "--port", 0))
     address = wait_until(lambda: server.output.split()[3:])[0]
     wait_until((run.dir / "history.jsonl").exists)
-    results([run.spawn(ocean.run_ocean, 4), run.spawn(air, 17, 0.25)])
+    results([run.spawn(run_ocean, 4), run.spawn(air, 17, 0.25)])
     metrics = urlopen(address).read().decode()
     assert 'gridlink_model_time_seconds{component="ocean",run="bay"} 345600' in metrics
     run.down()
