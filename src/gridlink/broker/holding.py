@@ -112,7 +112,8 @@ class Holding:
                 done(result)
 
         def repaired(error: Unreadable, data: Buffer | None) -> None:
-            if data is None and self.context.me.life not in self.placement.damaged:
+            blamed = self.context.me.life in self.placement.damaged
+            if data is None and not blamed and self._names(error.digest):
                 return self.broken(damaged=True)
             if data is None:
                 return failed(error)
@@ -126,7 +127,7 @@ class Holding:
         def raised(error: Exception) -> None:
             if self.sealed:
                 return
-            if isinstance(error, Unreadable):
+            if isinstance(error, Unreadable) and self._names(error.digest):
                 log.warning(
                     "%s: bytes on disk are damaged; asking %s", self.shard, self.partner.name
                 )
@@ -142,6 +143,10 @@ class Holding:
     def tick(self) -> None:
         if self._repairs and self._repair_peer and self._repair_peer.closed:
             self._ask_for(list(self._repairs))
+
+    def _names(self, digest: bytes) -> bool:
+        """A blob that was released while a job waited may have lost its file, and is not missed."""
+        return any(blob.digest == digest for blob in freeze(self.ledger)[1])
 
     def _ask_for(self, digests: list[bytes]) -> None:
         peer = self.context.peer(self.partner)

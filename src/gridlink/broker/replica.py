@@ -39,7 +39,7 @@ class Replica:
         self._handlers: Handlers = {}
         self._epoch = 0
         self._early: list[tuple[Peer, m.ToShard, Body | None]] = []
-        self._halted = False
+        self._halted = self._unswept = False
 
     def receive(self, peer: Peer, message: m.ToShard, body: Body | None) -> None:
         handler = self._handlers.get(type(message))
@@ -68,8 +68,8 @@ class Replica:
         if placement.active and holds and not self.role:
             self._serve(placement)
         elif placement.active and all(holder.name != me.name for holder in placement.holders):
+            self._unswept |= self.ledger is not None
             self.ledger = None
-            self._context.sweep.set(_SWEEP_AFTER)
             self.storage.erase()
         early, self._early = self._early, []
         return [item for item in early if not item[0].closed]
@@ -84,6 +84,9 @@ class Replica:
         self.storage.save(self.ledger, then)
 
     def tick(self) -> None:
+        if self._unswept and not self.storage.busy:  # A write keeps its ledger alive.
+            self._unswept = False
+            self._context.sweep.set(_SWEEP_AFTER)
         if self._seeding:
             self._seeding.tick()
         if self.role:
@@ -143,8 +146,7 @@ class Replica:
 
     def _serve(self, placement: Placement) -> None:
         assert self.ledger is not None
-        if placement.epoch > 1:
-            self._context.sweep.set(_SWEEP_AFTER)
+        self._unswept |= placement.epoch > 1
         holding = Holding(self._context, placement, self.ledger, self.storage, self.sessions)
         if placement.source == self._context.me and placement.start != "memory":
             holding.scrub()

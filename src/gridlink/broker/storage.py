@@ -43,7 +43,7 @@ class Storage:
         self._ledger: Ledger | None = None
         self._loose: list[Blob] = []
         self._waiting: list[Callable[[], None]] = []
-        self._busy = False
+        self._busy = self._erased = False
         self._alarm = Alarm(env, self._write)
 
     @property
@@ -126,7 +126,7 @@ class Storage:
     def erase(self) -> None:
         """Other brokers have the shard now."""
         self._ledger, self._manifest, self._loose, self._waiting = None, None, [], []
-        self.error = ""
+        self.error, self._erased = "", self._busy
         self._remove(list(self._files))
 
     def _write(self) -> None:
@@ -149,7 +149,16 @@ class Storage:
         if manifest:
             chunks += vault.ending(manifest)
 
+        def abandon() -> None:
+            """The shard was erased while this file was being written."""
+            self._busy = self._erased = False
+            self._files[number] = 0
+            self._remove([number])
+            self._write()
+
         def written(_: None) -> None:
+            if self._erased:
+                return abandon()
             self._busy, self.error = False, ""
             self._files[number] = sum(map(len, chunks))
             for blob in blobs:
@@ -168,6 +177,8 @@ class Storage:
             self._write()
 
         def failed(error: Exception) -> None:
+            if self._erased:
+                return abandon()
             if not self.error:
                 log.error("cannot write %s's steps to disk: %s", self._shard, error)
             self._busy, self.error = False, str(error)

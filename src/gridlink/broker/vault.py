@@ -94,7 +94,12 @@ class FolderDisk:
 def ending(manifest: Manifest) -> list[bytes]:
     """The last bytes of a file."""
     text = msgspec.msgpack.encode(manifest)
-    return [text, _TRAILER.pack(_MAGIC, FORMAT, len(text), Body.of(text).digest)]
+    return [text, _TRAILER.pack(_MAGIC, FORMAT, len(text), _digest(FORMAT, text))]
+
+
+def _digest(version: int, text: bytes) -> bytes:
+    """It covers the format too, so that a damaged file is not taken for a later release's."""
+    return Body.of(b"%d" % version + text).digest
 
 
 def newest_manifest(disk: Disk, shard: str, sizes: dict[int, int]) -> tuple[int, Manifest] | None:
@@ -108,10 +113,10 @@ def newest_manifest(disk: Disk, shard: str, sizes: dict[int, int]) -> tuple[int,
             )
             if magic != _MAGIC or length > end:
                 continue
-            text = Body(disk.read(shard, number, end - length, length))
+            text = disk.read(shard, number, end - length, length).tobytes()
         except (OSError, struct.error):
             continue
-        if text.digest != digest:
+        if _digest(version, text) != digest:
             continue
         if version != FORMAT:
             raise ConfigError(
@@ -119,7 +124,7 @@ def newest_manifest(disk: Disk, shard: str, sizes: dict[int, int]) -> tuple[int,
                 f"format {FORMAT}. Use the release that wrote them, or a later one."
             )
         try:
-            return number, msgspec.msgpack.decode(text.data.data, type=Manifest)
+            return number, msgspec.msgpack.decode(text, type=Manifest)
         except msgspec.DecodeError:
             continue
     return None
