@@ -1,0 +1,73 @@
+"""Breaches that chaos runs found, each as a short story."""
+
+import os
+import socket
+import struct
+
+import psutil
+
+from gridlink.wire import messages as m
+from gridlink.wire.channel import Channel
+from tests.harness import wait_until
+from tests.runs.stories import GRID, Pending, model, put, read
+
+
+def test_a_broker_notices_a_reset_that_comes_right_behind_data(start_run):
+    """The broker is frozen meanwhile, so that it finds both at once."""
+    run = start_run(model("ocean", puts=True))
+    host, port = run.folder.card("b2").address.split(":")
+    broker = run.broker_processes()["b2"]
+
+    def sockets():
+        return {found.fd: found.raddr for found in broker.net_connections("tcp")}
+
+    with socket.create_connection((host, int(port))) as caller:
+        address = caller.getsockname()
+        (descriptor,) = wait_until(lambda: [fd for fd, end in sockets().items() if end == address])
+        name = os.readlink(f"/proc/{broker.pid}/fd/{descriptor}")
+        broker.suspend()
+        wait_until(lambda: broker.status() == psutil.STATUS_STOPPED)
+        channel = Channel(caller)
+        channel.queue(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+        channel.flush()
+        caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    broker.resume()
+    wait_until(lambda: not has_open(broker.pid, descriptor, name))
+
+
+def has_open(pid, descriptor, name):
+    try:
+        return os.readlink(f"/proc/{pid}/fd/{descriptor}") == name
+    except FileNotFoundError:
+        return False
+
+
+def test_after_a_power_cut_a_get_of_one_input_is_not_starved_by_the_cursor_of_another(start_run):
+    producers = [model(name, puts=True, checkpoint_every=20) for name in ("ocean", "air")]
+    run = start_run("".join(producers) + model("viewer", reads={"ocean": {}, "air": {}}))
+
+    def join_all():
+        return [run.join(name, grid=GRID) for name in ("ocean", "air", "viewer")]
+
+    ocean, air, viewer = links = join_all()
+    for t in range(0, 120, 10):
+        for name, producer in (("ocean", ocean), ("air", air)):
+            if t == 20:
+                producer.checkpoint(t)
+            put(producer, t)
+            read(viewer, t, input=name)
+    brokers = list(run.broker_processes())
+    for name in brokers:
+        run.pause_broker(name)
+    run.kill_broker(*brokers)
+    for link in links:
+        link.abort()
+    run.up()
+    ocean, air, viewer = links = join_all()
+    waiting = Pending(read, viewer, 120)
+    Pending(put, air, *range(20, 130, 10)).result()
+    put(ocean, *range(20, 130, 10))
+    waiting.result()
+    read(viewer, 120, input="air")
+    for link in links:
+        link.close()
