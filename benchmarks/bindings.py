@@ -1,6 +1,7 @@
 """The same coupled pair in Python, C and Fortran: the time of a step, and the bits of the result.
 
-The models do nothing but exchange 20 fields each way, in lock step. The languages take turns.
+The models do nothing but exchange 20 fields each way, in lock step. The languages take turns,
+and each run is compared with the Python run of its own round, since a machine's speed drifts.
 It fails if their last frames differ, or if C or Fortran is more than 10% slower than Python.
 """
 
@@ -22,8 +23,8 @@ from gridlink.wire.folder import RunFolder
 MODELS = Path(__file__).with_name("languages")
 RANKS = 4
 CASES = {
-    "thin": ({"ocean": (144, 75), "atmosphere": (36, 14)}, 1000),
-    "fat": ({"ocean": (720, 360), "atmosphere": (180, 90)}, 100),
+    "thin": ({"ocean": (144, 75), "atmosphere": (36, 14)}, 500),
+    "fat": ({"ocean": (720, 360), "atmosphere": (180, 90)}, 50),
 }
 """Columns and rows, and steps. Thin pieces are those of the 896-rank run, where calls cost most."""
 
@@ -70,7 +71,7 @@ def measure(command: list[str], case: str) -> tuple[float, str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--repeats", type=int, default=9)
     repeats = parser.parse_args().repeats
     failures = []
     with tempfile.TemporaryDirectory() as programs:
@@ -81,7 +82,7 @@ def main() -> None:
                 failures.append(f"the bits differ ({case})")
             times = {k: [results[k][0] for results in rounds] for k in commands}
             for language, ms in times.items():
-                ratio = np.median(ms) / np.median(times["Python"])
+                ratio = np.median(np.divide(ms, times["Python"]))
                 print(
                     f"{case:5}{language:8}{np.median(ms):7.2f} ms "
                     f"({min(ms):.2f} to {max(ms):.2f}), {ratio:.2f} of Python's"
