@@ -61,7 +61,8 @@ class Disk:
             for name, content in self.content.items():
                 if content and self._random.random() < 0.6:
                     damaged = bytearray(content)
-                    damaged[int(len(content) * self._random.random() ** 3)] ^= 0x10
+                    for _ in range(self._random.choice([1, 20])):
+                        damaged[int(len(content) * self._random.random() ** 3)] ^= 0x10
                     self.content[name] = bytes(damaged)
         elif state != "good":
             self.content, self._removed = dict(self.earlier) if state == "old" else {}, {}

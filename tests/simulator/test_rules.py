@@ -21,8 +21,8 @@ class Case:
     mutation: Callable
     breach: str
 
-    def play(self):
-        World(self.scenario, seed=0).play(self.script)
+    def play(self, seed=0):
+        World(self.scenario, seed).play(self.script)
 
 
 CASES = []
@@ -201,13 +201,15 @@ def disks_are_too_small_for_the_steps_up_to_the_next_checkpoint(world):
     assert world.ranks[OCEAN].error is errors.ConfigError
 
 
-@case(one_way(window=2), mutations.wait_for_packets_alone, "^hang")
+@case(one_way(window=2, steps=24), mutations.wait_for_packets_alone, "^hang")
 def later_packets_fill_a_route_and_then_it_stands_still(world):
     world.start()
     after(world, AIR, "get", 1)
     faults.pause(world, world.ranks[AIR], 2)
     after(world, AIR, "get", 9)
-    with holding(world, m.Packet):
+    faults.pause(world, world.ranks[OCEAN], 2)
+    with holding(world, m.Packet) as routes:
+        expect(lambda: routes)
         world.finish()
 
 

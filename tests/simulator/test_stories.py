@@ -1,6 +1,7 @@
 """Whole stories of failure, and those in which the simulator once found a bug."""
 
 from dataclasses import replace
+from itertools import permutations
 
 import pytest
 
@@ -85,8 +86,44 @@ def test_losing_both_holders_is_an_explicit_error():
     assert {rank.error for rank in world.ranks.values()} == {errors.DataLost}
 
 
+def _first_error(world, key):
+    """When the rank is first told that a peer is lost, and in what words."""
+    told = []
+    world.watchers.append(
+        lambda rank, call, text: (rank.key, call) == (key, "PeerLost") and told.append(text)
+    )
+    began = world.clock.now
+    expect(lambda: told, 30)
+    return world.clock.now - began, told[0]
+
+
+@pytest.mark.parametrize("with_its_machine", [False, True])
+def test_a_read_from_a_dead_producer_fails_after_lost_and_names_it(with_its_machine):
+    def story(world):
+        after(world, OCEAN, "put", 3)
+        if with_its_machine:
+            faults.crash_machine(world, HOME, 20)
+        else:
+            faults.crash_rank(world, OCEAN, 20)
+        waited, text = _first_error(world, AIR)
+        assert 5 <= waited <= 8 and "ocean rank 0" in text
+        sleep(20)
+
+    play(one_way(run={"lost": 5.0}), story)
+
+
+def test_a_read_fails_when_only_the_way_to_its_producer_is_cut():
+    def story(world):
+        after(world, AIR, "get", 3)
+        faults.partition(world, ["m3"], ["m4"], 25)
+        _first_error(world, AIR)
+        sleep(25)
+
+    play(one_way(run={"lost": 5.0}), story)
+
+
 def _rot_everything(world, name):
-    disk = world.disks[name]
+    disk, world.rotted = world.disks[name], True
     disk.content = {file: bytes(len(content)) for file, content in disk.content.items()}
 
 
@@ -139,15 +176,12 @@ def test_a_put_does_not_wait_for_ever_for_a_consumer_whose_plan_failed(monkeypat
     assert World(one_way(), seed=0).play(script).ranks[OCEAN].error is errors.ConfigError
 
 
-def test_shards_come_to_rest_whichever_brokers_they_began_on():
+@pytest.mark.parametrize("homes", permutations(["b0", "b1", "b2", "b3"], 2), ids="-".join)
+def test_shards_come_to_rest_when_a_broker_is_lost_for_good(homes):
     def story(world):
-        for name in world.names:
-            faults.crash_broker(world, name, 1)
-            sleep(2)
-        before = world.placements()
-        sleep(3)
-        assert world.placements() == before
+        sleep(1)
+        faults.destroy_broker(world, homes[0])
 
-    run = RunSpec(components={"ocean": component(4)})
-    homes = {("ocean", rank): f"b{rank}" for rank in range(4)}
-    play(replace(one_way(), run=run, homes=homes, brokers=4), story)
+    run = RunSpec(components={"ocean": component(2)})
+    ranks = {("ocean", rank): home for rank, home in enumerate(homes)}
+    play(replace(one_way(), run=run, homes=ranks, brokers=4), story)

@@ -113,7 +113,8 @@ class World:
         for _ in range(20):
             before = self.placements()
             sleep(1.5)
-            if self.whole() and self.placements() == before:
+            views = [broker.node.view for broker in self.brokers.values() if broker.alive]
+            if self.whole() and all(seen == before for seen in (v.placements for v in views)):
                 return audit.check_storage(self)
         raise Breach("unrepaired", f"{self.placements()}")
 
