@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import numpy
 from setuptools import Extension, setup
 
 # Results must have the same bits wherever they are summed, so no fused multiply-add.
@@ -9,7 +10,13 @@ FLAGS = ["-O3", "-ffp-contract=off"]
 
 setup(
     ext_modules=[
-        Extension(".".join(path.with_suffix("").parts[1:]), [str(path)], extra_compile_args=FLAGS)
+        Extension(
+            ".".join(path.with_suffix("").parts[1:]),
+            [str(path)],
+            include_dirs=[numpy.get_include()],
+            depends=[str(header) for header in path.parent.glob("*.h")],
+            extra_compile_args=FLAGS,
+        )
         for path in sorted(Path("src").rglob("_*.c"))
     ]
 )

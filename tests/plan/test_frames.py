@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+import weakref
 
 import numpy as np
 import pytest
@@ -70,6 +71,60 @@ def test_changing_one_field_changes_no_other_now_or_later(get):
 def test_whatever_is_kept_of_a_frame_outlives_later_reads(get, keep):
     kept = [keep(get(step)) for step in range(8)]
     assert [np.asarray(each)[-1, -1] for each in kept] == list(range(8))
+
+
+def retype(field):
+    field.__class__ = type("Mine", (np.ma.MaskedArray,), {})
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda field: setattr(field, "shape", (5, 3)),
+        lambda field: setattr(field, "dtype", np.int64),
+        lambda field: setattr(field, "fill_value", 3),
+        lambda field: setattr(field, "note", "mine"),
+        lambda field: setattr(field._mask, "shape", (15,)),
+        lambda field: field.setflags(write=False),
+        lambda field: field._mask.setflags(write=False),
+        lambda field: field.harden_mask(),
+        lambda field: field.unshare_mask(),
+        lambda field: field.mask.fill(True),
+        retype,
+    ],
+)
+def test_no_change_to_a_dropped_field_shows_in_a_later_frame(get, change):
+    def described(field):
+        flags = field.flags.writeable, field.mask.flags.writeable
+        return type(field), repr(field), repr(vars(field)), flags
+
+    fresh = described(get(2)["a"])
+    for _ in range(3):
+        change(get(7)["a"])
+        assert described(get(2)["a"]) == fresh
+
+
+@pytest.mark.parametrize(
+    ("keep", "find"),
+    [
+        (lambda frame: frame["a"].mask, lambda mask: mask),
+        (lambda frame: frame["a"]._mask, lambda mask: mask),
+        (lambda frame: vars(frame["a"]), lambda attributes: attributes["_mask"]),
+        (lambda frame: copy.copy(frame), lambda frame: frame["a"].mask),
+    ],
+)
+def test_a_kept_mask_is_not_written_again(get, keep, find):
+    kept = keep(get(1))
+    find(kept)[:] = True
+    assert [get(step)["a"].count() for step in range(4)] == [13] * 4
+    assert find(kept).all()
+
+
+def test_a_weak_reference_never_finds_a_later_step(get):
+    reference = weakref.ref(get(1)["a"])
+    later = get(2)
+    assert reference() is None and later["a"][2, 2] == 2
 
 
 def test_the_memory_of_a_dropped_frame_is_used_again(get):

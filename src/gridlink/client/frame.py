@@ -1,13 +1,14 @@
 """What a get returns, and the last step in making it."""
 
-import sys
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import groupby
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from gridlink.client.sheets import Field as Field
+from gridlink.client.sheets import Sheets, handed_over
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
@@ -17,14 +18,15 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import Finish, Part
 from gridlink.plan.strands import Strand, planes_of, strands
 from gridlink.regrid import _apply, blocks
-from gridlink.regrid.blocks import BYTE, Buffer
+from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.recipe import Pick, Program, Recipe
 
 if TYPE_CHECKING:
     import xarray
 
-Field = np.ma.MaskedArray[Any, np.dtype[Any]]
 Out = Mapping[str, NDArray[Any]]
+_Masks = tuple[bytes, bytes] | None
+"""From the kernel: a list of planes and the counts of their masks, unless all were valid."""
 
 
 class Budget(NamedTuple):
@@ -53,7 +55,7 @@ class Frame(Mapping[str, Field]):
         """The first and last producer time in this read."""
         self._fields = fields
         self._fraction = fraction
-        self._budgets = budgets or {}
+        self._budgets = budgets
         self._specs = specs
 
     def __getitem__(self, name: str) -> Field:
@@ -84,7 +86,7 @@ class Frame(Mapping[str, Field]):
     def budget(self, name: str) -> Budget:
         """This rank's share of the integrals sent and received; for levels, one for each."""
         self[name]
-        if name not in self._budgets:
+        if not self._budgets or name not in self._budgets:
             raise UsageError(
                 f'field "{name}" has no budget. That needs budget = true on the input, and a '
                 "conservative field that is not a component of a vector."
@@ -97,55 +99,19 @@ class Frame(Mapping[str, Field]):
         return to_xarray(self, self._specs)
 
 
-class _Bare(np.ndarray[Any, np.dtype[Any]]):
-    """Laid out like a MaskedArray, but with no Python code in its making."""
-
-
-_STATE = vars(np.ma.MaskedArray(np.zeros(1), mask=np.zeros(1, bool)))
-
-
-def _masked(values: Any, missing: NDArray[Any]) -> Field:
-    """Turns a _Bare array into a true MaskedArray, in a tenth of the constructor's time."""
-    values.__dict__ = {**_STATE, "_mask": missing}
-    values.__class__ = np.ma.MaskedArray
-    return values  # type: ignore[no-any-return]
-
-
-class _Run(NamedTuple):
-    """Neighbouring fields of one dtype and shape, and where they lie in a frame's memory."""
-
-    names: list[str]
-    shape: tuple[int, ...]
-    dtype: np.dtype[Any]
-    values_at: int
-    missing_at: int
-
-
 class _StrandFinisher:
-    """Makes one strand's fields. Their memory is used again once nothing refers to it."""
+    """Makes one strand's fields."""
 
-    _SPARES = 3
-
-    def __init__(self, strand: Strand, finish: Finish, cells: tuple[int, ...]) -> None:
+    def __init__(
+        self, strand: Strand, finish: Finish, cells: tuple[int, ...], order: Iterable[str]
+    ) -> None:
         self.strand, self._finish, self._cells = strand, finish, cells
+        self.sheets = Sheets(strand.fields, cells, order)
         self.planes: dict[str, slice] = {}
-        self._runs: list[_Run] = []
+        planes = 0
+        for name, spec in strand.fields.items():
+            self.planes[name] = slice(planes, planes := planes + planes_of(spec))
         self._programs: dict[tuple[int, ...], Program] = {}
-        self._spares: list[Buffer] = []
-        rows, planes, size = len(finish.recipe), 0, 0
-        for (dtype, _), alike in groupby(
-            strand.fields.items(), lambda f: (f[1].dtype, f[1].levels)
-        ):
-            specs, kind = dict(alike), np.dtype(dtype)
-            size += -size % kind.itemsize
-            shape = field_shape(next(iter(specs.values())), cells)
-            self._runs.append(_Run(list(specs), (len(specs), *shape), kind, size, planes * rows))
-            for name, spec in specs.items():
-                self.planes[name] = slice(planes, planes := planes + planes_of(spec))
-                size += planes_of(spec) * rows * kind.itemsize
-        self._flags = planes * rows
-        self._size = size + self._flags
-        self._flags_at = size
         self._summing = None
         if finish.stages is not None:
             picks = [Pick(k, 8, width) for k, width in enumerate(strand.widths)]
@@ -153,7 +119,7 @@ class _StrandFinisher:
                 [len(finish.stages.sources)], picks, strand.arithmetic
             )
 
-    def _program(self, sizes: tuple[int, ...]) -> Program:
+    def program(self, sizes: tuple[int, ...]) -> Program:
         """What is first done to an inbox that comes in blocks of these sizes."""
         if sizes not in self._programs:
             strand, recipe, widths = self.strand, self._finish.recipe, self.strand.widths
@@ -165,64 +131,39 @@ class _StrandFinisher:
             self._programs[sizes] = recipe.compile(sizes, picks, strand.arithmetic)
         return self._programs[sizes]
 
-    def _memory(self) -> Buffer:
-        for k in range(len(self._spares)):
-            if sys.getrefcount(self._spares[k]) <= _UNUSED:
-                return self._spares[k]
-        self._spares = [*self._spares[1 - self._SPARES :], np.empty(self._size, BYTE)]
-        return self._spares[-1]
-
     def totals(self, sizes: tuple[int, ...], inbox: list[Buffer]) -> Floats:
         """For a budget: each plane's sum."""
-        rows = blocks.read(_apply.combine(self._program(sizes), inbox)).values
+        rows = blocks.read(_apply.combine(self.program(sizes), inbox)).values
         return np.asarray(rows.sum(axis=1))
 
     def fill(
         self, sizes: tuple[int, ...], inbox: list[Buffer], out: Out, fields: dict[str, Field]
-    ) -> tuple[bytes, bytes]:
+    ) -> _Masks:
         """Adds the strand's fields to `fields`, and returns their masks as the kernel gave them."""
-        program = self._program(sizes)
+        program = self.program(sizes)
         if self._summing is not None and self._finish.stages is not None:
             entries = self._finish.stages.apply(blocks.read(_apply.combine(program, inbox)))
             program, inbox = self._summing, [blocks.write(entries)]
-        memory = self._memory()
-        given = [np.ma.getdata(out[name]) for name in self.planes if name in out] if out else []
+        sheet = self.sheets.take()
+        given = [out[name] for name in self.planes if name in out] if out else []
         in_place = len(given) == len(self.planes) and all(array.flags.carray for array in given)
-        masks = _apply.finish(
-            program, inbox, given if in_place else [memory], memory[self._flags_at :]
-        )
-        for names, shape, dtype, values_at, missing_at in self._runs:
-            values = _Bare(shape, dtype, memory, values_at)
-            missing = np.ndarray(shape, bool, memory, self._flags_at + missing_at)
-            fields.update(zip(names, map(_masked, values, missing), strict=False))
+        masks = _apply.finish(program, inbox, given if in_place else sheet.memory, sheet.flags)
+        fields.update(sheet.fields)
         for name in self.planes if given else ():
             if name in out:
-                fields[name] = _handed_over(fields[name], out[name], copy=not in_place)
+                fields[name] = handed_over(fields[name], out[name], copy=not in_place)
         return masks
 
-    def fraction(self, name: str, masks: tuple[bytes, bytes]) -> Floats:
+    def fraction(self, masks: _Masks, name: str) -> Floats:
         cover, steps = self._finish.cover, self.strand.arithmetic.steps
-        numbers = blocks.mask_numbers(masks[0])[self.planes[name]]
-        counts = np.frombuffer(masks[1]).reshape(-1 if masks[1] else 0, len(cover))
-        fraction = cover * (blocks.counts_of(numbers, counts, steps) / steps)
-        return fraction.reshape(field_shape(self.strand.fields[name], self._cells))
-
-
-def _references(held: list[Buffer]) -> int:
-    return sys.getrefcount(held[0])
-
-
-_UNUSED = _references([np.empty(1, BYTE)])
-
-
-def _handed_over(field: Field, array: NDArray[Any], copy: bool) -> Field:
-    """The field, now in the caller's array."""
-    values, missing = np.ma.getdata(array), np.ma.getmaskarray(field)
-    if copy:
-        values[...] = field.data
-    if isinstance(array, np.ma.MaskedArray):
-        array.mask = missing
-    return _masked(values.view(_Bare), missing)
+        spec = self.strand.fields[name]
+        if masks is None:
+            fraction = np.tile(cover, planes_of(spec))
+        else:
+            numbers = blocks.mask_numbers(masks[0])[self.planes[name]]
+            counts = np.frombuffer(masks[1]).reshape(-1 if masks[1] else 0, len(cover))
+            fraction = cover * (blocks.counts_of(numbers, counts, steps) / steps)
+        return fraction.reshape(field_shape(spec, self._cells))
 
 
 class Finisher:
@@ -233,7 +174,7 @@ class Finisher:
         self._areas = part.areas
         self._cells = registration.grids[coupling.input.grid].places.shape
         self._finishers = [
-            _StrandFinisher(strand, finish, self._cells)
+            _StrandFinisher(strand, finish, self._cells, coupling.input.fields)
             for strand, finish in zip(strands(coupling), part.finishes, strict=True)
         ]
         self._delivered: list[tuple[int, ...]] = [(finish.size,) for finish in part.finishes]
@@ -251,18 +192,33 @@ class Finisher:
             name: self._finishers[k].strand.fields[name] for name, k in self._strand_of.items()
         }
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
+        self._lag, self._span = coupling.input.lag, coupling.span
+        self._by_holders = self._by_lanes = None
+        first, *others = self._finishers
+        if not others and part.finishes[0].stages is None:
+            self._by_holders = first.program(self._delivered[0])
+            self._by_lanes = first.program(self._in_lanes[0]) if part.lanes else None
+        self._sheets, self._fraction = first.sheets, first.fraction
 
     def finish(self, t: int, delivery: Buffer, out: Out | None = None) -> Frame:
+        if out is None and self._by_holders:
+            return self._plain_frame(t, self._by_holders, [delivery])
         inboxes = [[block] for block in blocks.split(delivery, len(self._finishers))]
         return self._frame(t, self._delivered, inboxes, out)
 
-    def finish_packets(self, t: int, packets: Sequence[Buffer], out: Out | None = None) -> Frame:
+    def finish_packets(self, t: int, packets: list[Buffer], out: Out | None = None) -> Frame:
         """`packets` are in the order of the part's lanes."""
+        if out is None and self._by_lanes:
+            return self._plain_frame(t, self._by_lanes, packets)
         count = len(self._finishers)
-        if count == 1:
-            return self._frame(t, self._in_lanes, [list(packets)], out)
         parts = [blocks.split(packet, count) for packet in packets]
         return self._frame(t, self._in_lanes, [[p[k] for p in parts] for k in range(count)], out)
+
+    def _plain_frame(self, t: int, program: Program, inbox: list[Buffer]) -> Frame:
+        """The short way for most inputs, which are one strand of weighted sums."""
+        sheet, last = self._sheets.take(), t - self._lag
+        fraction = partial(self._fraction, _apply.finish(program, inbox, sheet.memory, sheet.flags))
+        return Frame(t, (last - self._span, last), sheet.fields, fraction, None, self._specs)
 
     def check(self, out: Out) -> None:
         """Raises UsageError unless `out` holds arrays that can be filled with their fields."""
@@ -291,11 +247,11 @@ class Finisher:
         if out is not None:
             self.check(out)
         fields, budgets = self._no_fields.copy(), {}
-        masks: list[tuple[bytes, bytes]] = []
+        masks: list[_Masks] = []
         finishers, strand_of = self._finishers, self._strand_of
 
         def fraction(name: str) -> Floats:
-            return finishers[strand_of[name]].fraction(name, masks[strand_of[name]])
+            return finishers[strand_of[name]].fraction(masks[strand_of[name]], name)
 
         for finisher, size, inbox in zip(finishers, sizes, inboxes, strict=True):
             if not finisher.strand.budget:

@@ -18,12 +18,16 @@ from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.recipe import Program, Recipe
 
 _PROGRAMS_FOR_EACH_RANK = 4
+_ALL = (None,)
+
+_Key = str | tuple[str, int]
+"""Names a shard's bundle for all ranks, or its packet for one."""
 
 
 def _receivers(table: Table, ranks: Sequence[int] | None) -> Sequence[int | None]:
     """Whose packets a bundle holds, in order. None stands for all ranks at once."""
     if ranks is None or table.needs.keys() <= set(ranks):
-        return (None,)
+        return _ALL
     return sorted(table.needs.keys() & ranks)
 
 
@@ -42,15 +46,20 @@ class Packer:
         self._steps: dict[int | None, list[_Step]] = {}
 
     def pack(self, pieces: Mapping[int, Buffer], ranks: Sequence[int] | None = None) -> Buffer:
-        """The bundle for `ranks`, or for all. Of a reduced input, `pieces` are finished totals."""
+        """The bundle for `ranks`, or for all. Of a reduced input, `pieces` are finished totals.
+
+        A route that is one whole piece gives that very piece, not a copy.
+        """
         packed = []
-        for rank in _receivers(self._table, ranks):
+        for rank in _ALL if ranks is None else _receivers(self._table, ranks):
             for program, producers, weighing in self._steps.get(rank) or self._compile(rank):
-                sources = [pieces[producer] for producer in producers]
+                sources = []
+                for producer in producers:
+                    sources.append(pieces[producer])
                 if weighing:
                     sources = [weigh(weighing, piece) for piece in sources]
                 packed.append(_apply.combine(program, sources))
-        return blocks.join(packed)
+        return packed[0] if len(packed) == 1 else blocks.join(packed)
 
     def _compile(self, rank: int | None) -> list[_Step]:
         routes = self._table.routes
@@ -73,35 +82,37 @@ class Tray:
     def __init__(self, coupling: Coupling, intake: Intake) -> None:
         self._strands = strands(coupling)
         self._intake = intake
-        self._blocks: dict[tuple[str, int | None], list[Buffer]] = {}
+        self._blocks: list[dict[_Key, Buffer]] = [{} for _ in self._strands]
 
     def add(self, shard: str, ranks: Sequence[int] | None, bundle: Buffer) -> None:
-        receivers, each = _receivers(self._intake.tables[shard], ranks), len(self._strands)
-        found = blocks.split(bundle, each * len(receivers))
-        for k, rank in enumerate(receivers):
-            self._blocks[shard, rank] = found[k * each : (k + 1) * each]
+        held = self._blocks
+        if ranks is None and len(held) == 1:
+            held[0][shard] = bundle
+            return
+        receivers = _receivers(self._intake.tables[shard], ranks)
+        found = iter(blocks.split(bundle, len(held) * len(receivers)))
+        for rank in receivers:
+            for of_strand in held:
+                of_strand[shard if rank is None else (shard, rank)] = next(found)
 
     def take(self, rank: int) -> Buffer:
         """The rank's inbox, once every table that it needs has been added for it."""
-        held = self._blocks
-        keys = tuple(
-            (shard, None) if (shard, None) in held else (shard, rank)
-            for shard, table in self._intake.tables.items()
-            if rank in table.needs
-        )
+        keys: tuple[_Key, ...] = self._intake.senders[rank]
+        if not all(map(self._blocks[0].__contains__, keys)):
+            keys = tuple(
+                s if s in self._blocks[0] else (s, rank) for s in self._intake.senders[rank]
+            )
         programs = self._intake.programs.get((rank, keys)) or self._compile(rank, keys)
-        return blocks.join(
-            [
-                _apply.combine(program, [held[key][k] for key in keys])
-                for k, program in enumerate(programs)
-            ]
-        )
+        inbox = []
+        for k, held in enumerate(self._blocks):
+            inbox.append(_apply.combine(programs[k], [*map(held.__getitem__, keys)]))
+        return inbox[0] if len(inbox) == 1 else blocks.join(inbox)
 
-    def _compile(self, rank: int, keys: tuple[tuple[str, int | None], ...]) -> list[Program]:
-        known = self._intake.programs
-        if len(known) >= _PROGRAMS_FOR_EACH_RANK * len(self._intake.parts):
+    def _compile(self, rank: int, keys: tuple[_Key, ...]) -> list[Program]:
+        intake, known = self._intake, self._intake.programs
+        if len(known) >= _PROGRAMS_FOR_EACH_RANK * len(intake.parts):
             known.clear()
-        tables = [(self._intake.tables[shard], receiver is None) for shard, receiver in keys]
+        tables = [(intake.tables[shard], shard in keys) for shard in intake.senders[rank]]
         programs = [_gather(tables, rank, k, strand) for k, strand in enumerate(self._strands)]
         known[rank, keys] = programs
         return programs

@@ -14,7 +14,7 @@ from gridlink.errors import UsageError
 from gridlink.plan.registration import Registration
 from gridlink.plan.strands import piece_order, planes_of, strands, width_of
 from gridlink.regrid import _apply, _fold, blocks
-from gridlink.regrid.blocks import BYTE, Buffer
+from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.recipe import Arithmetic, Pick, Recipe
 
 _OPERATIONS = {"instant": 0, "mean": 0, "sum": 0, "min": 1, "max": 2}
@@ -48,8 +48,12 @@ class PieceWriter:
         self._program = Recipe.moving(np.flatnonzero(share.owned)).compile(
             [share.places.size], [Pick(k, w, w) for k, w in enumerate(widths)], Arithmetic()
         )
-        shapes = tuple((planes_of(spec), field_shape(spec, self._cells)) for spec in self._specs)
-        self._form = np.ndarray, np.ma.MaskedArray, np.ma.nomask, shapes, share.owned.tobytes()
+        shapes = []
+        for spec in self._specs:
+            shape = field_shape(spec, self._cells)
+            shapes += [planes_of(spec), len(shape), *shape]
+        packed = np.array(shapes, np.int64).tobytes()
+        self._form = np.ma.MaskedArray, np.ma.nomask, packed, share.owned.tobytes()
 
     def write(self, fields: Mapping[str, ArrayLike], out: Buffer) -> int:
         """Returns the number of bytes used."""
@@ -59,11 +63,11 @@ class PieceWriter:
             raise self._wrong_names(fields) from None
         if len(fields) != len(arrays):
             raise self._wrong_names(fields)
-        size = _apply.write(self._program, self._form, arrays, out)
+        size = _apply.write(self._program, arrays, out, *self._form)
         if size < 0:
-            for k in range(~size, len(arrays)):
+            for k in range(~size, len(self._names)):
                 arrays[k] = self._convert(self._names[k], self._specs[k], arrays[k])
-            size = _apply.write(self._program, self._form, arrays, out)
+            size = _apply.write(self._program, arrays, out, *self._form)
             assert size > 0
         return size
 
@@ -115,9 +119,9 @@ def fold(coupling: Coupling, total: Buffer | None, pieces: Sequence[Buffer]) -> 
         return total.copy()
     sources = b"".join(strand.sources for strand in strands(coupling) if not strand.budget)
     operation = _OPERATIONS[coupling.input.reduce]
-    return np.frombuffer(_fold.fold(sources, operation, total, list(pieces)), BYTE)
+    return _fold.fold(sources, operation, total, list(pieces))
 
 
 def weigh(sources: bytes, piece: Buffer) -> Buffer:
     """Planes of a piece times their fraction fields, which become their counts."""
-    return np.frombuffer(_fold.fold(sources, _OPERATIONS["instant"], None, [piece]), BYTE)
+    return _fold.fold(sources, _OPERATIONS["instant"], None, [piece])

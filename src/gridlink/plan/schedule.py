@@ -86,6 +86,14 @@ class Intake(Struct, frozen=True, eq=False, dict=True):
     """Source cells that travel because a target cell spans several senders."""
 
     @cached_property
+    def senders(self) -> dict[int, tuple[str, ...]]:
+        """For each consumer rank, the producer shards that it needs."""
+        return {
+            rank: tuple(shard for shard, table in self.tables.items() if rank in table.needs)
+            for rank in self.parts
+        }
+
+    @cached_property
     def programs(self) -> dict[Any, Any]:
         """Where the trays of successive reads keep what they have compiled."""
         return {}

@@ -5,12 +5,15 @@ static const char CAPSULE[] = "gridlink.regrid._apply.Program";
 
 static void free_program(PyObject *capsule) {
     Program *program = PyCapsule_GetPointer(capsule, CAPSULE);
-    release(program->memory);
+    release(&program->memory);
     free(program);
 }
 
-static int as_program(PyObject *capsule, Program **program) {
-    return (*program = PyCapsule_GetPointer(capsule, CAPSULE)) != NULL;
+/* Checks a call whose arguments begin with a program and a list, and returns the program. */
+static Program *called_with(PyObject *const *args, Py_ssize_t count, Py_ssize_t wanted) {
+    if (count == wanted && PyList_Check(args[1])) return PyCapsule_GetPointer(args[0], CAPSULE);
+    PyErr_SetString(PyExc_TypeError, "wrong arguments for a kernel");
+    return NULL;
 }
 
 static PyObject *py_compile(PyObject *module, PyObject *args) {
@@ -26,7 +29,7 @@ static PyObject *py_compile(PyObject *module, PyObject *args) {
         for (int k = 0; k < ARRAYS; k++) PyBuffer_Release(arrays + k);
     }
     if (!capsule) {
-        release(program->memory);
+        release(&program->memory);
         free(program);
     }
     return capsule;
@@ -34,7 +37,7 @@ static PyObject *py_compile(PyObject *module, PyObject *args) {
 
 /* One run of a program on checked blocks. */
 typedef struct {
-    Loan *loans;
+    Arena arena;
     Program *program;
     Block *blocks, result;
     uint32_t *first; /* the first plane of each of the result's masks */
@@ -46,8 +49,8 @@ static bool describe_result(Job *job, uint32_t mask_width) {
     const Program *program = job->program;
     job->result.head = (Header){.planes = program->planes, .rows = program->rows,
                                 .steps = program->steps, .mask_width = mask_width};
-    if (!(job->result.planes = borrow(&job->loans, program->planes * sizeof(Plane))) ||
-        !(job->scratch = borrow(&job->loans, program->blocks * BATCH * sizeof(char *))))
+    if (!(job->result.planes = borrow(&job->arena, program->planes * sizeof(Plane))) ||
+        !(job->scratch = borrow(&job->arena, program->blocks * BATCH * sizeof(char *))))
         return false;
     for (size_t p = 0; p < program->planes; p++)
         job->result.planes[p] = (Plane){.width = program->picks[p].width_out};
@@ -58,13 +61,13 @@ static bool open_job(Job *job, PyObject *sources) {
     const Program *program = job->program;
     size_t blocks = program->blocks;
     if ((size_t)PyList_GET_SIZE(sources) != blocks) return refuse("a route lacks one of its blocks");
-    uint32_t *keys = borrow(&job->loans, program->planes * (blocks + 1) * sizeof(uint32_t));
+    uint32_t *keys = borrow(&job->arena, program->planes * (blocks + 1) * sizeof(uint32_t));
     if (!keys || !describe_result(job, 8) ||
-        !(job->blocks = borrow(&job->loans, blocks * sizeof(Block))))
+        !(job->blocks = borrow(&job->arena, blocks * sizeof(Block))))
         return false;
     for (size_t b = 0; b < blocks; b++) {
         Block *block = job->blocks + b;
-        if (!open_block(&job->loans, PyList_GET_ITEM(sources, b), block)) return false;
+        if (!open_block(&job->arena, PyList_GET_ITEM(sources, b), block)) return false;
         if (block->head.rows != (uint32_t)program->sizes[b] ||
             block->head.steps != (uint32_t)program->steps)
             return refuse("a block has other cells or another window than its route");
@@ -78,7 +81,7 @@ static bool open_job(Job *job, PyObject *sources) {
     }
     job->first = keys + program->planes * blocks;
     share_masks(&job->result, keys, blocks, job->first);
-    job->divisors = borrow(&job->loans, job->result.head.masks * program->sums * sizeof(double));
+    job->divisors = borrow(&job->arena, job->result.head.masks * program->sums * sizeof(double));
     return job->divisors != NULL;
 }
 
@@ -130,31 +133,38 @@ static void take_back(PyThreadState *state) {
     if (state) PyEval_RestoreThread(state);
 }
 
-static PyObject *py_combine(PyObject *module, PyObject *args) {
-    Job job = {0};
-    PyObject *sources, *bytes = NULL;
-    if (PyArg_ParseTuple(args, "O&O!", as_program, &job.program, &PyList_Type, &sources) &&
-        open_job(&job, sources) && (bytes = new_block(&job.loans, &job.result))) {
-        PyThreadState *state = let_go(job.program);
-        run_job(&job, NULL);
-        take_back(state);
-    }
-    release(job.loans);
-    return bytes;
+static PyObject *combine(Job *job, PyObject *sources) {
+    if (!open_job(job, sources)) return NULL;
+    if (job->program->whole_block && job->blocks->head.planes == job->program->planes)
+        return Py_NewRef(PyList_GET_ITEM(sources, 0));
+    PyObject *block = new_block(&job->arena, &job->result);
+    if (!block) return NULL;
+    PyThreadState *state = let_go(job->program);
+    run_job(job, NULL);
+    take_back(state);
+    return block;
+}
+
+static PyObject *py_combine(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Room room;
+    Job job = {.arena = ON_STACK(room), .program = called_with(args, count, 2)};
+    PyObject *block = job.program ? combine(&job, args[1]) : NULL;
+    release(&job.arena);
+    return block;
 }
 
 /* Lays the result's planes, each aligned to its width, end to end through the given arrays. */
 static bool place_planes(Job *job, PyObject *arrays) {
     Block *result = &job->result;
-    if (!(result->values = borrow(&job->loans, result->head.planes * sizeof(char *)))) return false;
+    if (!(result->values = borrow(&job->arena, result->head.planes * sizeof(char *)))) return false;
     uintptr_t next = 0, end = 0;
     for (Py_ssize_t p = 0, used = 0; p < result->head.planes; p++) {
         size_t width = result->planes[p].width, bytes = result->head.rows * width;
         if (next == end && used < PyList_GET_SIZE(arrays)) {
-            Py_buffer *view = borrow_view(&job->loans, PyList_GET_ITEM(arrays, used++), PyBUF_WRITABLE);
-            if (!view) return false;
-            next = (uintptr_t)view->buf;
-            end = next + view->len;
+            size_t length;
+            next = (uintptr_t)memory_of(PyList_GET_ITEM(arrays, used++), NPY_ARRAY_WRITEABLE, &length);
+            if (!next) return false;
+            end = next + length;
         }
         next += bytes ? -next % width : 0;
         if (next + bytes > end) return refuse("a frame is too small for its fields");
@@ -165,40 +175,49 @@ static bool place_planes(Job *job, PyObject *arrays) {
 }
 
 static PyObject *finish(Job *job, PyObject *sources, PyObject *arrays, PyObject *flags) {
-    Py_buffer *missing = borrow_view(&job->loans, flags, PyBUF_WRITABLE);
+    if (!PyList_Check(arrays)) return refuse("a frame's arrays are not a list"), NULL;
+    size_t length;
+    uint8_t *missing = (uint8_t *)memory_of(flags, NPY_ARRAY_WRITEABLE, &length);
     if (!missing || !open_job(job, sources) || !place_planes(job, arrays)) return NULL;
     Header head = job->result.head;
-    if ((size_t)missing->len != (size_t)head.planes * head.rows)
+    if (length != (size_t)head.planes * head.rows)
         return refuse("a frame's flags do not match its fields"), NULL;
     PyObject *counts = PyBytes_FromStringAndSize(NULL, (size_t)head.masks * head.rows * 8);
     if (!counts) return NULL;
     job->result.masks = PyBytes_AS_STRING(counts);
     PyThreadState *state = let_go(job->program);
-    run_job(job, missing->buf);
+    run_job(job, missing);
     take_back(state);
+    if (!head.masks) {
+        Py_DECREF(counts);
+        Py_RETURN_NONE;
+    }
     return Py_BuildValue("y#N", job->result.planes, (Py_ssize_t)(head.planes * sizeof(Plane)), counts);
 }
 
-static PyObject *py_finish(PyObject *module, PyObject *args) {
-    Job job = {0};
-    PyObject *sources, *arrays, *flags, *masks = NULL;
-    if (PyArg_ParseTuple(args, "O&O!O!O", as_program, &job.program, &PyList_Type, &sources,
-                         &PyList_Type, &arrays, &flags))
-        masks = finish(&job, sources, arrays, flags);
-    release(job.loans);
+static PyObject *py_finish(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Room room;
+    Job job = {.arena = ON_STACK(room), .program = called_with(args, count, 4)};
+    PyObject *masks = job.program ? finish(&job, args[1], args[2], args[3]) : NULL;
+    release(&job.arena);
     return masks;
 }
 
+#include "fingerprint.h"
 #include "piece.h"
 
 static PyMethodDef methods[] = {
     {"compile", py_compile, METH_VARARGS, NULL},
-    {"combine", py_combine, METH_VARARGS, NULL},
-    {"finish", py_finish, METH_VARARGS, NULL},
-    {"write", py_write, METH_VARARGS, NULL},
+    {"combine", (PyCFunction)py_combine, METH_FASTCALL, NULL},
+    {"finish", (PyCFunction)py_finish, METH_FASTCALL, NULL},
+    {"fingerprint", py_fingerprint, METH_O, NULL},
+    {"write", (PyCFunction)py_write, METH_FASTCALL, NULL},
     {NULL},
 };
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_apply", NULL, -1, methods};
 
-PyMODINIT_FUNC PyInit__apply(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__apply(void) {
+    import_array();
+    return PyModule_Create(&definition);
+}

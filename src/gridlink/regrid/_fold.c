@@ -9,7 +9,7 @@ typedef struct {
 } Pick;
 
 typedef struct {
-    Loan *loans;
+    Arena arena;
     int operation;
     const Pick *picks;
     size_t count; /* of pieces */
@@ -76,13 +76,13 @@ VECTORISED static void fold_values(const Fold *fold, size_t plane) {
 static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t planes) {
     size_t count = fold->count = PyList_GET_SIZE(pieces), length = count + 2;
     if (!count) return refuse("there is no piece to fold");
-    uint32_t *keys = borrow(&fold->loans, planes * (length + 1) * sizeof(uint32_t));
-    if (!keys || !(fold->pieces = borrow(&fold->loans, (count + 1) * sizeof(Block))) ||
-        !(fold->total.planes = borrow(&fold->loans, planes * sizeof(Plane))))
+    uint32_t *keys = borrow(&fold->arena, planes * (length + 1) * sizeof(uint32_t));
+    if (!keys || !(fold->pieces = borrow(&fold->arena, (count + 1) * sizeof(Block))) ||
+        !(fold->total.planes = borrow(&fold->arena, planes * sizeof(Plane))))
         return false;
     for (size_t k = 0; k < count; k++) {
         Block *piece = fold->pieces + k;
-        if (!open_block(&fold->loans, PyList_GET_ITEM(pieces, k), piece)) return false;
+        if (!open_block(&fold->arena, PyList_GET_ITEM(pieces, k), piece)) return false;
         if (piece->head.rows != fold->pieces->head.rows || piece->head.steps != 1)
             return refuse("the pieces of a window do not match");
         for (size_t p = 0; p < planes; p++) {
@@ -95,7 +95,7 @@ static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t pla
     Header *head = &fold->total.head;
     *head = (Header){.planes = planes, .rows = fold->pieces->head.rows, .steps = count, .mask_width = 8};
     if (before != Py_None) {
-        if (!open_block(&fold->loans, before, fold->before = fold->pieces + count)) return false;
+        if (!open_block(&fold->arena, before, fold->before = fold->pieces + count)) return false;
         if (fold->before->head.rows != head->rows || fold->before->head.planes != planes)
             return refuse("a total does not match its pieces");
         head->steps += fold->before->head.steps;
@@ -108,24 +108,25 @@ static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t pla
     }
     fold->first = keys + planes * length;
     share_masks(&fold->total, keys, length, fold->first);
-    return (fold->seen = borrow(&fold->loans, head->rows)) != NULL;
+    return (fold->seen = borrow(&fold->arena, head->rows)) != NULL;
 }
 
 static PyObject *py_fold(PyObject *module, PyObject *args) {
-    Fold fold = {0};
+    Room room;
+    Fold fold = {.arena = ON_STACK(room)};
     PyObject *before, *pieces, *bytes = NULL;
     Py_ssize_t length;
     if (PyArg_ParseTuple(args, "y#iOO!", &fold.picks, &length, &fold.operation, &before,
                          &PyList_Type, &pieces) &&
         open_fold(&fold, before, pieces, length / sizeof(Pick)) &&
-        (bytes = new_block(&fold.loans, &fold.total))) {
+        (bytes = new_block(&fold.arena, &fold.total))) {
         Py_BEGIN_ALLOW_THREADS
         for (uint32_t m = 0; m < fold.total.head.masks; m++)
             fold_counts(&fold, fold.first[m], (double *)mask_of(&fold.total, m + 1));
         for (size_t p = 0; p < fold.total.head.planes; p++) fold_values(&fold, p);
         Py_END_ALLOW_THREADS
     }
-    release(fold.loans);
+    release(&fold.arena);
     return bytes;
 }
 
@@ -133,4 +134,7 @@ static PyMethodDef methods[] = {{"fold", py_fold, METH_VARARGS, NULL}, {NULL}};
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_fold", NULL, -1, methods};
 
-PyMODINIT_FUNC PyInit__fold(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__fold(void) {
+    import_array();
+    return PyModule_Create(&definition);
+}

@@ -66,15 +66,13 @@ static bool all_below(const int32_t *index, size_t count, size_t limit) {
 
 enum { VALUES, COUNTS, STARTS, NEIGHBOURS, GRADIENT, CORNERS, SOURCES, OFFSETS, OUT, ARRAYS };
 
-static bool run(Loan **loans, PyObject *const *arrays, double steps) {
+static bool run(Arena *arena, PyObject *const *arrays, double steps) {
     void *data[ARRAYS] = {NULL};
     size_t bytes[ARRAYS] = {0};
     for (int k = 0; k < ARRAYS; k++) {
         if (k == COUNTS && arrays[k] == Py_None) continue;
-        Py_buffer *view = borrow_view(loans, arrays[k], k == OUT ? PyBUF_WRITABLE : PyBUF_SIMPLE);
-        if (!view) return false;
-        data[k] = view->buf;
-        bytes[k] = view->len;
+        data[k] = memory_of(arrays[k], k == OUT ? NPY_ARRAY_WRITEABLE : 0, bytes + k);
+        if (!data[k]) return false;
     }
     if (bytes[STARTS] < 8 || !bytes[SOURCES]) return true;
     size_t rows = bytes[STARTS] / 4 - 1, entries = bytes[SOURCES] / 4, links = bytes[NEIGHBOURS] / 4;
@@ -86,8 +84,8 @@ static bool run(Loan **loans, PyObject *const *arrays, double steps) {
         !all_below(slopes.starts, rows + 1, links + 1) || !all_below(slopes.neighbours, links, rows) ||
         !all_below(slopes.sources, entries, rows))
         return refuse("a stencil does not match its cells");
-    double *means = borrow(loans, rows * sizeof(double));
-    Pair *slope = borrow(loans, rows * sizeof(Pair));
+    double *means = borrow(arena, rows * sizeof(double));
+    Pair *slope = borrow(arena, rows * sizeof(Pair));
     if (!means || !slope) return false;
     Py_BEGIN_ALLOW_THREADS
     add_slopes(&slopes, steps, means, slope);
@@ -97,10 +95,10 @@ static bool run(Loan **loans, PyObject *const *arrays, double steps) {
 
 static PyObject *py_add(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     if (count != ARRAYS + 1) return PyErr_Format(PyExc_TypeError, "add takes %d arguments", ARRAYS + 1);
-    Loan *loans = NULL;
+    Arena arena = {0};
     double steps = PyFloat_AsDouble(args[ARRAYS]);
-    bool done = !PyErr_Occurred() && run(&loans, args, steps);
-    release(loans);
+    bool done = !PyErr_Occurred() && run(&arena, args, steps);
+    release(&arena);
     return done ? Py_NewRef(Py_None) : NULL;
 }
 
@@ -108,4 +106,7 @@ static PyMethodDef methods[] = {{"add", (PyCFunction)py_add, METH_FASTCALL, NULL
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_slopes", NULL, -1, methods};
 
-PyMODINIT_FUNC PyInit__slopes(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__slopes(void) {
+    import_array();
+    return PyModule_Create(&definition);
+}

@@ -9,10 +9,13 @@
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#define NPY_NO_DEPRECATED_API NPY_2_0_API_VERSION
+#define NPY_TARGET_VERSION NPY_2_0_API_VERSION
+#include <numpy/arrayobject.h>
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <string.h>
-#include <sys/mman.h>
 
 #define INLINE static inline __attribute__((always_inline))
 #if defined(__x86_64__) && defined(__GLIBC__)
@@ -21,7 +24,7 @@
 #define VECTORISED
 #endif
 
-enum { BLOCK_MAGIC = 0x314b4c47, MAX_PLANES = 1 << 20, HUGE_PAGE = 1 << 21 };
+enum { BLOCK_MAGIC = 0x314b4c47, MAX_PLANES = 1 << 20, ROOM = 4096 };
 
 typedef struct {
     uint64_t size;
@@ -41,38 +44,59 @@ typedef struct {
     char *masks;
 } Block;
 
-/* What one call borrows, all given back by `release`. */
-typedef struct Loan {
-    struct Loan *next;
-    Py_buffer view;
+typedef struct Chunk {
+    struct Chunk *next;
     _Alignas(16) char memory[];
-} Loan;
+} Chunk;
 
-static inline void *borrow(Loan **loans, size_t bytes) {
-    Loan *loan = malloc(sizeof(Loan) + bytes);
-    if (!loan) return PyErr_NoMemory();
-    loan->next = *loans;
-    loan->view.obj = NULL;
-    *loans = loan;
-    return loan->memory;
+/* What a call or a program borrows, all given back by `release`. */
+typedef struct {
+    char *next;
+    size_t left;
+    Chunk *chunks;
+} Arena;
+
+/* An arena that begins in `room`, on the caller's stack. Most calls need no more. */
+#define ON_STACK(room) {(char *)(room), sizeof(room), NULL}
+typedef max_align_t Room[ROOM / sizeof(max_align_t)];
+
+static inline void *borrow(Arena *arena, size_t bytes) {
+    bytes = (bytes | 15) + 1;
+    if (bytes > arena->left) {
+        size_t size = bytes > ROOM ? bytes : ROOM;
+        Chunk *chunk = malloc(sizeof(Chunk) + size);
+        if (!chunk) return PyErr_NoMemory();
+        chunk->next = arena->chunks;
+        arena->chunks = chunk;
+        if (size - bytes <= arena->left) return chunk->memory;
+        arena->next = chunk->memory;
+        arena->left = size;
+    }
+    arena->left -= bytes;
+    arena->next += bytes;
+    return arena->next - bytes;
 }
 
-static inline Py_buffer *borrow_view(Loan **loans, PyObject *object, int flags) {
-    if (!borrow(loans, 0) || PyObject_GetBuffer(object, &(*loans)->view, flags)) return NULL;
-    return &(*loans)->view;
-}
-
-static inline void release(Loan *loans) {
-    for (Loan *next; loans; loans = next) {
-        next = loans->next;
-        PyBuffer_Release(&loans->view);
-        free(loans);
+static inline void release(Arena *arena) {
+    for (Chunk *chunk = arena->chunks, *next; chunk; chunk = next) {
+        next = chunk->next;
+        free(chunk);
     }
 }
 
 static inline bool refuse(const char *why) {
     PyErr_SetString(PyExc_ValueError, why);
     return false;
+}
+
+/* The memory of a contiguous array, which the caller keeps alive. */
+static inline char *memory_of(PyObject *object, int flags, size_t *length) {
+    PyArrayObject *array = (PyArrayObject *)object;
+    if (!PyArray_Check(object) || !PyArray_CHKFLAGS(array, flags | NPY_ARRAY_C_CONTIGUOUS))
+        return refuse("a block is not a contiguous array, or is read-only"), NULL;
+    *length = PyArray_ITEMSIZE(array);
+    for (int axis = 0; axis < PyArray_NDIM(array); axis++) *length *= PyArray_DIM(array, axis);
+    return PyArray_BYTES(array);
 }
 
 INLINE size_t padded(size_t bytes) { return (bytes + 7) & ~(size_t)7; }
@@ -104,8 +128,8 @@ static inline size_t block_size(const Header *head, const Plane *planes) {
 }
 
 /* Points the block's values and masks into its bytes, once `head` and `planes` are set. */
-static inline bool locate(Loan **loans, Block *block, char *bytes) {
-    if (!(block->values = borrow(loans, block->head.planes * sizeof(char *)))) return false;
+static inline bool locate(Arena *arena, Block *block, char *bytes) {
+    if (!(block->values = borrow(arena, block->head.planes * sizeof(char *)))) return false;
     char *next = bytes + sizeof(Header) + block->head.planes * sizeof(Plane);
     for (size_t p = 0; p < block->head.planes; p++) {
         block->values[p] = next;
@@ -116,25 +140,25 @@ static inline bool locate(Loan **loans, Block *block, char *bytes) {
 }
 
 /* Checks a buffer from outside. Its description is copied, as its memory may be shared. */
-static inline bool open_block(Loan **loans, PyObject *object, Block *block) {
-    Py_buffer *view = borrow_view(loans, object, PyBUF_SIMPLE);
-    if (!view) return false;
-    size_t length = view->len;
-    if (length < sizeof(Header) || (uintptr_t)view->buf % 8)
+static inline bool open_block(Arena *arena, PyObject *object, Block *block) {
+    size_t length;
+    char *bytes = memory_of(object, 0, &length);
+    if (!bytes) return false;
+    if (length < sizeof(Header) || (uintptr_t)bytes % 8)
         return refuse("a block is cut short or not aligned");
-    Header head = block->head = *(Header *)view->buf;
+    Header head = block->head = *(Header *)bytes;
     if (head.magic != BLOCK_MAGIC || head.planes > MAX_PLANES || head.masks > head.planes ||
         (head.mask_width != 1 && head.mask_width != 8) ||
         length < sizeof(Header) + head.planes * sizeof(Plane))
         return refuse("a block has a damaged header");
-    if (!(block->planes = borrow(loans, head.planes * sizeof(Plane)))) return false;
-    memcpy(block->planes, (char *)view->buf + sizeof(Header), head.planes * sizeof(Plane));
+    if (!(block->planes = borrow(arena, head.planes * sizeof(Plane)))) return false;
+    memcpy(block->planes, bytes + sizeof(Header), head.planes * sizeof(Plane));
     for (Plane *plane = block->planes; plane < block->planes + head.planes; plane++)
         if ((plane->width != 4 && plane->width != 8) || plane->mask > head.masks)
             return refuse("a block has a damaged list of planes");
     if (head.size != length || length != block_size(&head, block->planes))
         return refuse("a block's length is not what its header says");
-    return locate(loans, block, view->buf);
+    return locate(arena, block, bytes);
 }
 
 /* Writes the description and the padding of a block whose values and masks are written apart. */
@@ -151,18 +175,16 @@ static inline void seal_block(Block *block, char *bytes) {
         memset(mask_of(block, mask) + used, 0, padded(used) - used);
 }
 
-/* A `bytes` for the block that `head` and `planes` describe, with values and masks unwritten. */
-static inline PyObject *new_block(Loan **loans, Block *block) {
-    PyObject *bytes = PyBytes_FromStringAndSize(NULL, block_size(&block->head, block->planes));
-    if (!bytes || !locate(loans, block, PyBytes_AS_STRING(bytes))) {
-        Py_XDECREF(bytes);
+/* An array for the block that `head` and `planes` describe, with values and masks unwritten. */
+static inline PyObject *new_block(Arena *arena, Block *block) {
+    npy_intp size = block_size(&block->head, block->planes);
+    PyObject *array = PyArray_SimpleNew(1, &size, NPY_UINT8);
+    if (!array || !locate(arena, block, PyArray_BYTES((PyArrayObject *)array))) {
+        Py_XDECREF(array);
         return NULL;
     }
-    /* Fresh memory comes a fault at a time, which would cost more than filling it. */
-    size_t skip = -(uintptr_t)PyBytes_AS_STRING(bytes) % HUGE_PAGE, size = PyBytes_GET_SIZE(bytes);
-    if (size >= 2 * HUGE_PAGE) madvise(PyBytes_AS_STRING(bytes) + skip, size - skip, MADV_HUGEPAGE);
-    seal_block(block, PyBytes_AS_STRING(bytes));
-    return bytes;
+    seal_block(block, PyArray_BYTES((PyArrayObject *)array));
+    return array;
 }
 
 /* Gives planes with equal keys one mask, and those whose key is all zeros none. Each key has

@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,8 +35,8 @@ def size_of(widths: Iterable[int], rows: int, mask_width: int = 0) -> int:
     return _HEADER.size + sum(8 + padded(rows * w) + padded(rows * mask_width) for w in widths)
 
 
-def join(blocks: Sequence[bytes]) -> Buffer:
-    return np.frombuffer(b"".join(blocks), BYTE)
+def join(blocks: Sequence[Buffer]) -> Buffer:
+    return np.concatenate(blocks) if blocks else np.empty(0, BYTE)
 
 
 def split(buffer: Buffer, count: int) -> list[Buffer]:
@@ -49,15 +49,17 @@ def split(buffer: Buffer, count: int) -> list[Buffer]:
     return [*blocks, buffer] if count else []
 
 
-def read(block: bytes) -> Planes:
-    """The arrays of a float64 block that a kernel has just made."""
-    _, _, planes, rows, steps, masks, _ = _HEADER.unpack_from(block)
-    body = np.frombuffer(block, np.float64, offset=_HEADER.size + 8 * planes)
-    body = body.reshape(planes + masks, rows)
+def read(block: Buffer) -> Planes:
+    """The arrays of a float64 block that a kernel has just made or checked."""
+    _, _, planes, rows, steps, masks, mask_width = _HEADER.unpack_from(block.data)
+    begin = _HEADER.size + 8 * planes
+    end = begin + 8 * planes * rows
+    values = block[begin:end].view(np.float64).reshape(planes, rows)
     if not masks:
-        return Planes(body, None, steps)
-    described = block[_HEADER.size : _HEADER.size + 8 * planes]
-    return Planes(body[:planes], counts_of(mask_numbers(described), body[planes:], steps), steps)
+        return Planes(values, None, steps)
+    counts = block[end:].view(BYTE if mask_width == 1 else np.float64).reshape(masks, -1)[:, :rows]
+    numbers = mask_numbers(block[_HEADER.size : begin].tobytes())
+    return Planes(values, counts_of(numbers, counts, steps), steps)
 
 
 def write(planes: Planes) -> Buffer:
@@ -79,7 +81,7 @@ def mask_numbers(described: bytes) -> NDArray[np.uint32]:
     return np.frombuffer(described, np.uint32)[1::2]
 
 
-def counts_of(numbers: NDArray[np.uint32], masks: Floats, steps: int) -> Floats:
+def counts_of(numbers: NDArray[np.uint32], masks: NDArray[Any], steps: int) -> Floats:
     """The counts of the planes whose masks have these numbers."""
     counts = np.full((len(numbers), masks.shape[1]), float(steps))
     counts[numbers > 0] = masks[numbers[numbers > 0] - 1]

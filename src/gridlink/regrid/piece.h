@@ -2,53 +2,54 @@
 
 /* What the Python side knows of arrays, and what it expects of this output. */
 typedef struct {
-    PyObject *plain, *masked, *no_mask; /* numpy.ndarray, numpy.ma.MaskedArray, numpy.ma.nomask */
-    PyObject *shapes;                   /* one tuple for each field */
-    const uint8_t *owned;               /* a flag for each of the rank's cells */
+    PyObject *masked, *no_mask; /* numpy.ma.MaskedArray, numpy.ma.nomask */
+    const int64_t *shapes;      /* for each field: its planes, its axes, and each one's length */
+    const uint8_t *owned;       /* a flag for each of the rank's cells */
     Py_ssize_t cells;
 } Form;
 
-static Py_buffer *view_as(Loan **loans, PyObject *array, PyObject *shape, const char *format) {
-    Py_buffer *view = borrow_view(loans, array, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT);
-    if (!view || strcmp(view->format, format) || view->ndim != PyTuple_GET_SIZE(shape)) return NULL;
-    for (int axis = 0; axis < view->ndim; axis++)
-        if (view->shape[axis] != PyLong_AsSsize_t(PyTuple_GET_ITEM(shape, axis))) return NULL;
-    return view;
+/* An array's memory, if it has this shape and type, and is laid out as C would. */
+static char *memory_as(PyObject *object, const int64_t *shape, int type) {
+    PyArrayObject *array = (PyArrayObject *)object;
+    if (PyArray_TYPE(array) != type || !PyArray_ISCARRAY_RO(array) || PyArray_NDIM(array) != shape[0])
+        return NULL;
+    for (int axis = 0; axis < shape[0]; axis++)
+        if (PyArray_DIM(array, axis) != shape[1 + axis]) return NULL;
+    return PyArray_BYTES(array);
 }
 
-/* Finds an array's values and mask, unless it must be converted first. */
-static bool open_field(Loan **loans, const Form *form, PyObject *array, PyObject *shape, int width,
-                       char **values, const uint8_t **invalid) {
-    PyObject *type = (PyObject *)Py_TYPE(array);
-    if (type != form->plain && type != form->masked) return false;
-    Py_buffer *view = view_as(loans, array, shape, width == 8 ? "d" : "f");
-    if (!view) return false;
-    *values = view->buf;
+/* Finds an array's values and mask, unless it must be converted first. `held` keeps the mask. */
+static bool open_field(const Form *form, PyObject *array, const int64_t *shape, int width,
+                       char **values, const uint8_t **invalid, PyObject *held) {
+    bool plain = PyArray_CheckExact(array);
+    if (!plain && (PyObject *)Py_TYPE(array) != form->masked) return false;
     *invalid = NULL;
-    if (type == form->plain) return true;
+    if (!(*values = memory_as(array, shape, width == 8 ? NPY_DOUBLE : NPY_FLOAT))) return false;
+    if (plain) return true;
     static PyObject *name;
     if (!name && !(name = PyUnicode_InternFromString("_mask"))) return false;
     PyObject *mask = PyObject_GetAttr(array, name);
     if (!mask) return false;
-    if (mask != form->no_mask && (view = view_as(loans, mask, shape, "?"))) *invalid = view->buf;
+    if (PyArray_Check(mask) && !PyList_Append(held, mask))
+        *invalid = (uint8_t *)memory_as(mask, shape, NPY_BOOL);
     Py_DECREF(mask);
-    return view != NULL;
+    return *invalid || mask == form->no_mask;
 }
 
 /* Fills `source` and `invalid` plane by plane. Returns -1, or the first field that won't do. */
 static Py_ssize_t open_fields(Job *job, const Form *form, PyObject *fields, Block *source,
                               const uint8_t **invalid) {
-    size_t plane = 0, planes = job->program->planes;
-    for (Py_ssize_t f = 0; f < PyList_GET_SIZE(fields); f++) {
-        PyObject *shape = PyTuple_GET_ITEM(PyTuple_GET_ITEM(form->shapes, f), 1);
-        size_t levels = PyLong_AsSize_t(PyTuple_GET_ITEM(PyTuple_GET_ITEM(form->shapes, f), 0));
-        if (levels > planes - plane) return f;
+    Py_ssize_t count = PyList_GET_SIZE(fields);
+    for (Py_ssize_t f = 0; f < count; f++) __builtin_prefetch(PyList_GET_ITEM(fields, f));
+    const int64_t *shape = form->shapes;
+    for (size_t f = 0, plane = 0; plane < job->program->planes; f++, shape += 2 + shape[1]) {
         int width = job->program->picks[plane].width_in;
         char *values;
         const uint8_t *mask;
-        if (!open_field(&job->loans, form, PyList_GET_ITEM(fields, f), shape, width, &values, &mask))
+        if (f == (size_t)count ||
+            !open_field(form, PyList_GET_ITEM(fields, f), shape + 1, width, &values, &mask, fields))
             return f;
-        for (size_t level = 0; level < levels; level++, plane++) {
+        for (int64_t level = 0; level < shape[0]; level++, plane++) {
             source->values[plane] = values + level * form->cells * width;
             invalid[plane] = mask ? mask + level * form->cells : NULL;
         }
@@ -83,26 +84,26 @@ VECTORISED static void write_mask(const Program *program, const Form *form, Bloc
         for (size_t row = 0; row < rows; row++) narrow[row] &= -(uint32_t)valid[row];
 }
 
-/* Returns the piece's size, or ~f if field f must first be converted to a plain, fitting array. */
+/* Returns the piece's size, or ~f if field f must first be converted to a plain, fitting array.
+ * The fields' masks are appended to `fields`, which keeps them alive meanwhile. */
 static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObject *target) {
     const Program *program = job->program;
     Block source, *piece = &job->result;
-    const uint8_t **invalid = borrow(&job->loans, program->planes * sizeof(uint8_t *));
-    Py_buffer *out;
-    if (!invalid || !(source.values = borrow(&job->loans, program->planes * sizeof(char *))) ||
-        !(out = borrow_view(&job->loans, target, PyBUF_WRITABLE)) || !describe_result(job, 1))
+    const uint8_t **invalid = borrow(&job->arena, program->planes * sizeof(uint8_t *));
+    size_t length;
+    char *out;
+    if (!invalid || !(source.values = borrow(&job->arena, program->planes * sizeof(char *))) ||
+        !(out = memory_of(target, NPY_ARRAY_WRITEABLE, &length)) || !describe_result(job, 1))
         return NULL;
     size_t room = block_size(&piece->head, piece->planes) + program->planes * padded(program->rows);
-    if ((size_t)out->len < room || (uintptr_t)out->buf % 8)
+    if (length < room || (uintptr_t)out % 8)
         return refuse("a piece's buffer is too small or not aligned"), NULL;
-    if (PyList_GET_SIZE(fields) != PyTuple_GET_SIZE(form->shapes))
-        return refuse("a piece lacks a field"), NULL;
     Py_ssize_t unfit = open_fields(job, form, fields, &source, invalid);
     if (unfit >= 0) {
         PyErr_Clear();
         return PyLong_FromSsize_t(~unfit);
     }
-    if (!locate(&job->loans, piece, out->buf)) return NULL;
+    if (!locate(&job->arena, piece, out)) return NULL;
 
     PyThreadState *state = let_go(program);
     for (size_t plane = 0, end; plane < program->planes; plane = end) {
@@ -110,19 +111,20 @@ static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObj
         for (; plane < end; plane++)
             if (invalid[plane]) write_mask(program, form, piece, plane, invalid[plane]);
     }
-    seal_block(piece, out->buf);
+    seal_block(piece, out);
     take_back(state);
     return PyLong_FromSize_t(piece->head.size);
 }
 
-static PyObject *py_write(PyObject *module, PyObject *args) {
-    Job job = {0};
-    Form form;
-    PyObject *fields, *target, *size = NULL;
-    if (PyArg_ParseTuple(args, "O&(OOOO!y#)O!O", as_program, &job.program, &form.plain, &form.masked,
-                         &form.no_mask, &PyTuple_Type, &form.shapes, &form.owned, &form.cells,
-                         &PyList_Type, &fields, &target))
-        size = write_piece(&job, &form, fields, target);
-    release(job.loans);
+static PyObject *py_write(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Room room;
+    Job job = {.arena = ON_STACK(room), .program = called_with(args, count, 7)};
+    if (!job.program) return NULL;
+    if (!PyBytes_Check(args[5]) || !PyBytes_Check(args[6]))
+        return refuse("an output's shapes and cells are not bytes"), NULL;
+    Form form = {args[3], args[4], (int64_t *)PyBytes_AS_STRING(args[5]),
+                 (uint8_t *)PyBytes_AS_STRING(args[6]), PyBytes_GET_SIZE(args[6])};
+    PyObject *size = write_piece(&job, &form, args[1], args[2]);
+    release(&job.arena);
     return size;
 }

@@ -15,11 +15,12 @@ typedef struct { int32_t to, length; Place from; } Run;
 typedef struct { int32_t source, width_in, width_out; } Pick;
 
 typedef struct {
-    Loan *memory;
+    Arena memory;
     int rows, steps;
     int by_cell; /* divide by the whole cell, not by its valid part */
     int total;   /* a sum over the window, not a mean */
     int extreme; /* values are minima or maxima, so a row counts once however often it was valid */
+    int whole_block; /* the result would be the only source, or the first planes of it */
     size_t blocks, planes, moves, runs, sums, gaps;
     int32_t *sizes;
     Pick *picks;
@@ -226,11 +227,22 @@ static bool find_gaps(Program *program) {
     return true;
 }
 
+static bool is_whole_block(const Program *program) {
+    if (program->blocks != 1 || program->sizes[0] != program->rows ||
+        program->moves != (size_t)program->rows)
+        return false;
+    for (const Move *move = program->move; move < program->move + program->moves; move++)
+        if (move->to != move->from.row) return false;
+    for (const Pick *pick = program->picks; pick < program->picks + program->planes; pick++)
+        if (pick->source != pick - program->picks || pick->width_in != pick->width_out) return false;
+    return true;
+}
+
 enum { SIZES, PICKS, MOVE_TO, MOVE_FROM, SUM_TO, SUM_START, SUM_FROM, WEIGHTS, ARRAYS };
 
 /* Checks every index once, so that running the program needs no checks. */
 static bool compile_program(Program *program, const Py_buffer *arrays) {
-    Loan **memory = &program->memory;
+    Arena *memory = &program->memory;
     size_t terms, bounds;
     for (int k = 0; k < ARRAYS; k++)
         if (arrays[k].len && (uintptr_t)arrays[k].buf % 4) return refuse("a route is not aligned");
@@ -282,5 +294,6 @@ static bool compile_program(Program *program, const Py_buffer *arrays) {
     }
     for (size_t sum = 0; sum < program->sums; sum++)
         program->divisor[sum] = weigh_sum(program, sum, NULL, NULL, program->whole + sum);
+    program->whole_block = is_whole_block(program);
     return find_runs(program) && find_gaps(program);
 }
