@@ -182,3 +182,29 @@ def test_asking_for_what_a_frame_lacks_says_what_it_has(get):
         get(1).fraction("z")
     with pytest.raises(UsageError, match="budget = true"):
         get(1).budget("a")
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("finer", [1, 3])
+def test_a_frame_too_large_for_the_cache_is_exact(dtype, finer):
+    """Odd sizes put every plane at another place in its cache line."""
+    fields = {"f": FieldSpec(dtype=dtype, levels=130), "g": FieldSpec(dtype=dtype)}
+    rows, columns = 63 // finer, 135 // finer
+    sea = np.arange(63 * 135).reshape(63, 135) % 1000 > 6
+    exchange = Exchange(couple(fields), globe(columns, rows), globe(135, 63, sea))
+    values = np.random.default_rng(0).random((130, rows, columns)).astype(dtype)
+    put = {"f": values.reshape(130, -1), "g": values[0].ravel()}
+    for path in ("best", "bundled"):
+        field = exchange.frames(put, path=path)[0]["f"].reshape(130, 63, 135)
+        expected = np.where(sea, values.repeat(finer, 1).repeat(finer, 2), np.nan)
+        np.testing.assert_array_equal(field.data, expected)
+        assert (field.mask == ~sea).all()
+
+
+def test_a_route_that_is_a_whole_piece_is_not_copied():
+    coupling, grid = couple(delivery="direct"), globe(5, 3)
+    exchange = Exchange(coupling, grid, grid)
+    piece = exchange.piece(0, {"f": np.ma.MaskedArray(np.arange(15.0), CELLS.ravel() == 1)})
+    assert Packer(coupling, exchange.intakes["s0"].parts[0].lanes[0]).pack({0: piece}) is piece
+    frame = exchange.finishers[0].finish_packets(0, [piece])
+    assert frame["f"].tolist() == [0, None, *range(2, 15)]

@@ -1,5 +1,5 @@
 /* Runs programs on blocks: to write a piece, to pack or unpack, and to finish a frame. */
-#include "program.h"
+#include "compile.h"
 
 static const char CAPSULE[] = "gridlink.regrid._apply.Program";
 
@@ -50,7 +50,7 @@ static bool describe_result(Job *job, uint32_t mask_width) {
     job->result.head = (Header){.planes = program->planes, .rows = program->rows,
                                 .steps = program->steps, .mask_width = mask_width};
     if (!(job->result.planes = borrow(&job->arena, program->planes * sizeof(Plane))) ||
-        !(job->scratch = borrow(&job->arena, program->blocks * BATCH * sizeof(char *))))
+        !(job->scratch = borrow(&job->arena, scratch_size(program))))
         return false;
     for (size_t p = 0; p < program->planes; p++)
         job->result.planes[p] = (Plane){.width = program->picks[p].width_out};
@@ -92,7 +92,7 @@ VECTORISED static void flag_missing(const Job *job, size_t plane, uint8_t *flags
     uint32_t mask = result->planes[plane].mask;
     uint8_t *restrict missing = flags + plane * rows;
     if (!mask) {
-        memcpy(missing, job->program->blank, rows);
+        copy(missing, job->program->blank, rows, job->program->large);
         return;
     }
     const double *counts = (double *)mask_of(result, mask);
@@ -118,7 +118,8 @@ static void run_job(Job *job, uint8_t *flags) {
                  job->divisors + m * program->sums);
     }
     for (size_t plane = 0, end; plane < program->planes; plane = end) {
-        end = run_planes(program, job->blocks, &job->result, job->divisors, job->scratch, plane);
+        end = run_planes(program, job->blocks, &job->result, job->divisors, job->scratch, plane,
+                         !job->result.head.masks);
         for (; flags && plane < end; plane++) flag_missing(job, plane, flags);
     }
 }
@@ -130,6 +131,7 @@ static PyThreadState *let_go(const Program *program) {
 }
 
 static void take_back(PyThreadState *state) {
+    end_streams();
     if (state) PyEval_RestoreThread(state);
 }
 

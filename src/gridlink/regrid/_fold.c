@@ -1,7 +1,10 @@
 /* Folds pieces into a total over time, in their order. The total's planes are float64. */
+#include <math.h>
+
 #include "block.h"
 
 enum { ADD, MIN, MAX };
+enum { STRIDE = 16 };
 
 typedef struct {
     int32_t source;
@@ -35,42 +38,77 @@ static void fold_counts(const Fold *fold, size_t plane, double *counts) {
     }
 }
 
-/* `sums` is NULL for the first piece, and may be `out`. */
-INLINE void add(double *out, const double *sums, const char *values, int width, size_t rows) {
-    if (sums) for (size_t row = 0; row < rows; row++) out[row] = sums[row] + load(values, row, width);
-    else for (size_t row = 0; row < rows; row++) out[row] = load(values, row, width);
+/* Adds all the pieces in one pass, which keeps more of their lines on the way from memory. */
+INLINE void add(const Fold *fold, Pick pick, double *out, const double *before, int width) {
+    size_t rows = fold->total.head.rows, row = 0;
+    const Block *end = fold->pieces + fold->count;
+    for (; row + STRIDE <= rows; row += STRIDE) {
+        double sums[STRIDE];
+        for (int k = 0; k < STRIDE; k++) sums[k] = before ? before[row + k] : -0.0;
+        for (const Block *piece = fold->pieces; piece < end; piece++)
+            for (int k = 0; k < STRIDE; k++) sums[k] += load(piece->values[pick.source], row + k, width);
+        for (int k = 0; k < STRIDE; k++) out[row + k] = sums[k] == sums[k] ? sums[k] : NAN;
+    }
+    for (; row < rows; row++) {
+        double sum = before ? before[row] : -0.0;
+        for (const Block *piece = fold->pieces; piece < end; piece++)
+            sum += load(piece->values[pick.source], row, width);
+        out[row] = sum == sum ? sum : NAN;
+    }
 }
 
-VECTORISED static void fold_values(const Fold *fold, size_t plane) {
+/* Keeps each row's least or greatest valid value so far. `valid` is NULL if all rows are. */
+INLINE void keep_best(double *restrict best, uint8_t *restrict seen, const char *values,
+                      const uint8_t *valid, size_t rows, int width, double sign) {
+    for (size_t row = 0; row < rows; row++) {
+        double value = load(values, row, width), kept = best[row];
+        int64_t counts = valid ? valid[row] != 0 : 1;
+        int64_t better = (value != value) | (sign * value > sign * kept) | (seen[row] == 0);
+        best[row] = counts & better ? value : kept;
+        seen[row] |= counts;
+    }
+}
+
+INLINE void fold_extremes(const Fold *fold, size_t plane, double *out, int width) {
     const Block *before = fold->before;
     size_t rows = fold->total.head.rows;
-    Pick pick = fold->picks[plane];
-    double *out = (double *)fold->total.values[plane];
-    const double *last = before ? (double *)before->values[plane] : NULL;
-    if (fold->operation != ADD) {
-        const char *mask = before ? mask_of(before, before->planes[plane].mask) : NULL;
-        for (size_t row = 0; row < rows; row++) fold->seen[row] = before && count_at(before, mask, row);
+    uint8_t *restrict seen = fold->seen;
+    const char *mask = before ? mask_of(before, before->planes[plane].mask) : NULL;
+    if (mask) for (size_t row = 0; row < rows; row++) seen[row] = load(mask, row, 8) != 0;
+    else memset(seen, before != NULL, rows);
+    if (before) memcpy(out, before->values[plane], rows * sizeof(double));
+    else memset(out, 0, rows * sizeof(double));
+    int32_t source = fold->picks[plane].source;
+    double sign = fold->operation == MIN ? -1 : 1;
+    for (const Block *piece = fold->pieces; piece < fold->pieces + fold->count; piece++) {
+        const uint8_t *valid = (uint8_t *)mask_of(piece, piece->planes[source].mask);
+        if (valid) keep_best(out, seen, piece->values[source], valid, rows, width, sign);
+        else keep_best(out, seen, piece->values[source], NULL, rows, width, sign);
     }
+}
+
+static void add_weighted(const Fold *fold, Pick pick, double *out, const double *last) {
     for (const Block *piece = fold->pieces; piece < fold->pieces + fold->count; piece++, last = out) {
         const char *values = piece->values[pick.source];
         const char *mask = mask_of(piece, piece->planes[pick.source].mask);
         int width = piece->planes[pick.source].width;
-        if (fold->operation != ADD) {
-            for (size_t row = 0; row < rows; row++) {
-                double value = load(values, row, width), best = last ? last[row] : 0;
-                bool valid = count_at(piece, mask, row);
-                bool better = value != value || (fold->operation == MIN ? value < best : value > best);
-                out[row] = valid && (better || !fold->seen[row]) ? value : best;
-                fold->seen[row] |= valid;
-            }
-        } else if (pick.by >= 0) {
-            for (size_t row = 0; row < rows; row++) {
-                double share = share_at(piece, pick, mask, row);
-                out[row] = (last ? last[row] : 0) + (share ? share * load(values, row, width) : 0);
-            }
-        } else if (width == 8) add(out, last, values, 8, rows);
-        else add(out, last, values, 4, rows);
+        for (size_t row = 0; row < fold->total.head.rows; row++) {
+            double share = share_at(piece, pick, mask, row);
+            out[row] = (last ? last[row] : 0) + (share ? share * load(values, row, width) : 0);
+        }
     }
+}
+
+VECTORISED static void fold_values(const Fold *fold, size_t plane) {
+    Pick pick = fold->picks[plane];
+    double *out = (double *)fold->total.values[plane];
+    const double *last = fold->before ? (double *)fold->before->values[plane] : NULL;
+    bool wide = fold->pieces->planes[pick.source].width == 8;
+    if (fold->operation != ADD && wide) fold_extremes(fold, plane, out, 8);
+    else if (fold->operation != ADD) fold_extremes(fold, plane, out, 4);
+    else if (pick.by >= 0) add_weighted(fold, pick, out, last);
+    else if (wide) add(fold, pick, out, last, 8);
+    else add(fold, pick, out, last, 4);
 }
 
 static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t planes) {
@@ -83,12 +121,15 @@ static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t pla
     for (size_t k = 0; k < count; k++) {
         Block *piece = fold->pieces + k;
         if (!open_block(&fold->arena, PyList_GET_ITEM(pieces, k), piece)) return false;
-        if (piece->head.rows != fold->pieces->head.rows || piece->head.steps != 1)
+        if (piece->head.rows != fold->pieces->head.rows || piece->head.steps != 1 ||
+            piece->head.mask_width != 1)
             return refuse("the pieces of a window do not match");
         for (size_t p = 0; p < planes; p++) {
             Pick pick = fold->picks[p];
             if ((uint32_t)pick.source >= piece->head.planes || pick.by >= (int32_t)piece->head.planes)
                 return refuse("a piece lacks a field");
+            if (piece->planes[pick.source].width != fold->pieces->planes[pick.source].width)
+                return refuse("the pieces of a window do not match");
             keys[p * length + k] = piece->planes[pick.source].mask;
         }
     }
@@ -96,7 +137,8 @@ static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t pla
     *head = (Header){.planes = planes, .rows = fold->pieces->head.rows, .steps = count, .mask_width = 8};
     if (before != Py_None) {
         if (!open_block(&fold->arena, before, fold->before = fold->pieces + count)) return false;
-        if (fold->before->head.rows != head->rows || fold->before->head.planes != planes)
+        if (fold->before->head.rows != head->rows || fold->before->head.planes != planes ||
+            fold->before->head.mask_width != 8)
             return refuse("a total does not match its pieces");
         head->steps += fold->before->head.steps;
     }

@@ -16,6 +16,9 @@
 #include <stddef.h>
 #include <stdint.h>
 #include <string.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 #define INLINE static inline __attribute__((always_inline))
 #if defined(__x86_64__) && defined(__GLIBC__)
@@ -24,7 +27,7 @@
 #define VECTORISED
 #endif
 
-enum { BLOCK_MAGIC = 0x314b4c47, MAX_PLANES = 1 << 20, ROOM = 4096 };
+enum { BLOCK_MAGIC = 0x314b4c47, MAX_PLANES = 1 << 20, ROOM = 4096, LINE = 64, SHORTEST_STREAM = 512 };
 
 typedef struct {
     uint64_t size;
@@ -97,6 +100,29 @@ static inline char *memory_of(PyObject *object, int flags, size_t *length) {
     *length = PyArray_ITEMSIZE(array);
     for (int axis = 0; axis < PyArray_NDIM(array); axis++) *length *= PyArray_DIM(array, axis);
     return PyArray_BYTES(array);
+}
+
+/* With `stream`, the bytes bypass the cache, which saves reading what they replace. */
+static inline void copy(void *to, const void *from, size_t bytes, bool stream) {
+    char *out = to;
+    const char *in = from;
+#ifdef __SSE2__
+    if (stream && bytes >= SHORTEST_STREAM) {
+        size_t head = -(uintptr_t)out % LINE;
+        memcpy(out, in, head);
+        for (out += head, in += head, bytes -= head; bytes >= LINE; bytes -= LINE)
+            for (int k = 0; k < LINE; k += 16, out += 16, in += 16)
+                _mm_stream_si128((__m128i *)out, _mm_loadu_si128((const __m128i *)in));
+    }
+#endif
+    memcpy(out, in, bytes);
+}
+
+/* Makes streamed bytes visible to other threads and processes. */
+INLINE void end_streams(void) {
+#ifdef __SSE2__
+    _mm_sfence();
+#endif
 }
 
 INLINE size_t padded(size_t bytes) { return (bytes + 7) & ~(size_t)7; }

@@ -107,7 +107,7 @@ static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObj
 
     PyThreadState *state = let_go(program);
     for (size_t plane = 0, end; plane < program->planes; plane = end) {
-        end = run_planes(program, &source, piece, NULL, job->scratch, plane);
+        end = run_planes(program, &source, piece, NULL, job->scratch, plane, !invalid[plane]);
         for (; plane < end; plane++)
             if (invalid[plane]) write_mask(program, form, piece, plane, invalid[plane]);
     }

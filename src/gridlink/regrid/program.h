@@ -7,7 +7,7 @@
 
 #include "block.h"
 
-enum { BATCH = 4, SHORTEST_RUN = 12, AHEAD = 256 };
+enum { BATCH = 4, SHORTEST_RUN = 12, AHEAD = 256, TILE = 1024 };
 
 typedef struct { int32_t block, row; } Place;
 typedef struct { int32_t to; Place from; } Move;
@@ -21,7 +21,8 @@ typedef struct {
     int total;   /* a sum over the window, not a mean */
     int extreme; /* values are minima or maxima, so a row counts once however often it was valid */
     int whole_block; /* the result would be the only source, or the first planes of it */
-    size_t blocks, planes, moves, runs, sums, gaps;
+    int large;       /* the result is too large to stay in cache */
+    size_t blocks, planes, moves, runs, sums, gaps, sources;
     int32_t *sizes;
     Pick *picks;
     Move *move;
@@ -31,6 +32,7 @@ typedef struct {
     double *weight;
     double *whole, *divisor; /* of each sum, when all its terms are valid throughout */
     Run *gap;                /* rows that nothing is written to */
+    int32_t *spread;         /* if most rows are scattered moves: each row's source; see `spread` */
     uint8_t *blank;          /* the same, as a flag for each row */
 } Program;
 
@@ -77,7 +79,9 @@ typedef int64_t Flags __attribute__((vector_size(sizeof(Lanes))));
 /* Up to BATCH planes of one kind, which share each load of an index or a weight. */
 typedef struct {
     int planes;
+    bool stream;
     const char *(*in)[BATCH]; /* for each block */
+    char *stage;
     char *out[BATCH];
     const double *divisor[BATCH];
 } Batch;
@@ -87,7 +91,8 @@ INLINE void run_rows(const Program *program, const Batch batch, int width_in, in
                      bool single) {
     const char *only[BATCH];
     for (int p = 0; p < BATCH; p++) only[p] = single ? batch.in[0][p] : NULL;
-    for (const Move *next = program->move, *end = next + program->moves; next < end; next++) {
+    const size_t moves = program->spread ? 0 : program->moves;
+    for (const Move *next = program->move, *end = next + moves; next < end; next++) {
         const Move move = *next;
         const char **in = single ? only : batch.in[move.from.block];
         for (int p = 0; p < BATCH; p++)
@@ -121,17 +126,48 @@ INLINE void run_rows(const Program *program, const Batch batch, int width_in, in
     }
 }
 
+INLINE void convert(char *restrict out, const char *restrict in, size_t rows, int width_in,
+                    int width_out, bool stream) {
+    if (width_in == width_out) copy(out, in, rows * width_in, stream);
+    else for (size_t k = 0; k < rows; k++) store(out, k, width_out, load(in, k, width_in));
+}
+
+INLINE void gather(char *restrict out, const char *restrict in, const int32_t *rows, size_t count,
+                   int width) {
+    for (size_t k = 0; k < count; k++) memcpy(out + k * width, in + (size_t)rows[k] * width, width);
+}
+
+/* Writes a whole plane in order, from a copy of its sources laid end to end with a NaN after them.
+ * Memory is then read and written in order, and only the copy, which is in cache, at random. */
+INLINE void spread(const Program *program, const Batch batch, int p, int width_in, int width) {
+    char *next = batch.stage, *out = batch.out[p];
+    for (size_t b = 0; b < program->blocks; next += (size_t)program->sizes[b++] * width)
+        convert(next, batch.in[b][p], program->sizes[b], width_in, width, false);
+    store(next, 0, width, NAN);
+    size_t rows = program->rows;
+    if (!batch.stream) return gather(out, batch.stage, program->spread, rows, width);
+    _Alignas(LINE) char tile[TILE];
+    for (size_t row = 0, count; row < rows; row += count, out += count * width) {
+        count = (TILE - (uintptr_t)out % LINE + width - 1) / width;
+        count = Py_MIN(Py_MIN(count, TILE / (size_t)width), rows - row);
+        gather(tile, batch.stage, program->spread + row, count, width);
+        copy(out, tile, count * width, true);
+    }
+}
+
 INLINE void run_batch_of(const Program *program, const Batch batch, int width_in, int width_out) {
     for (int p = 0; p < batch.planes; p++) {
+        if (program->spread) {
+            spread(program, batch, p, width_in, width_out);
+            continue;
+        }
         for (const Run *gap = program->gap; gap < program->gap + program->gaps; gap++)
             for (size_t k = 0; k < (size_t)gap->length; k++)
                 store(batch.out[p], gap->to + k, width_out, NAN);
-        for (const Run *run = program->run; run < program->run + program->runs; run++) {
-            const char *restrict in = batch.in[run->from.block][p] + (size_t)run->from.row * width_in;
-            char *restrict out = batch.out[p] + (size_t)run->to * width_out;
-            if (width_in == width_out) memcpy(out, in, (size_t)run->length * width_in);
-            else for (int32_t k = 0; k < run->length; k++) store(out, k, width_out, load(in, k, width_in));
-        }
+        for (const Run *run = program->run; run < program->run + program->runs; run++)
+            convert(batch.out[p] + (size_t)run->to * width_out,
+                    batch.in[run->from.block][p] + (size_t)run->from.row * width_in, run->length,
+                    width_in, width_out, batch.stream);
     }
     if (program->blocks == 1) run_rows(program, batch, width_in, width_out, true);
     else run_rows(program, batch, width_in, width_out, false);
@@ -144,12 +180,19 @@ VECTORISED static void run_batch(const Program *program, const Batch *batch, Pic
     else run_batch_of(program, *batch, 8, 8);
 }
 
+static size_t scratch_size(const Program *program) {
+    size_t stage = program->spread ? (program->sources + 1) * sizeof(double) : 0;
+    return program->blocks * BATCH * sizeof(char *) + stage;
+}
+
 /* Makes the values of a few planes of `result` from `first` on, and returns the plane after them.
- * Callers finish those planes while they are in cache. `scratch` has BATCH pointers a block. */
+ * Callers finish those planes while they are in cache, or say that they are then `final`. */
 static size_t run_planes(const Program *program, const Block *blocks, const Block *result,
-                         const double *divisors, void *scratch, size_t first) {
+                         const double *divisors, void *scratch, size_t first, bool final) {
     const Pick *picks = program->picks;
     Batch batch = {.planes = 1, .in = scratch};
+    batch.stream = final && program->large && !program->sums;
+    batch.stage = (char *)(batch.in + program->blocks);
     while (batch.planes < BATCH && first + batch.planes < program->planes &&
            picks[first + batch.planes].width_in == picks[first].width_in &&
            picks[first + batch.planes].width_out == picks[first].width_out)
@@ -164,136 +207,4 @@ static size_t run_planes(const Program *program, const Block *blocks, const Bloc
     }
     run_batch(program, &batch, picks[first]);
     return first + batch.planes;
-}
-
-/* A copy, owned by the program, of an array of items of `width` bytes. */
-static void *keep_array(Program *program, const Py_buffer *view, size_t width, size_t *count) {
-    void *copy = borrow(&program->memory, view->len);
-    if (copy) memcpy(copy, view->buf, view->len);
-    *count = view->len / width;
-    return copy;
-}
-
-/* Finds a row of the blocks laid end to end. `place` holds a guess at its block. */
-static bool find_place(const Program *program, const int64_t *starts, int32_t row, Place *place) {
-    if (row < 0 || row >= starts[program->blocks]) return refuse("a route reads past its sources");
-    if (row < starts[place->block] || row >= starts[place->block + 1]) {
-        size_t low = 0;
-        for (size_t left = program->blocks; left > 1; left -= left / 2)
-            low += starts[low + left / 2] <= row ? left / 2 : 0;
-        place->block = low;
-    }
-    place->row = row - starts[place->block];
-    return true;
-}
-
-static bool claim_row(Program *program, int32_t row) {
-    if (row < 0 || row >= program->rows || !program->blank[row])
-        return refuse("a route writes a row twice, or past its end");
-    program->blank[row] = 0;
-    return true;
-}
-
-/* Turns long stretches of neighbouring moves into runs. */
-static bool find_runs(Program *program) {
-    size_t count = program->moves, kept = 0;
-    Move *move = program->move;
-    if (!(program->run = borrow(&program->memory, count / SHORTEST_RUN * sizeof(Run)))) return false;
-    for (size_t first = 0, length; first < count; first += length) {
-        Move head = move[first];
-        for (length = 1; first + length < count; length++) {
-            Move next = move[first + length];
-            if (next.from.block != head.from.block || next.to - head.to != (int64_t)length ||
-                next.from.row - head.from.row != (int64_t)length)
-                break;
-        }
-        if (length >= SHORTEST_RUN) program->run[program->runs++] = (Run){head.to, length, head.from};
-        else for (size_t k = 0; k < length; k++) move[kept++] = move[first + k];
-    }
-    program->moves = kept;
-    return true;
-}
-
-static bool find_gaps(Program *program) {
-    const uint8_t *blank = program->blank;
-    size_t count = 0;
-    for (int row = 0; row < program->rows; row++) count += blank[row] && !(row && blank[row - 1]);
-    if (!(program->gap = borrow(&program->memory, count * sizeof(Run)))) return false;
-    for (int row = 0; row < program->rows; row++) {
-        if (!blank[row]) continue;
-        if (!(row && blank[row - 1])) program->gap[program->gaps++] = (Run){.to = row};
-        program->gap[program->gaps - 1].length++;
-    }
-    return true;
-}
-
-static bool is_whole_block(const Program *program) {
-    if (program->blocks != 1 || program->sizes[0] != program->rows ||
-        program->moves != (size_t)program->rows)
-        return false;
-    for (const Move *move = program->move; move < program->move + program->moves; move++)
-        if (move->to != move->from.row) return false;
-    for (const Pick *pick = program->picks; pick < program->picks + program->planes; pick++)
-        if (pick->source != pick - program->picks || pick->width_in != pick->width_out) return false;
-    return true;
-}
-
-enum { SIZES, PICKS, MOVE_TO, MOVE_FROM, SUM_TO, SUM_START, SUM_FROM, WEIGHTS, ARRAYS };
-
-/* Checks every index once, so that running the program needs no checks. */
-static bool compile_program(Program *program, const Py_buffer *arrays) {
-    Arena *memory = &program->memory;
-    size_t terms, bounds;
-    for (int k = 0; k < ARRAYS; k++)
-        if (arrays[k].len && (uintptr_t)arrays[k].buf % 4) return refuse("a route is not aligned");
-    if (program->rows < 0 || program->steps < 1) return refuse("a route has a negative size");
-    program->moves = arrays[MOVE_TO].len / 4;
-    int64_t *starts;
-    if (!(program->sizes = keep_array(program, arrays + SIZES, 4, &program->blocks)) ||
-        !(program->picks = keep_array(program, arrays + PICKS, sizeof(Pick), &program->planes)) ||
-        !(program->sum_to = keep_array(program, arrays + SUM_TO, 4, &program->sums)) ||
-        !(program->sum_start = keep_array(program, arrays + SUM_START, 4, &bounds)) ||
-        !(program->weight = keep_array(program, arrays + WEIGHTS, 8, &terms)) ||
-        !(program->move = borrow(memory, program->moves * sizeof(Move))) ||
-        !(program->term = borrow(memory, terms * sizeof(Place))) ||
-        !(program->whole = borrow(memory, program->sums * sizeof(double))) ||
-        !(program->divisor = borrow(memory, program->sums * sizeof(double))) ||
-        !(program->blank = borrow(memory, program->rows)) ||
-        !(starts = borrow(memory, (program->blocks + 1) * sizeof(int64_t))))
-        return false;
-    if (arrays[MOVE_FROM].len != arrays[MOVE_TO].len || (size_t)arrays[SUM_FROM].len != terms * 4 ||
-        bounds != program->sums + 1 || program->sum_start[0] || program->planes > MAX_PLANES ||
-        (size_t)program->sum_start[program->sums] != terms)
-        return refuse("a route's arrays do not match");
-    for (const Pick *pick = program->picks; pick < program->picks + program->planes; pick++)
-        if (pick->source < 0 || (pick->width_in != 4 && pick->width_in != 8) ||
-            (pick->width_out != 4 && pick->width_out != 8))
-            return refuse("a route picks an impossible plane");
-    starts[0] = 0;
-    for (size_t b = 0; b < program->blocks; b++) {
-        if (program->sizes[b] < 0) return refuse("a route has a negative size");
-        starts[b + 1] = starts[b] + program->sizes[b];
-    }
-
-    memset(program->blank, 1, program->rows);
-    const int32_t *move_to = arrays[MOVE_TO].buf, *move_from = arrays[MOVE_FROM].buf;
-    const int32_t *sum_from = arrays[SUM_FROM].buf;
-    Place place = {0, 0};
-    for (size_t k = 0; k < program->moves; k++) {
-        if (!claim_row(program, move_to[k]) || !find_place(program, starts, move_from[k], &place))
-            return false;
-        program->move[k] = (Move){move_to[k], place};
-    }
-    for (size_t k = 0; k < terms; k++) {
-        if (!find_place(program, starts, sum_from[k], &place)) return false;
-        program->term[k] = place;
-    }
-    for (size_t sum = 0; sum < program->sums; sum++) {
-        if (program->sum_start[sum] >= program->sum_start[sum + 1]) return refuse("a sum has no terms");
-        if (!claim_row(program, program->sum_to[sum])) return false;
-    }
-    for (size_t sum = 0; sum < program->sums; sum++)
-        program->divisor[sum] = weigh_sum(program, sum, NULL, NULL, program->whole + sum);
-    program->whole_block = is_whole_block(program);
-    return find_runs(program) && find_gaps(program);
 }
