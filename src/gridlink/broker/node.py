@@ -58,6 +58,9 @@ class Node:
             pass
         elif isinstance(message, m.Pong):
             self._watch.heard(message.life)
+        elif isinstance(message, m.Glance):
+            ticket, counts = message.ticket, self.view.restarts()
+            peer.send(m.Restarted(ticket, counts) if self.view.placements else m.Okay(ticket))
         elif isinstance(message, m.Request):
             self._uplink.relay(peer, message)
         elif isinstance(message, m.Locate):

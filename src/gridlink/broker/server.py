@@ -41,6 +41,7 @@ def serve(
     port: int = 0,
     advertise: str = "",
     store: Store | None = None,
+    share: str = "",
 ) -> None:
     """Be a broker until the run stops or SIGTERM comes. A broker with a store is a seed."""
     _tune_process()
@@ -58,6 +59,7 @@ def serve(
         pid=os.getpid(),
         data_dir=str(folder.data_dir(name)),
         seed=store is not None,
+        share=share,
     )
     loop = uvloop.new_event_loop()
     with listener, sockets.listen(local_address(card.life)) as local:

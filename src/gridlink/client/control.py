@@ -19,7 +19,7 @@ from gridlink.plan.schedule import Intake
 from gridlink.plan.summary import summarize, worst_storage
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.folder import RunFolder, write_whole
+from gridlink.wire.folder import Card, RunFolder, write_whole
 from gridlink.wire.plan_report import PlanReport
 from gridlink.wire.status import Status
 
@@ -46,6 +46,27 @@ def detach(folder: RunFolder, component: str, timeout: float = 10) -> None:
 def drain(folder: RunFolder, broker: str, timeout: float = 600) -> None:
     """Returns when the broker holds nothing any more. It then exits."""
     _ask(folder, m.Drain(1, broker), timeout)
+
+
+def standby(folder: RunFolder, spare: int, timeout: float) -> m.Vacancy | None:
+    """The lost machine that this spare is to replace, if there is one."""
+    reply = _ask(folder, m.Standby(1, spare), timeout)
+    return reply if isinstance(reply, m.Vacancy) else None
+
+
+def restart(folder: RunFolder, card: Card, component: str, seen: int, timeout: float) -> int:
+    """Have the other machines restart their ranks of it too. Gives its count of restarts."""
+    request = m.Restart(1, component, seen, card.name, card.machine)
+    counts: dict[str, int] = _ask(folder, request, timeout).counts
+    return counts[component]
+
+
+def restarts(folder: RunFolder, card: Card, timeout: float = 1) -> dict[str, int]:
+    """How often each component has restarted, as far as this broker can tell just now."""
+    with _caller(folder) as caller:
+        caller.send(card.address, m.Glance(1))
+        caller.wait(timeout)
+    return caller.reply.counts if isinstance(caller.reply, m.Restarted) else {}
 
 
 def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:

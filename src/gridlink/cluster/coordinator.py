@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 
 _COLD_TICKS = 20
 """How long a coordinator that knows only new lives waits for an old one to speak up."""
+_VACANT = 0.1
+"""The share of `timeouts.lost` for which a broker must be gone before a spare replaces it."""
 
 
 class Coordinator:
@@ -137,6 +139,12 @@ class Coordinator:
             reply = roster.admit(request)
         elif isinstance(request, m.Detach):
             reply = roster.detach(request)
+        elif isinstance(request, m.Restart):
+            reply = roster.restart(request)
+        elif isinstance(request, m.Standby):
+            patience, ticket = self.view.spec.lost * _VACANT, request.ticket
+            card = self._brokers.vacancy(request.spare, run.generation, patience)
+            reply = m.Vacancy(ticket, card.name, card.share) if card else m.Okay(ticket)
         elif isinstance(request, m.Drain):
             if (why_not := self._start_drain(request.broker)) is None:
                 return self._deferred.append((broker, request))

@@ -34,6 +34,8 @@ class BrokerRecord(Struct):
     draining: bool = False
     past: list[int] = []
     """Its last few lives."""
+    heir: int = 0
+    """The spare that has been told to take its place."""
 
 
 @dataclass(eq=False)
@@ -60,6 +62,7 @@ class Membership:
         self.ticks = 0
         self.changed = True
         self._missed: set[int] = set()
+        self._vacant_since: dict[str, int] = {}
         self._quarrels: dict[frozenset[int], tuple[int, int]] = {}
         """The first and last tick at which one of two live brokers suspected the other."""
 
@@ -111,6 +114,22 @@ class Membership:
     def drain(self, name: str) -> None:
         self.known[name].draining = self.changed = True
         self._records.write(f"broker/{name}", self.known[name])
+
+    def vacancy(self, spare: int, generation: int, patience: float) -> Card | None:
+        """A machine of this job that ran ranks and has been gone for a while. One spare gets it."""
+        self._vacant_since = {
+            name: self._vacant_since.get(name, self.ticks)
+            for name, record in self.known.items()
+            if record.card.share and record.generation == generation
+            if not record.draining and not self.named(name)
+        }
+        for name, since in self._vacant_since.items():
+            record = self.known[name]
+            if record.heir in (0, spare) and (self.ticks - since) * TICK >= patience:
+                record.heir = spare
+                self._records.write(f"broker/{name}", record)
+                return record.card
+        return None
 
     def tick(self) -> None:
         self.ticks += 1

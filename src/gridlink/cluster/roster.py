@@ -111,6 +111,19 @@ class Roster:
         self._change(detach.component, detached=True)
         return m.Okay(detach.ticket)
 
+    def restart(self, restart: m.Restart) -> m.Reply:
+        """Crashes on several machines at once make one restart."""
+        view, component = self._view, restart.component
+        known = self._brokers.known.get(restart.broker)
+        if known and known.card.machine != restart.machine:
+            return refusal(restart, f"{known.card.machine} has taken over this machine's ranks.")
+        if component not in view.specs:
+            return refusal(restart, f"The run has no component {component}.")
+        count = view.components[component].restarts
+        if view.specs[component].checkpoint_every and restart.seen >= count:
+            self._change(component, restarts=count + 1)
+        return m.Restarted(restart.ticket, view.restarts())
+
     def sketch(self, sketch: m.Sketch) -> None:
         view, component = self._view, sketch.component
         record = view.components[component]

@@ -60,6 +60,9 @@ class View:
         placement = self.placements.get(shard)
         return placement if placement and placement.active and not placement.lost else None
 
+    def restarts(self) -> dict[str, int]:
+        return {name: record.restarts for name, record in self.components.items()}
+
     def sealed(self, coupling: Coupling) -> bool:
         return all(
             self.components[name].registration == "sealed"

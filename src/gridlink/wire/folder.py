@@ -37,6 +37,8 @@ class Card(Struct, frozen=True, kw_only=True):
     data_dir: str = ""
     seed: bool = False
     """Whether it may be the coordinator."""
+    share: str = ""
+    """The part of the ranks that its machine runs, if `gridlink broker` started them."""
 
 
 def local_address(life: int) -> str:

@@ -424,6 +424,34 @@ class Drain(Request):
     broker: str
 
 
+class Standby(Request):
+    """A spare machine asks whether it is needed. `Okay` means that it is not."""
+
+    spare: int
+
+
+class Vacancy(Reply):
+    broker: str
+    share: str
+
+
+class Restart(Request):
+    """A machine restarts its ranks of a component, and knows of `seen` earlier restarts."""
+
+    component: str
+    seen: int
+    broker: str
+    machine: str
+
+
+class Glance(Request):
+    """The one request that any broker answers itself. `Okay` means that it cannot yet."""
+
+
+class Restarted(Reply):
+    counts: dict[str, int]
+
+
 class Stop(Request):
     pass
 

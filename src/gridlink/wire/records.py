@@ -98,6 +98,8 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     fault: str = ""
     """What is wrong with a suspect registration."""
     checkpoint: int = 0
+    restarts: int = 0
+    """When it rises, every machine with a share of its ranks starts them again."""
     detached: bool = False
     guest: ComponentSpec | None = None
 
