@@ -66,7 +66,7 @@ def store(archive):
 def test_a_stored_run_resumes_with_its_steps_digests_and_part_filled_mean(story, archive):
     run = story(TEXT, up=False)
     with tarfile.open(archive) as tar:
-        tar.extractall(run.dir, filter="data")
+        tar.extractall(run.dir)
     run.up()
     ocean = [run.link("ocean", r, cells=c) for r, c in enumerate((SOUTH, NORTH))]
     air = run.link("air", grid=GRIDS)

@@ -12,13 +12,11 @@ from typing import Any, Protocol
 
 from gridlink.wire import segment, sockets
 from gridlink.wire.body import Body
-from gridlink.wire.channel import Channel, Received, Refused
+from gridlink.wire.channel import LONG_BODY, Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
 
 log = logging.getLogger(__name__)
 
-_LONG_BODY = 1 << 20
-"""A body this long is read on another thread, so that several arrive at once."""
 _GREETING_SECONDS = 30
 
 
@@ -126,24 +124,16 @@ class Connection:
         except (OSError, ValueError) as error:
             return self._fail(error)
         self._deliver(received)
-        if channel.lacking >= _LONG_BODY and not self.closed:
+        if channel.lacking >= LONG_BODY and not self.closed:
             self._lent = True
             self._loop.remove_reader(self._descriptor)
-            future = self._loop.run_in_executor(self._owner.readers, self._read_body)
+            future = self._loop.run_in_executor(self._owner.readers, channel.await_body)
             future.add_done_callback(self._returned)
 
     def _deliver(self, received: list[Received]) -> None:
         for message, body in received:
             if not self.closed:
                 self._owner.redeliver(self, message, body)
-
-    def _read_body(self) -> list[Received]:
-        """Gives the thread back if the sender pauses."""
-        readable = select.poll()
-        readable.register(self._descriptor, select.POLLIN)
-        while not (received := self._channel.receive()) and readable.poll(50):
-            pass
-        return received
 
     def _returned(self, future: "asyncio.Future[list[Received]]") -> None:
         self._lent = False

@@ -19,7 +19,9 @@ from gridlink.wire.report import Failure, Holdup
 
 _AHEAD = 16
 """The most steps of credit given at once, so that a consumer that attaches is soon heeded."""
-_LEISURE = 0.05
+_GATHER = 0.01
+"""How long cursors are collected before they are acted on, if no put is held."""
+_LEISURE = 0.3
 
 
 class Position(NamedTuple):
@@ -58,7 +60,7 @@ class Flow:
 
     def stir(self) -> None:
         self._stale = True
-        self._alarm.set(0 if self._held else _LEISURE)
+        self._alarm.set(0 if self._held else _GATHER)
 
     def after_put(self, component: str, rank: int, output: str) -> int:
         """The credit that rides on a put's acknowledgement."""

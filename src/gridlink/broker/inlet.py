@@ -21,8 +21,8 @@ from gridlink.wire.body import Body
 from gridlink.wire.report import Failure
 from gridlink.wire.segment import Segment
 
-_AFTER_EXCHANGE = 0.1
-"""How long cursors wait, when no producer can be short of credit for want of them."""
+_LEISURE = 0.25
+"""The longest that cursors wait, when no producer can be short of credit for want of them."""
 
 
 @dataclass
@@ -57,6 +57,9 @@ class Inlet:
         self._position: dict[int, int] = {}
         """The read that each rank is expected to need next."""
         self._reported: dict[int, int] = {}
+        self._front, self._front_since = 0, holding.env.now()
+        self._lull = _LEISURE
+        """From the start of one exchange to well before the next, going by the last step."""
         self._reads: dict[int, Read] = {}
         self._pull_alarm = holding.alarm(self._pull_asked)
         self._report_alarm = holding.alarm(self._report)
@@ -97,7 +100,7 @@ class Inlet:
         self._move(rank, ask.time)
         self._pushing.pop(rank, None)
         self._advanced.pop(rank, None)  # If this get is given up, the next put asks anew.
-        self._report_alarm.set(_AFTER_EXCHANGE)
+        self._report_alarm.set(self._lull)
         if session is None or ask.ticket == session.cancelled:
             return
         if not ask.fetch:
@@ -133,13 +136,19 @@ class Inlet:
     def _passed(self, rank: int, unread: int) -> None:
         spec = self.coupling.input
         self._move(rank, unread)
+        if unread > self._front:
+            now = self._holding.env.now()
+            self._lull = min(_LEISURE, 0.6 * (now - self._front_since))
+            self._front, self._front_since = unread, now
         unreported = (unread - self._reported.get(rank, 0)) // spec.every
-        self._report_alarm.set(0 if 2 * unreported >= spec.max_behind else _AFTER_EXCHANGE)
+        self._report_alarm.set(0 if 2 * unreported >= spec.max_behind else self._lull)
 
     def tick(self) -> None:
         """Notice progress that came with no message for this input."""
-        if self._intake and self.progress.unread() != self._reported:
-            self._report_alarm.set(_AFTER_EXCHANGE)
+        if self._intake and not self._report_alarm.pending:
+            quiet = self._holding.env.now() - self._front_since > _LEISURE
+            if quiet and self.progress.unread() != self._reported:
+                self._report()
 
     def members_changed(self) -> None:
         self.progress.forget_closed()

@@ -19,6 +19,9 @@ from gridlink.wire.body import Body, Buffer
 _REDIAL = 1.0
 _MAX_SKIPPED = 64
 
+Packets = list[tuple[Line, m.Packet | None, Body | None]]
+"""With no message, the line is to be closed."""
+
 
 def callee(component: str, rank: int, life: int) -> str:
     return f"{component}/{rank}/{life}"
@@ -26,7 +29,8 @@ def callee(component: str, rank: int, life: int) -> str:
 
 @dataclass
 class _Outgoing:
-    coupling: Coupling
+    every: int
+    lag: int
     packer: Packer
     skipped: int = 0
 
@@ -39,34 +43,40 @@ class Sender:
     def receive(self, line: Line, message: Any, body: Body | None) -> None:
         for routes in self._routes.values():
             routes.pop(line, None)
-        if not isinstance(message, m.Lane) or body is None:
+        if not isinstance(message, m.Lane) or body is None or message.coupling.input.every <= 0:
             return line.close()
         try:
             packer = Packer(message.coupling, codec.decode(body.data, Table))
         except ValueError:
             return line.close()
-        routes = self._routes.setdefault(message.coupling.input.output, {})
-        routes[line] = _Outgoing(message.coupling, packer)
+        spec = message.coupling.input
+        self._routes.setdefault(spec.output, {})[line] = _Outgoing(spec.every, spec.lag, packer)
 
-    def send(self, output: str, time: int, piece: Buffer | None) -> None:
-        """`piece` is given only if it is the very one that was saved for this step."""
-        routes = self._routes.get(output)
-        if not routes:
-            return
-        pieces = {} if piece is None else {self._rank: piece}
-        for line, route in list(routes.items()):
-            read = route.coupling.read_of(time)
-            if read is None:
+    def pack(self, output: str, time: int, piece: Body) -> Packets:
+        """While the piece is in the processor's cache, and its acknowledgement on the way."""
+        packets, pieces = [], {self._rank: piece.data}
+        for line, route in self._routes.get(output, {}).items():
+            read = time + route.lag
+            if read % route.every:
                 continue
             route.skipped = route.skipped + 1 if line.backlog else 0
             try:
-                body = Body(route.packer.pack(pieces)) if pieces and not route.skipped else None
+                data = None if route.skipped else route.packer.pack(pieces)
             except (ValueError, KeyError):
-                route.skipped = _MAX_SKIPPED
-            if route.skipped < _MAX_SKIPPED:
-                line.send(m.Packet(read), body)
-            else:
+                route.skipped, data = _MAX_SKIPPED, None
+            # A whole piece may be sent from its slot. Should the slot be written again before the
+            # consumer has it all, the digest fails, and the holders deliver.
+            body = None if data is None else piece if data is piece.data else Body(data)
+            packets.append((line, m.Packet(read) if route.skipped < _MAX_SKIPPED else None, body))
+        return packets
+
+    def send(self, packets: Packets, saved: bool) -> None:
+        """`saved` says that they were packed from the very piece that stands for their step."""
+        for line, packet, body in packets:
+            if packet is None:
                 self.receive(line, None, None)
+            else:
+                line.send(packet, body if saved else None)
 
 
 @dataclass
@@ -125,7 +135,7 @@ class Receiver:
             route.packets.pop(time, None)
 
     def _receive(self, line: Line, message: Any, body: Body | None) -> None:
-        if not isinstance(message, m.Packet):
+        if type(message) is not m.Packet:
             return self._hang_up(line)
         route, spec = self._by_line[line], self._coupling.input
         route.next = message.time + spec.every

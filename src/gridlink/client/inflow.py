@@ -45,6 +45,7 @@ class Inflow:
         self._finisher: Finisher | None = None
         self._receiver: Receiver | None = None
         self.waited = 0.0
+        self.has_sources: bool | None = None
         if coupling.first < self._unread <= self._reach < m.ANY:  # The head may not know yet.
             session.post(m.Done("", 0, 0, self._name, self._unread - coupling.input.every))
 
@@ -139,6 +140,7 @@ class Inflow:
         if self._finisher is None:
             part = codec.decode(session.schedules.pop(self._name).data, Part)
             self._finisher = Finisher(self.coupling, part, self._registration)
+            self.has_sources = any(finish.size for finish in part.finishes)
             if part.lanes:
                 self._receiver = receiver = Receiver(session.port, self.coupling, part.lanes)
         if receiver:

@@ -187,6 +187,14 @@ class Link:
             except GridlinkError as error:
                 raise self._placed(error, "next_time", name, None) from None
 
+    def has_sources(self, input: str) -> bool | None:
+        """Whether any producer cell reaches this rank's cells; None before its first get.
+
+        If none does, its gets wait for nobody, and never raise `EndOfStream`.
+        """
+        found: bool | None = self._find(input, self._inputs, "input").has_sources
+        return found
+
     @property
     def timing(self) -> Timing:
         if self._first is None:

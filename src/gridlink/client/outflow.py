@@ -2,11 +2,12 @@
 
 import logging
 from collections.abc import Mapping
+from functools import partial
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from gridlink.client.direct import Sender
+from gridlink.client.direct import Packets, Sender
 from gridlink.client.session import Call, Session
 from gridlink.errors import DataLost, ReplayMismatch, UsageError
 from gridlink.plan.pieces import PieceWriter
@@ -54,8 +55,8 @@ class Outflow:
                 slots.give_back(slot)
             raise
         slot = slot if slots is session.slots else -1
-        self.pending = call = session.put(name, time, slot, Body(piece))
-        call.answered = self._answered
+        self.pending = call = session.put(name, time, slot, body := Body(piece))
+        call.answered = partial(self._answered, self._sender.pack(name, time, body))
         return call
 
     def finish(self) -> None:
@@ -76,13 +77,14 @@ class Outflow:
             who = self._session.component, self._session.rank
             log.warning('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, text)
 
-    def _answered(self, call: Call) -> None:
-        saved, time, body = call.reply, call.message.time, call.body
-        call.body = None
-        if isinstance(saved, m.Saved) and body:
+    def _answered(self, packets: Packets, call: Call) -> None:
+        saved = call.reply
+        call.body = call.answered = None
+        if type(saved) is m.Saved:
+            if packets:
+                self._sender.send(packets, saved.outcome == "same")
             self._held_from = saved.held_from
-            self.unsaved = max(self.unsaved, time + self.period)
-            self._sender.send(self._name, time, body.data if saved.outcome == "same" else None)
+            self.unsaved = max(self.unsaved, call.message.time + self.period)
 
     def _await_credit(self, time: int) -> None:
         session = self._session

@@ -53,7 +53,7 @@ class Env(Protocol):
 
 
 class Alarm:
-    """Runs an action once, at the earliest of the times that it was set for."""
+    """Runs an action once, after the delay that it was first set to or a far shorter one."""
 
     def __init__(self, env: Env, action: Callable[[], None]) -> None:
         self._env = env
@@ -61,8 +61,12 @@ class Alarm:
         self._delay: float | None = None
         self._round = 0
 
+    @property
+    def pending(self) -> bool:
+        return self._delay is not None
+
     def set(self, delay: float = 0.0) -> None:
-        if self._delay is None or delay < self._delay:
+        if self._delay is None or delay < self._delay / 2:
             self._delay = delay
             expected = self._round
             self._env.later(delay, lambda: self._ring(expected))
