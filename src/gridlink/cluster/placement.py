@@ -107,7 +107,9 @@ class Placer:
         if not old.complete:
             return "empty", self._best_first(old, self._fit)[:2]
         if alive := [holder for holder in old.complete if brokers.alive(holder)]:
-            return "memory", self._best_first(old, alive)
+            # A damaged copy does not displace a sound one whose broker has only gone quiet.
+            intact = [h for h in old.complete if h.life not in old.damaged and brokers.connected(h)]
+            return "memory", self._best_first(old, (h for h in alive if h in intact or not intact))
         copies = {
             broker.holder: state.stamp
             for broker in brokers.live()
@@ -132,6 +134,8 @@ class Placer:
             return "disk" if old.synced else "rollback", sources
         if cold and self._usable(old, DiskState((0, 0), {})):
             return "rollback", self._best_first(old, self._fit)[:2]
+        if not back:  # One that is only slow to return may still have its copy.
+            return "disk", []
         names = " and ".join(holder.name for holder in old.complete)
         return "disk", f"both of its holders, {names}, lost their copies"
 
