@@ -98,7 +98,8 @@ class Channel:
         unsent = self.unsent
         try:
             while unsent:
-                batch, flags = [], _QUIETLY
+                batch: list[Any] = []
+                flags = _QUIETLY
                 for item in unsent:
                     if type(item) is _Extent or len(batch) == 512:
                         flags = _MORE
