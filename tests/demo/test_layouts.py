@@ -51,13 +51,6 @@ def test_the_models_fill_the_machines_evenly(scenario, each):
     assert load == dict.fromkeys(range(scenario.machines), each)
 
 
-def test_the_machines_shares_hold_every_rank_once():
-    scenario = HALVARD.scaled(0.13)
-    for component, ranks in scenario.ranks.items():
-        shares = (scenario.share(component, machine) for machine in range(scenario.machines))
-        assert [rank for share in shares for rank in share] == list(range(ranks))
-
-
 def test_a_fraction_of_the_large_run_keeps_the_cells_of_a_rank():
     part = LARGE.scaled(0.06)
     assert part.machines == 60

@@ -13,7 +13,8 @@ from gridlink.apps.demo.ledger import Ledger
 from gridlink.apps.demo.scenario import Scenario
 from gridlink.launch import claims
 from gridlink.wire.folder import RunFolder
-from tests.harness import PATIENCE, REPOSITORY, cli, gridlink_command, wait_until
+from tests.harness import PATIENCE, REPOSITORY, cli, gridlink_command, results, wait_until
+from tests.launch.runs import free_seeds, start_machine
 
 SMALL = ("demo", "--full", "--fraction", 0.008, "--step-seconds", 0.01, "--json")
 
@@ -127,15 +128,11 @@ def test_without_checkpoints_a_killed_model_ends_the_run_and_is_named(tmp_path, 
 def test_machines_run_their_shares_and_a_report_needs_all_their_results(tmp_path, start_run):
     directory = tmp_path / "demo"
     assert cli(*SMALL, "--steps", 3, "--prepare", "--dir", directory).returncode == 0
-    run = start_run((directory / "demo.toml").read_text())
-    shutil.copy(directory / "demo.json", run.dir)
-    shares = [
-        run.start(gridlink_command("demo", "--dir", run.dir, "--machine", n), broker=f"b{n}")
-        for n in range(3)
-    ]
-    for share in shares:
-        share.result()
-    shutil.copytree(run.dir / "results", directory / "results")
+    run, seeds = start_run((directory / "demo.toml").read_text(), up=False), free_seeds()
+    disks = [shutil.copytree(directory, run.path / f"disk{index}") for index in range(4)]
+    results([start_machine(run, seeds, index, f"{index}/4") for index in range(4)])
+    for disk in disks:
+        shutil.copytree(disk / "results", directory / "results", dirs_exist_ok=True)
     passed(cli("demo", "--report", "--json", "--dir", directory))
 
     min((directory / "results").glob("atmosphere-*")).unlink()

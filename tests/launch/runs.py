@@ -1,11 +1,45 @@
-"""Run files for `model.py`."""
+"""Run files for `model.py`, and machines with a folder and a loopback address each."""
 
 import shlex
+import socket
+from contextlib import ExitStack, suppress
 from pathlib import Path
+
+from tests.harness import gridlink_command
 
 MODEL = f"python {shlex.quote(str(Path(__file__).with_name('model.py')))}"
 STEPS = 12
 EVERY_STEP = list(range(STEPS))
+HOSTS = [f"127.0.0.{n}" for n in range(1, 6)]
+
+
+def free_seeds():
+    """Each seed needs its port and the next."""
+    while True:
+        with suppress(OSError), ExitStack() as held:
+            port = held.enter_context(socket.create_server((HOSTS[3], 0))).getsockname()[1]
+            for host in HOSTS[:3]:
+                for number in (port, port + 1):
+                    held.enter_context(socket.create_server((host, number)))
+            return ",".join(f"{host}:{port}" for host in HOSTS[:3])
+
+
+def token_file(run):
+    path = run.path / "secret"
+    if not path.exists():
+        path.touch(0o600)
+        path.write_text("0123456789abcdef" * 2 + "\n")
+    return path
+
+
+def start_machine(run, seeds, index, share, *options):
+    return run.start(
+        gridlink_command(
+            *("broker", run.file, "--dir", run.path / f"disk{index}", "--name", f"m{index}"),
+            *("--seeds", seeds, "--token-file", token_file(run), "--listen", HOSTS[index]),
+            *("--machine", f"m{index}", "--share", share, *options),
+        )
+    )
 
 
 def coupled(checkpoints=False, ranks=2, viewer=False):

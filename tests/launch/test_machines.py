@@ -1,28 +1,15 @@
 """`gridlink broker`, with a folder and a loopback address for each machine, and real etcd."""
 
 import socket
-from contextlib import ExitStack, suppress
 
+import psutil
 import pytest
 
 from gridlink.cluster.etcd_member import find_etcd
 from gridlink.errors import ConfigError
 from gridlink.launch.station import Station, locate, split_address
-from tests.harness import cli, gridlink_command, results, wait_until
-from tests.launch.runs import EVERY_STEP, coupled, reads
-
-HOSTS = [f"127.0.0.{n}" for n in range(1, 5)]
-
-
-def free_seeds():
-    """Each seed needs its port and the next."""
-    while True:
-        with suppress(OSError), ExitStack() as held:
-            port = held.enter_context(socket.create_server((HOSTS[3], 0))).getsockname()[1]
-            for host in HOSTS[:3]:
-                for number in (port, port + 1):
-                    held.enter_context(socket.create_server((host, number)))
-            return ",".join(f"{host}:{port}" for host in HOSTS[:3])
+from tests.harness import cli, results, wait_until
+from tests.launch.runs import EVERY_STEP, coupled, free_seeds, reads, start_machine, token_file
 
 
 def is_listening(url):
@@ -30,31 +17,14 @@ def is_listening(url):
         return probe.connect_ex(split_address(url.removeprefix("http://"))) == 0
 
 
-@pytest.fixture
-def token(tmp_path):
-    path = tmp_path / "token"
-    path.touch(0o600)
-    path.write_text("0123456789abcdef" * 2 + "\n")
-    return path
+def start_machines(run, *options, seeds=None):
+    seeds = seeds or free_seeds()
+    return [start_machine(run, seeds, index, f"{index}/4", *options) for index in range(4)]
 
 
-def start_machines(run, token, *options):
-    seeds = free_seeds()
-    return [
-        run.start(
-            gridlink_command(
-                *("broker", run.file, "--dir", run.path / f"disk{index}", "--name", f"m{index}"),
-                *("--seeds", seeds, "--token-file", token, "--listen", host),
-                *("--machine", f"m{index}", "--share", f"{index}/{len(HOSTS)}", *options),
-            )
-        )
-        for index, host in enumerate(HOSTS)
-    ]
-
-
-def test_one_command_on_each_machine_runs_the_whole_run_and_ends(start_run, token):
+def test_one_command_on_each_machine_runs_the_whole_run_and_ends(start_run):
     run = start_run(coupled(), up=False)
-    outputs = results(start_machines(run, token))
+    outputs = results(start_machines(run))
     for output, rank in zip(
         outputs, ["ocean 0", "ocean 1", "atmosphere 0", "atmosphere 1"], strict=True
     ):
@@ -62,27 +32,72 @@ def test_one_command_on_each_machine_runs_the_whole_run_and_ends(start_run, toke
     assert reads(run, "ocean", 1) == reads(run, "atmosphere", 1) == EVERY_STEP
 
 
-def test_the_users_own_etcd_replaces_the_seeds_members(start_run, token):
+def test_the_users_own_etcd_replaces_the_seeds_members(start_run):
     run = start_run(coupled(), up=False)
     clients, peers, _ = (f"http://{address}" for address in free_seeds().split(","))
     etcd = [find_etcd(), "--listen-client-urls", clients, "--advertise-client-urls", clients]
     run.start([*etcd, "--listen-peer-urls", peers])
     wait_until(lambda: is_listening(clients) and is_listening(peers))
-    results(start_machines(run, token, "--etcd", clients))
+    results(start_machines(run, "--etcd", clients))
     assert reads(run, "atmosphere", 1) == EVERY_STEP
     assert not list(run.path.glob("disk*/data/*/etcd"))
 
 
-def test_a_crash_on_one_machine_ends_the_run_on_all(start_run, token):
+def test_a_crash_on_one_machine_ends_the_run_on_all(start_run):
     run = start_run(coupled(), up=False)
     (run.path / "crash-atmosphere-1-3").touch()
-    machines = start_machines(run, token)
+    machines = start_machines(run)
     assert [machine.wait() for machine in machines] == [1, 1, 1, 1]
     assert "RunFailed: atmosphere rank 1 exited" in machines[3].output
 
 
-def test_a_token_must_be_given_and_private(start_run, token):
+def test_a_crash_on_one_machine_restarts_the_component_on_all(start_run):
+    run = start_run(coupled(checkpoints=True), up=False)
+    (hold := run.path / "hold-ocean-6").touch()
+    (run.path / "hold-atmosphere-6").touch()
+    machines = start_machines(run)
+    wait_until(lambda: len(list(run.path.glob("*.held"))) == 4)
+    (run.path / "crash-ocean-1-7").touch()
+    (run.path / "hold-ocean-9").touch()
+    hold.unlink()
+    (run.path / "hold-atmosphere-6").unlink()
+    wait_until(lambda: "ocean 0 begins at 4" in machines[0].output)
+    (run.path / "hold-ocean-9").unlink()
+    outputs = results(machines)
+    assert [output.count("begins") for output in outputs] == [2, 2, 1, 1]
+    assert reads(run, "atmosphere", 0) == EVERY_STEP
+
+
+def test_a_spare_takes_over_a_lost_machine_and_its_component_restarts(start_run):
+    run, seeds = start_run(coupled(checkpoints=True), up=False), free_seeds()
+    holds = [run.path / f"hold-{name}-6" for name in ("ocean", "atmosphere")]
+    for hold in holds:
+        hold.touch()
+    *machines, doomed = start_machines(run, seeds=seeds)
+    spare = start_machine(run, seeds, 4, "spare")
+    wait_until(lambda: len(list(run.path.glob("*.held"))) == 4)
+    supervisor = psutil.Process(doomed.pid)
+    for process in [supervisor, *supervisor.children(recursive=True)]:
+        process.kill()
+    wait_until(lambda: "atmosphere 0 begins at 4" in machines[2].output)
+    for hold in holds:
+        hold.unlink()
+    outputs = results([*machines, spare])
+    assert [output.count("begins") for output in outputs] == [1, 1, 2, 1]
+    assert "atmosphere 1 begins at 4" in outputs[3]
+    assert reads(run, "ocean", 0) == EVERY_STEP
+    assert reads(run, "atmosphere", 1) == [*range(6), *EVERY_STEP[4:]]
+
+
+def test_a_spare_is_refused_where_a_producer_cannot_restart(start_run):
+    spare = start_machine(start_run(coupled(), up=False), free_seeds(), 4, "spare")
+    assert spare.wait() == 1
+    assert "could not restart ocean" in spare.output
+
+
+def test_a_token_must_be_given_and_private(start_run):
     run = start_run(coupled(), up=False)
+    token = token_file(run)
     broker = ["broker", run.file, "--dir", run.dir, "--seeds", free_seeds()]
     assert "the same --token-file" in cli(*broker).stderr
     token.chmod(0o644)

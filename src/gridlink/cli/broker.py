@@ -42,7 +42,10 @@ def command(
     ] = "",
     share: Annotated[
         str,
-        typer.Option(metavar="I/N", help="Also run the ranks of machine I of N, counting from 0."),
+        typer.Option(
+            metavar="I/N|spare",
+            help="Also run the ranks of machine I of N, counting from 0, or of one that gets lost.",
+        ),
     ] = "",
     restarts: Restarts = 5,
     quiet: Quiet = False,
@@ -53,11 +56,13 @@ def command(
     from gridlink.config.runfile import load
     from gridlink.launch import machines, supervisor
     from gridlink.launch.logs import log_as_broker
+    from gridlink.launch.share import SPARE, Share, parse_share, stand_by
     from gridlink.launch.station import Station
     from gridlink.wire.folder import RunFolder
 
     run, place = load(run_file), RunFolder(folder)
-    part = machines.parse_share(share) if share else None
+    if share not in ("", SPARE):
+        parse_share(share)
     station = Station(
         name=name or socket.gethostname(),
         machine=machine or socket.gethostname(),
@@ -65,11 +70,16 @@ def command(
         port=port,
         advertise=advertise,
         etcd=etcd.replace(",", " ").split(),
+        share=share,
     )
     addresses = seeds.replace(",", " ").split()
     station = machines.settle(run, place, station, addresses, token_file, bool(machine))
-    if part:
-        site = machines.Share(run, place, station, *part)
+    if share == SPARE:
+        if not (heir := stand_by(run, place, station)):
+            return
+        station = heir
+    if share:
+        site = Share(run, place, station, heir=share == SPARE)
         echo = None if quiet else typer.echo
         raise typer.Exit(supervisor.run(site, cwd=run_file.parent, restarts=restarts, echo=echo))
     log_as_broker()

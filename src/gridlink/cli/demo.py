@@ -55,11 +55,8 @@ def command(
     prepare: Annotated[
         bool, typer.Option("--prepare", help="Only write DIR/demo.toml.", rich_help_panel=_SPREAD)
     ] = False,
-    machine: Annotated[
-        int | None, _option("Run this machine's ranks of the demo prepared in DIR.", _SPREAD, min=0)
-    ] = None,
     start_at: Annotated[
-        float | None, _option("With --machine: the Unix time at which all begin.", _SPREAD)
+        float | None, _option("With --prepare: the Unix time at which all begin.", _SPREAD)
     ] = None,
     report: Annotated[
         bool, typer.Option("--report", help="Only sum up DIR/results.", rich_help_panel=_SPREAD)
@@ -72,20 +69,17 @@ def command(
     from msgspec import json, structs
 
     from gridlink.apps.demo import driver, scenario, show
+    from gridlink.apps.demo.ledger import Ledger
     from gridlink.apps.demo.summary import summarize
 
-    parts = prepare + report + (machine is not None)
-    if parts > 1 or (parts and not directory):
-        raise typer.BadParameter("Give one of --prepare, --machine and --report, with --dir.")
-    if start_at is not None and machine is None:
-        raise typer.BadParameter("--start-at goes with --machine.")
+    if (prepare and report) or ((prepare or report) and not directory):
+        raise typer.BadParameter("Give one of --prepare and --report, with --dir.")
+    if start_at is not None and not prepare:
+        raise typer.BadParameter("--start-at goes with --prepare.")
     if full and size == Size.large:
         raise typer.BadParameter("--full means --size halvard. Give one or the other.")
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
 
-    if directory and machine is not None:
-        driver.run_share(directory, machine, start_at)
-        return
     if directory and report:
         summary = summarize(directory, whole_archive=False)
     else:
@@ -102,6 +96,7 @@ def command(
         )
         if directory and prepare:
             driver.prepare(wanted, directory)
+            Ledger(directory).set_start(start_at or 0)
             typer.echo(f"Wrote {directory / driver.RUN_FILE} for {wanted.machines} machines.")
             return
         summary = show.run_with_progress(wanted, directory)

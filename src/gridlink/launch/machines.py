@@ -1,27 +1,18 @@
 """One machine of a run that has a broker on each, and no shared file system."""
 
-import logging
 import re
-import time
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from gridlink.client import control
 from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError, GridlinkError, Timeout
+from gridlink.errors import ConfigError
 from gridlink.launch import claims
-from gridlink.launch.keeper import Keeper
 from gridlink.launch.local import local_manifest
 from gridlink.launch.resume import refuse_memory_only, resumed
-from gridlink.launch.sites import Site
 from gridlink.launch.station import Station, is_loopback, local_station, locate, split_address
-from gridlink.launch.tasks import Task
 from gridlink.wire.folder import Manifest, RunFolder
-
-log = logging.getLogger(__name__)
 
 SHORTEST_TOKEN = 16
 LONGEST_TOKEN = 256
@@ -90,67 +81,3 @@ def _read_token(path: Path) -> str:
     if open_to_others:
         raise ConfigError(f"Other users can read the token. Run: chmod 600 {path}")
     return token.decode()
-
-
-def parse_share(text: str) -> tuple[int, int]:
-    match = re.fullmatch(r"(\d{1,9})/(\d{1,9})", text)
-    if not match or int(match[1]) >= int(match[2]):
-        raise ConfigError(f'--share is I/N, for machine I of N and counting from 0, not "{text}".')
-    return int(match[1]), int(match[2])
-
-
-class Share(Site):
-    """This machine's broker, and one of `count` equal blocks of the run's ranks."""
-
-    def __init__(
-        self, run: RunSpec, folder: RunFolder, station: Station, index: int, count: int
-    ) -> None:
-        super().__init__(run, folder)
-        self._station, self._index, self._count = station, index, count
-        self._next_look = 0.0
-        self._last_activity = time.monotonic()
-
-    def tasks(self) -> list[Task]:
-        everyone = super().tasks()
-        for task in everyone:
-            if task.rank is None:
-                raise ConfigError(
-                    f"The command of {task.component} starts its own ranks, so --share cannot "
-                    "deal them out. Remove it from the run file, and start it yourself."
-                )
-            task.variables = {"GRIDLINK_BROKER": self._station.name}
-        first, last = (i * len(everyone) // self._count for i in (self._index, self._index + 1))
-        return everyone[first:last]
-
-    def start(self) -> None:
-        self._keeper = Keeper(self._station, self.folder)
-
-    def watch(self) -> None:
-        self._keeper.watch()
-
-    def is_over(self) -> bool:
-        """The broker serves other machines until a seed sees that all ranks have finished."""
-        if self._station.seed is not None and time.monotonic() > self._next_look:
-            with suppress(Timeout):
-                if self._all_finished():
-                    control.stop(self.folder)
-            self._next_look = time.monotonic() + 1
-        return not self._keeper.watch()
-
-    def stop(self, failed: bool) -> None:
-        try:
-            if failed and self._keeper.watch():
-                control.stop(self.folder)
-        except GridlinkError as error:
-            log.warning("The other machines may still be running: %s", error)
-        finally:
-            self._keeper.stop()
-
-    def _all_finished(self) -> bool:
-        ranks = control.status(self.folder, timeout=2).ranks
-        states = [rank.state for rank in ranks if rank.component in self.run.components]
-        expected = sum(spec.ranks for spec in self.run.components.values())
-        if len(states) < expected or set(states) - {"closed", "lost"}:
-            self._last_activity = time.monotonic()
-            return False
-        return "lost" not in states or time.monotonic() - self._last_activity > self.run.lost

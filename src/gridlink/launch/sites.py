@@ -33,6 +33,13 @@ class Site(ABC):
     def watch(self) -> None:
         """Restart the brokers that crashed. It is called several times a second."""
 
+    def announce_restart(self, component: str) -> None:  # noqa: B027
+        """Tasks of the component are about to start again, which other sites may need to know."""
+
+    def restarted_elsewhere(self) -> list[str]:
+        """The components whose tasks here must start again, since others have."""
+        return []
+
     def is_out_of_time(self) -> bool:
         return False
 

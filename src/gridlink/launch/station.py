@@ -33,6 +33,7 @@ class Station(Struct, frozen=True, kw_only=True):
     """Whether all seeds are on one host, and so keep their store in SQLite."""
     etcd: Sequence[str] = ()
     """The user's etcd, if any."""
+    share: str = ""
 
     def serve(self, folder: RunFolder, claimed: Callable[[], None] = lambda: None) -> None:
         """Return when the run is stopped, or on SIGTERM."""
@@ -50,6 +51,7 @@ class Station(Struct, frozen=True, kw_only=True):
                 port=self.port,
                 advertise=self.advertise,
                 store=store,
+                share=self.share,
             )
 
     def _store(self, folder: RunFolder) -> Store | None:
@@ -119,7 +121,7 @@ def split_address(address: str) -> tuple[str, int]:
             return url.hostname, url.port
     except ValueError:
         pass
-    raise ConfigError(f'The seed "{address}" is not host:port, as in node0:7700.')
+    raise ConfigError(f'The seed "{address}" is not host:port, as in alpha:7700.')
 
 
 def resolve(host: str) -> set[str]:

@@ -152,6 +152,11 @@ class _Supervisor:
             what = "it" if len(group) == 1 else f"all of {crash.task.component}"
             tries = self._tries[crash.task]
             log.warning("%s. Restarting %s (%d of %d).", crash, what, tries, self._restarts)
+        for component in {task.component for task in restarting}:
+            self._site.announce_restart(component)
+        for component in self._site.restarted_elsewhere():
+            log.warning("Restarting %s, as the other machines do.", component)
+            restarting |= {task: None for task in self._tasks if task.component == component}
         self._end(list(restarting))
         self._start(list(restarting))
 

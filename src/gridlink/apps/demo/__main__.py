@@ -1,4 +1,8 @@
-"""One of the demo's programs: `python -m gridlink.apps.demo DIR COMPONENT [MACHINE]`."""
+"""The demo's programs.
+
+`python -m gridlink.apps.demo DIR COMPONENT` forks all of a component's ranks. With no arguments it
+is the one rank that `gridlink broker --share` or `gridlink run` has named in the environment.
+"""
 
 import os
 import sys
@@ -9,16 +13,18 @@ from gridlink.apps.demo.model import Model
 from gridlink.apps.demo.processes import fork_ranks
 from gridlink.apps.demo.scenario import MODELS, Scenario
 from gridlink.apps.demo.world import World
-from gridlink.cluster.etcd_process import die_with
+from gridlink.client.environment import find_folder, find_rank
 from gridlink.wire.folder import RunFolder
 
 
-def main(directory: Path, component: str, machine: int | None) -> bool:
-    die_with(os.getppid())
-    scenario = Scenario.load(directory)
-    ranks = scenario.share(component, machine)
-    records = Ledger(directory).open(component, ranks)
-    brokers = RunFolder(directory).manifest().local if machine is None else []
+def main(directory: Path, component: str, alone: bool) -> bool:
+    scenario, ledger = Scenario.load(directory), Ledger(directory)
+    ranks = range(scenario.ranks[component])
+    if alone:
+        rank = find_rank(component, len(ranks))
+        ranks = range(rank, rank + 1)
+    ledger.create(scenario, component, ranks)
+    records = ledger.open(component, ranks)
     world = World(scenario)
     if component in MODELS:
         split = world.split(component)
@@ -26,17 +32,29 @@ def main(directory: Path, component: str, machine: int | None) -> bool:
         from gridlink.apps.demo.consumers import run_consumer
 
     def work(rank: int) -> None:
-        if brokers:
-            os.environ["GRIDLINK_BROKER"] = brokers[scenario.machine(component, rank)]
         record = records[rank - ranks.start, ...]
         if component in MODELS:
             Model(world, component, rank, split(rank), record).run(directory)
         else:
             run_consumer(world, component, rank, record, directory)
 
-    return fork_ranks(work, ranks)
+    if alone:
+        work(ranks.start)
+        return True
+
+    from gridlink.cluster.etcd_process import die_with
+
+    die_with(os.getppid())
+    brokers = RunFolder(directory).manifest().local
+
+    def work_at_home(rank: int) -> None:
+        os.environ["GRIDLINK_BROKER"] = brokers[scenario.machine(component, rank)]
+        work(rank)
+
+    return fork_ranks(work_at_home, ranks)
 
 
 if __name__ == "__main__":
-    where, name, *share = sys.argv[1:]
-    sys.exit(0 if main(Path(where), name, int(share[0]) if share else None) else 1)
+    alone = len(sys.argv) == 1
+    where, name = sys.argv[1:] or (find_folder().path, os.environ["GRIDLINK_COMPONENT"])
+    sys.exit(0 if main(Path(where), str(name), alone) else 1)

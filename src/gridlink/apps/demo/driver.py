@@ -1,17 +1,14 @@
-"""Running the demo's programs: all on this host, or one machine's share of them."""
+"""Running the demo's programs on this host."""
 
 import logging
 import os
-import socket
 import subprocess
 import sys
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-import psutil
 
 from gridlink.apps.demo.ledger import Ledger, Records
 from gridlink.apps.demo.scenario import CONSUMERS, MODELS, Scenario
@@ -29,7 +26,6 @@ log = logging.getLogger(__name__)
 RUN_FILE = "demo.toml"
 _RESTARTS = 3
 _POLL_SECONDS = 0.1
-_MEMORY_SECONDS = 2.0
 
 
 def prepare(scenario: Scenario, directory: Path) -> None:
@@ -55,40 +51,20 @@ def run_here(directory: Path, watch: "Callable[[Job], None]") -> None:
         local.down(job.folder)
 
 
-def run_share(directory: Path, machine: int, start_at: float | None) -> None:
-    """Run one machine's ranks of a prepared demo, beside a broker that may still be starting."""
-    job = Job(directory, machine)
-    give_up = time.monotonic() + local.START_TIMEOUT
-    while not job.folder.cards():
-        if time.monotonic() > give_up:
-            raise ConfigError(f"No broker has started in {directory}. Run `gridlink broker` too.")
-        time.sleep(_POLL_SECONDS)
-    if start_at is not None:
-        job.ledger.set_start(start_at)
-    job.run(lambda _: None)
-    if wrong := sum(int(records["wrong"].sum()) for records in job.records.values()):
-        raise GridlinkError(f"This machine's ranks read {wrong:,} wrong values.")
-
-
 class Job:
-    """The programs of all machines, or of one. The brokers are somebody else's."""
+    """The programs of all machines. The brokers are somebody else's."""
 
-    def __init__(self, directory: Path, machine: int | None = None) -> None:
+    def __init__(self, directory: Path) -> None:
         self.scenario = Scenario.load(directory)
-        if machine is not None and machine >= self.scenario.machines:
-            raise ConfigError(f"This demo's machines are 0 to {self.scenario.machines - 1}.")
         self.folder = RunFolder(directory)
         self.ledger = Ledger(directory)
         self.records: dict[str, Records] = {}
         self.programs: dict[str, subprocess.Popen[bytes]] = {}
-        self._machine = machine
         for component in MODELS + CONSUMERS:
-            if ranks := self.scenario.share(component, machine):
-                self.ledger.create(self.scenario, component, ranks)
-                self.records[component] = self.ledger.open(component, ranks)
+            ranks = range(self.scenario.ranks[component])
+            self.ledger.create(self.scenario, component, ranks)
+            self.records[component] = self.ledger.open(component, ranks)
         self._restarts = dict.fromkeys(self.records, 0)
-        self._broker_memory = 0
-        self._measured = 0.0
 
     def run(self, watch: "Callable[[Job], None]") -> None:
         """Call `watch` often until all programs have ended."""
@@ -100,13 +76,11 @@ class Job:
                 self._reap()
                 if self.exchanges and not self.ledger.has_start():
                     self.ledger.set_start(time.time() + 0.5)
-                self._measure_brokers()
                 watch(self)
         finally:
             for program in self.programs.values():
                 program.kill()
                 program.wait()
-            self.ledger.note_broker_memory(self._machine, self._broker_memory)
 
     @property
     def exchanges(self) -> int:
@@ -115,16 +89,8 @@ class Job:
         return min((int(np.count_nonzero(times, axis=1).min()) for times in ended), default=0)
 
     def _start(self, component: str) -> None:
-        command = [
-            sys.executable,
-            "-P",
-            "-m",
-            "gridlink.apps.demo",
-            str(self.folder.path),
-            component,
-        ]
-        if self._machine is not None:
-            command.append(str(self._machine))
+        directory = str(self.folder.path)
+        command = [sys.executable, "-P", "-m", "gridlink.apps.demo", directory, component]
         file = self.folder.log_file(component)
         file.parent.mkdir(exist_ok=True)
         with file.open("ab") as output:
@@ -151,13 +117,3 @@ class Job:
             self._restarts[component] += 1
             log.warning("the %s crashed; starting it again", component)
             self._start(component)
-
-    def _measure_brokers(self) -> None:
-        if time.monotonic() < self._measured + _MEMORY_SECONDS:
-            return
-        self._measured = time.monotonic()
-        for card in self.folder.cards():
-            if card.host == socket.gethostname():
-                with suppress(psutil.NoSuchProcess):
-                    resident = psutil.Process(card.pid).memory_info().rss
-                    self._broker_memory = max(self._broker_memory, resident)

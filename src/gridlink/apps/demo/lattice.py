@@ -27,13 +27,17 @@ class Lattice(NamedTuple):
         """Made-up continents that cover three tenths of the cells."""
         lon, _ = self.centres(np.arange(self.columns))
         _, lat = self.centres(np.arange(self.rows)[:, None] * self.columns)
-        height = np.cos(lat) * (
-            np.sin(3 * lon + 1) * np.cos(2 * lat - 0.5)
-            + 0.5 * np.sin(5 * lon) * np.sin(4 * lat + 1)
-            + 0.2 * np.cos(11 * lon) * np.cos(9 * lat)
-            + 0.08 * np.sin(29 * lon) * np.sin(23 * lat)
-        )
-        sea: Flags = (height < 0.29) & (lat > -1.25 + 0.08 * np.sin(2 * lon))
+        across = [np.sin(3 * lon + 1), np.sin(5 * lon), np.cos(11 * lon), np.sin(29 * lon)]
+        along = [
+            np.cos(2 * lat - 0.5),
+            0.5 * np.sin(4 * lat + 1),
+            0.2 * np.cos(9 * lat),
+            0.08 * np.sin(23 * lat),
+        ]
+        waves, coast = np.cos(lat) * np.hstack(along), -1.25 + 0.08 * np.sin(2 * lon)
+        sea, ripples = np.empty(self, bool), np.stack(across)
+        for row in range(self.rows):  # Every rank of a large run does this, in little memory.
+            sea[row] = (np.einsum("w,wc->c", waves[row], ripples) < 0.29) & (lat[row] > coast)
         return sea
 
 

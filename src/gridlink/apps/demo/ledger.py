@@ -20,9 +20,13 @@ def _record(steps: int) -> np.dtype[Any]:
         [
             ("rank", "i8"),
             ("joined", "f8"),  # the wall clock at its first join
-            ("started", "f8"),  # and when it began to compute
+            ("launched", "f8"),  # when the process of its latest life started
+            ("rejoined", "f8"),  # called join
+            ("resumed", "f8"),  # and had its first frames
+            ("started", "f8"),  # when it first began to compute
             ("private_before", "i8"),  # bytes of private memory before join
             ("private", "i8"),  # and after its last step
+            ("broker", "i8"),  # the most bytes that its machine's broker has had resident
             ("wrong", "i8"),  # values, in all its lives
             ("overruns", "i8"),  # steps whose filling and checking outlasted the compute time
             ("ended", "f8", each_step),  # the wall clock when the step's last get returned
@@ -67,14 +71,9 @@ class Ledger:
     def _file(self, component: str, ranks: range) -> Path:
         return self.path / f"{component}-{ranks.start:05}.npy"
 
-    def note_broker_memory(self, machine: int | None, resident: int) -> None:
-        write_whole(self.path / f"broker-memory-{machine or 0:05}", str(resident).encode())
-
-    def broker_memory(self) -> int:
-        return max((int(f.read_text()) for f in self.path.glob("broker-memory-*")), default=0)
-
     def set_start(self, when: float) -> None:
         """Fix the wall-clock time at which all models begin to compute."""
+        self.path.mkdir(exist_ok=True)
         write_whole(self._start_file, repr(when).encode())
 
     def has_start(self) -> bool:

@@ -5,7 +5,10 @@ Checking the last reads and filling the next fields happen in the middle of that
 neither delay the rank nor take cores from other ranks' exchanges.
 """
 
+import os
+import re
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +48,7 @@ class Model:
         self._fields.fill(0, self._invalid)
         if not record["joined"]:
             record["private_before"], record["joined"] = _private_bytes(), time.time()
+        record["launched"], record["rejoined"] = _launched(), time.time()
         with join(
             self._name, rank=self._rank, grid=self._grid, cells=self._cells, run=directory
         ) as link:
@@ -52,11 +56,13 @@ class Model:
             fields = self._fields.fill(first, self._invalid)
             for step in range(first, last + 1):
                 frames = self._exchange(link, step, fields)
+                if step == first:
+                    record["resumed"] = time.time()
                 if not record["started"]:
                     Ledger(directory).await_start()
                     record["started"] = time.time()
                 fields = self._compute(step, frames)
-            record["private"] = _private_bytes()
+            record["private"], record["broker"] = _private_bytes(), _broker_peak(link)
 
     def _exchange(self, link: Link, step: int, fields: dict[str, NDArray[Any]]) -> dict[str, Frame]:
         t, between_checkpoints = step * STEP, self._scenario.checkpoint_steps
@@ -91,6 +97,21 @@ class Model:
         shared = self._area * frame.fraction(name)
         self._record["sent"][step] = np.sum(self._fields.state * shared)
         self._record["received"][step] = np.sum(frame[name].filled(0) * shared) / scale
+
+
+def _launched() -> float:
+    """psutil's `create_time` is only right to a second."""
+    ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+    age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
+    return time.time() - age
+
+
+def _broker_peak(link: Link) -> int:
+    if card := link.folder.card(os.environ.get("GRIDLINK_BROKER", "")):
+        with suppress(OSError):
+            if peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{card.pid}/status").read_text()):
+                return int(peak[1]) << 10
+    return 0
 
 
 def _private_bytes() -> int:

@@ -56,14 +56,6 @@ class Scenario(Struct, frozen=True, kw_only=True):
         before = sum(self.ranks[name] for name in MODELS[: MODELS.index(component)])
         return (before + rank) * self.machines // sum(self.ranks[name] for name in MODELS)
 
-    def share(self, component: str, machine: int | None) -> range:
-        """The component's ranks on one machine, or on all."""
-        ranks = range(self.ranks[component])
-        if machine is None:
-            return ranks
-        here = [rank for rank in ranks if self.machine(component, rank) == machine]
-        return range(here[0], here[-1] + 1) if here else range(0)
-
     def compute_seconds(self, rank: int) -> float:
         """Even ranks compute for the whole step, and odd ones finish early by various amounts."""
         return self.step_seconds * (1 - self.imbalance * scatter(rank) * (rank % 2))

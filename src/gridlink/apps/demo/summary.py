@@ -108,7 +108,7 @@ def summarize(directory: Path, whole_archive: bool = True) -> Summary:
         setup_seconds=float(models["ended"][:, 0].max() - models["joined"].min()),
         rank_private_mb=int(models["private"].max()) / 1e6,
         rank_growth_mb=int((models["private"] - models["private_before"]).max()) / 1e6,
-        broker_resident_mb=ledger.broker_memory() / 1e6,
+        broker_resident_mb=int(models["broker"].max()) / 1e6,
     )
 
 

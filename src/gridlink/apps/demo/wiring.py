@@ -9,6 +9,7 @@ from gridlink.apps.demo.synthetic import CLOCK
 OUTPUT = "surface"
 START = "2030-01-01"
 CALENDAR = "noleap"
+_COMMAND = "exec python -P -m gridlink.apps.demo"
 
 FIELDS: dict[str, dict[str, tuple[str, float]]] = {
     "ocean": {
@@ -102,7 +103,12 @@ def run_file(scenario: Scenario) -> str:
     lines = ["[run]", 'name = "halvard"', f'start = "{START}"', f'calendar = "{CALENDAR}"']
     for component, feeds in FEEDS.items():
         table = f"components.{component}"
-        lines += ["", f"[{table}]", f"ranks = {scenario.ranks[component]}"]
+        lines += [
+            "",
+            f"[{table}]",
+            f"ranks = {scenario.ranks[component]}",
+            f'command = "{_COMMAND}"',
+        ]
         if component in FIELDS:
             if scenario.checkpoint_steps:
                 lines += [f"checkpoint_every = {scenario.checkpoint_steps * STEP}"]

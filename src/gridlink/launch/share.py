@@ -1,0 +1,165 @@
+"""One machine's share of a run: its broker and its ranks, which a spare can take over."""
+
+import logging
+import re
+import secrets
+import time
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from gridlink.client import control
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
+from gridlink.launch.keeper import Keeper
+from gridlink.launch.local import START_TIMEOUT
+from gridlink.launch.sites import Site
+from gridlink.launch.station import Station
+from gridlink.launch.tasks import Task
+from gridlink.wire.folder import Card, RunFolder
+
+log = logging.getLogger(__name__)
+
+SPARE = "spare"
+_LOOK_SECONDS = 1.0
+
+
+def parse_share(text: str) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d{1,9})/(\d{1,9})", text)
+    if not match or int(match[1]) >= int(match[2]):
+        raise ConfigError(
+            f'--share is I/N, for machine I of N and counting from 0, or "{SPARE}", not "{text}".'
+        )
+    return int(match[1]), int(match[2])
+
+
+def stand_by(run: RunSpec, folder: RunFolder, station: Station) -> Station | None:
+    """Wait until a machine is lost, and give the station that replaces it, or the run ends."""
+    if station.seed is not None or not folder.manifest().seeds:
+        raise ConfigError("A spare needs --seeds, and cannot be one of them.")
+    for name, spec in run.components.items():
+        if spec.command and spec.outputs and not spec.checkpoint_every:
+            raise ConfigError(f"A spare could not restart {name}: it has no checkpoint_every.")
+    me = 1 + secrets.randbits(62)
+    try:
+        vacancy = control.standby(folder, me, START_TIMEOUT + run.lost)
+        with suppress(Timeout):
+            while not vacancy:
+                time.sleep(_LOOK_SECONDS / 2)
+                vacancy = control.standby(folder, me, run.lost)
+    except RunStopped:
+        return None
+    if not vacancy:
+        return None
+    log.warning("Taking over share %s from %s, which is lost.", vacancy.share, vacancy.broker)
+    return replace(station, name=vacancy.broker, share=vacancy.share)
+
+
+class Share(Site):
+    def __init__(self, run: RunSpec, folder: RunFolder, station: Station, heir: bool) -> None:
+        """An heir has taken the share over from a lost machine."""
+        super().__init__(run, folder)
+        self._station, self._heir = station, heir
+        self._index, self._count = parse_share(station.share)
+        self._restarts: dict[str, int] = {}
+        self._checkpointing = {
+            task.component
+            for task in self.tasks()
+            if run.components[task.component].checkpoint_every
+        }
+        self._next_look = self._next_glance = 0.0
+        self._last_activity = time.monotonic()
+
+    def tasks(self) -> list[Task]:
+        """Producers fill the machines in blocks. Each pure consumer is spread over all of them."""
+        blocks: dict[str, list[Task]] = {}
+        for task in super().tasks():
+            if task.rank is None:
+                raise ConfigError(
+                    f"The command of {task.component} starts its own ranks, so --share cannot "
+                    "deal them out. Remove it from the run file, and start it yourself."
+                )
+            task.variables = {"GRIDLINK_BROKER": self._station.name}
+            produces = self.run.components[task.component].outputs
+            blocks.setdefault("" if produces else task.component, []).append(task)
+        index, count = self._index, self._count
+        return [
+            task
+            for block in blocks.values()
+            for task in block[index * len(block) // count : (index + 1) * len(block) // count]
+        ]
+
+    def start(self) -> None:
+        self._keeper = Keeper(self._station, self.folder)
+        if self._heir:
+            try:
+                self._recall_others()
+            except BaseException:
+                self._keeper.stop()
+                raise
+
+    def watch(self) -> None:
+        self._keeper.watch()
+
+    def announce_restart(self, component: str) -> None:
+        seen = self._restarts.get(component, 0)
+        count = control.restart(self.folder, self._card, component, seen, self.run.lost)
+        self._restarts[component] = count
+
+    def restarted_elsewhere(self) -> list[str]:
+        """This machine's own broker knows, so that a thousand machines do not ask one."""
+        if not self._checkpointing or time.monotonic() < self._next_glance:
+            return []
+        if counts := control.restarts(self.folder, self._card):
+            self._next_glance = time.monotonic() + _LOOK_SECONDS
+        risen = {
+            name: count
+            for name, count in counts.items()
+            if name in self._checkpointing and count > self._restarts.setdefault(name, count)
+        }
+        self._restarts |= risen
+        return list(risen)
+
+    def is_over(self) -> bool:
+        """The broker serves other machines until a seed sees that all ranks have finished."""
+        if self._station.seed is not None and time.monotonic() > self._next_look:
+            with suppress(Timeout):
+                if self._all_finished():
+                    control.stop(self.folder)
+            self._next_look = time.monotonic() + _LOOK_SECONDS
+        return not self._keeper.watch()
+
+    def stop(self, failed: bool) -> None:
+        try:
+            if failed and self._keeper.watch():
+                control.stop(self.folder)
+        except GridlinkError as error:
+            log.warning("The other machines may still be running: %s", error)
+        finally:
+            self._keeper.stop()
+
+    @property
+    def _card(self) -> Card:
+        card = self.folder.card(self._station.name)
+        assert card is not None
+        return card
+
+    def _recall_others(self) -> None:
+        """Once the run knows this broker, have the lost ranks' components restart everywhere."""
+        give_up = time.monotonic() + self.run.lost
+        while not (counts := control.restarts(self.folder, self._card)):
+            if time.monotonic() > give_up:
+                raise Timeout("This spare's broker has not reached the coordinator.")
+            time.sleep(0.05)
+        self._restarts = counts
+        for component in sorted(self._checkpointing):
+            self.announce_restart(component)
+
+    def _all_finished(self) -> bool:
+        ranks = control.status(self.folder, timeout=2).ranks
+        states = [rank.state for rank in ranks if rank.component in self.run.components]
+        expected = sum(spec.ranks for spec in self.run.components.values())
+        if len(states) < expected or set(states) - {"closed", "lost"}:
+            self._last_activity = time.monotonic()
+            return False
+        return "lost" not in states or time.monotonic() - self._last_activity > self.run.lost
