@@ -1,0 +1,194 @@
+"""What the machines' network allows, over bare sockets. Run it on every machine at once.
+
+`copy`: each machine sends its bytes to the one half-way round the ring, as a second copy travels.
+`one-hop`: each ocean machine trades a message with each atmosphere machine: a dense schedule.
+`two-hop`: the same bytes go along the rows of a grid of machines, and then down its columns.
+
+Turns begin at common times, so the clocks must agree. Each machine prints its seconds for each
+turn, and a turn lasts as long as its slowest machine.
+"""
+
+import argparse
+import json
+import math
+import resource
+import select
+import socket
+import time
+from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+_PATIENCE = 60.0
+
+
+class Mesh:
+    def __init__(
+        self, me: int, others: Collection[int], host: Callable[[int], str], port: int
+    ) -> None:
+        """Of each pair of machines, the one with the lower number dials."""
+        self._links: dict[int, socket.socket] = {}
+        listener = socket.create_server((host(me), port), backlog=4096)
+        listener.settimeout(_PATIENCE)
+
+        def dial(other: int) -> None:
+            give_up = time.monotonic() + _PATIENCE
+            while other not in self._links and time.monotonic() < give_up:
+                try:
+                    link = socket.create_connection((host(other), port), _PATIENCE)
+                except OSError:
+                    time.sleep(0.2)
+                else:
+                    link.sendall(me.to_bytes(4))
+                    self._links[other] = link
+
+        with listener, ThreadPoolExecutor(32) as threads:
+            threads.map(dial, [other for other in others if other > me])
+            for _ in range(sum(other < me for other in others)):
+                link, _ = listener.accept()
+                self._links[int.from_bytes(link.recv(4, socket.MSG_WAITALL))] = link
+        for link in self._links.values():
+            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            link.setblocking(False)
+
+    def trade(self, going: Mapping[int, bytes], coming: Mapping[int, int]) -> dict[int, bytearray]:
+        inbox = {other: bytearray(size) for other, size in coming.items()}
+        unsent = {self._links[n].fileno(): memoryview(data) for n, data in going.items() if data}
+        unread = {self._links[n].fileno(): memoryview(data) for n, data in inbox.items() if data}
+        links = {link.fileno(): link for link in self._links.values()}
+
+        def move(views: dict[int, memoryview], at: int, how: Callable[[memoryview], int]) -> None:
+            with suppress(BlockingIOError):
+                if not (count := how(views[at])):
+                    raise EOFError
+                views[at] = views[at][count:]
+                if not views[at]:
+                    del views[at]
+
+        for at in list(unsent):
+            move(unsent, at, links[at].send)
+        with select.epoll() as poll:
+            for at in unsent.keys() | unread.keys():
+                poll.register(
+                    at, select.EPOLLIN | select.EPOLLOUT * (at in unsent) | select.EPOLLET
+                )
+            while unsent or unread:
+                if not (events := poll.poll(_PATIENCE)):
+                    raise TimeoutError
+                for at, _ in events:
+                    if at in unsent:
+                        move(unsent, at, links[at].send)
+                    if at in unread:
+                        move(unread, at, links[at].recv_into)
+        return inbox
+
+
+class Shapes:
+    def __init__(self, me: int, machines: int, size: int) -> None:
+        """`size` is what an ocean machine sends in a step."""
+        self._me, self._machines, self._size = me, machines, size
+        self._oceans, self._coupled = round(0.4 * machines), round(0.936 * machines)
+        self._pair = size // (self._coupled - self._oceans)
+        self._rows = max(n for n in range(1, math.isqrt(machines) + 1) if machines % n == 0)
+        self._opposite = (me + machines // 2) % machines, (me - machines // 2) % machines
+
+    def peers(self, shape: str) -> set[int]:
+        me = self._me
+        if shape == "two-hop":
+            return {*self._row(me), *self._column(me)} - {me}
+        return set(self._opposite if shape == "copy" else self._partners(me))
+
+    def prepare(self, shape: str, turn: int) -> Callable[[Mesh], bool]:
+        """A function that makes the turn, and says whether the right bytes came."""
+        me, pair, partners = self._me, self._pair, self._partners(self._me)
+        if shape == "copy":
+            to, source = self._opposite
+            piece = bytes([turn % 256]) * self._size
+            return lambda mesh: mesh.trade({to: piece}, {source: self._size})[source] == piece
+
+        def message(source: int, target: int) -> bytes:
+            return bytes([(source + 3 * target + turn) % 256]) * pair
+
+        rotated = sorted(partners, key=lambda other: (other - me) % self._machines)
+        going = {other: message(me, other) for other in rotated}
+        due = {other: message(other, me) for other in partners}
+        if shape == "one-hop":
+            return lambda mesh: mesh.trade(going, dict.fromkeys(partners, pair)) == due
+
+        def among(some: range, machine: int) -> list[int]:
+            return [other for other in some if other in self._partners(machine)]
+
+        row, column = self._row(me), self._column(me)
+        first = {n: among(self._column(n), me) for n in row}
+        relayed = {n: among(column, n) for n in row}
+        second = {n: among(row, n) for n in column}
+        arriving = {n: among(self._row(n), me) for n in column}
+
+        def hop(
+            mesh: Mesh, out: dict[int, bytes], labels: dict[int, list[int]]
+        ) -> dict[tuple[int, int], memoryview]:
+            own = out.pop(me)
+            got = mesh.trade(out, {n: len(labels[n]) * pair for n in out})
+            return {
+                (n, label): memoryview(own if n == me else got[n])[at * pair : (at + 1) * pair]
+                for n in labels
+                for at, label in enumerate(labels[n])
+            }
+
+        def two_hops(mesh: Mesh) -> bool:
+            held = hop(mesh, {n: b"".join(going[t] for t in first[n]) for n in row}, relayed)
+            last = hop(mesh, {n: b"".join(held[s, n] for s in second[n]) for n in column}, arriving)
+            return {source: bytes(data) for (_, source), data in last.items()} == due
+
+        return two_hops
+
+    def _partners(self, machine: int) -> range:
+        if machine < self._oceans:
+            return range(self._oceans, self._coupled)
+        return range(self._oceans if machine < self._coupled else 0)
+
+    def _row(self, machine: int) -> range:
+        return range(machine % self._rows, self._machines, self._rows)
+
+    def _column(self, machine: int) -> range:
+        first = machine - machine % self._rows
+        return range(first, first + self._rows)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.scale_network", description=__doc__)
+    add = parser.add_argument
+    add("shape", choices=["copy", "one-hop", "two-hop"])
+    add("--hosts", required=True, help="machine K's host, with {} for K")
+    add("--first", type=int, default=0, help="the number in the first machine's host")
+    add("--machine", type=int, required=True, help="K, counting from 0")
+    add("--machines", type=int, required=True)
+    add("--start-at", type=float, required=True, help="the Unix time of the first turn")
+    add("--bytes", type=int, default=3_900_000, help="default: an ocean machine's step in Large")
+    add("--turns", type=int, default=12)
+    add("--seconds", type=float, default=1.0, help="from one turn to the next")
+    add("--port", type=int, default=7800)
+    options = parser.parse_args()
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+    shapes = Shapes(options.machine, options.machines, options.bytes)
+    mesh = Mesh(
+        options.machine,
+        shapes.peers(options.shape),
+        lambda machine: options.hosts.format(options.first + machine),
+        options.port,
+    )
+    seconds = []
+    for turn in range(options.turns):
+        make = shapes.prepare(options.shape, turn)
+        time.sleep(max(0, options.start_at + turn * options.seconds - time.time()))
+        began = time.monotonic()
+        if not make(mesh):
+            raise SystemExit(f"FAILED: wrong bytes in turn {turn}")
+        seconds.append(round(time.monotonic() - began, 5))
+    print(json.dumps(seconds))
+
+
+if __name__ == "__main__":
+    main()
