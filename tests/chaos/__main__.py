@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 import gridlink
-from tests.chaos import checker, network, record, workload
+from tests.chaos import checker, disks, network, record, workload
 from tests.chaos.cluster import Breakdown, Cluster
 from tests.chaos.nemesis import KINDS, Nemesis
 from tests.chaos.summary import report
@@ -66,14 +66,16 @@ def main():
     os.environ["PATH"] += os.pathsep + os.pathsep.join(["/usr/sbin", "/sbin"])
     load = choose_workload(options)
     namespaces = not options.loopback and network.leave_host_network()
+    own_disks = namespaces and disks.leave_host_mounts()
     path = (options.dir or Path(tempfile.mkdtemp(prefix="gridlink-chaos-"))).absolute()
     print(
         f"Seed {load.seed}: {len(load.ranks)} ranks on {load.machines} machines",
         "in network namespaces, with etcd" if namespaces else "simulated on loopback",
+        "and disks that lose unsynced writes" if own_disks else "and disks that keep all writes",
         f"(memory {load.memory}, durability {load.durability}), in {path}",
         flush=True,
     )
-    with closing(Cluster(load, path, namespaces)) as cluster:
+    with closing(Cluster(load, path, namespaces, own_disks)) as cluster:
         found = strike(cluster, options)
     history = checker.History.load(cluster.records)
     status = report(history, found | checker.breaches(history))

@@ -23,6 +23,7 @@ from gridlink.config.runfile import load
 from gridlink.launch.local import ONE_THREAD, broker_names, is_alive, local_manifest
 from gridlink.wire.folder import RunFolder, write_whole
 from tests.chaos import record
+from tests.chaos.disks import Disk
 from tests.chaos.network import Network, address
 
 PATIENCE = 120
@@ -36,7 +37,7 @@ class Breakdown(Exception):
 
 
 class Cluster:
-    def __init__(self, workload, path: Path, namespaces):
+    def __init__(self, workload, path: Path, namespaces, own_disks):
         self.workload, self.path, self.records = workload, path, path / "records"
         self.machines = range(workload.machines)
         self.names = broker_names(workload.machines)
@@ -50,6 +51,7 @@ class Cluster:
         (path / "logs").mkdir()
         self.network = Network(self.names) if namespaces else None
         self.folders = [RunFolder(path / (n if namespaces else "run")) for n in self.names]
+        self.disks = {m: Disk(self.folders[m].path) for m in self.machines if own_disks}
         if namespaces:
             write_whole(path / "token", secrets.token_hex(32).encode())
         else:
@@ -58,6 +60,8 @@ class Cluster:
 
     def close(self):
         self.kill(*self.machines)
+        for disk in self.disks.values():
+            disk.unmount()
         if self.network:
             self.network.close()
 
@@ -109,14 +113,20 @@ class Cluster:
         return found
 
     def kill(self, *machines, ranks=True):
-        """All stop before any dies, so that none of them sees another's end."""
+        """With the ranks, it is a loss of power. All stop first, so none sees another's end."""
         doomed = self.processes(*machines, ranks=ranks)
         send(doomed, signal.SIGSTOP)
+        disks = [self.disks[machine] for machine in machines if ranks and self.disks]
+        for disk in disks:
+            disk.lose_power()
         send(doomed, signal.SIGKILL)
         for machine in machines:
             self.brokers.pop(machine, None)
         while any(map(is_alive, doomed)):
             time.sleep(0.005)
+        for disk in disks:
+            self.wait("a disk to be free", disk.unmount)
+            disk.mount()
 
     def copy_disk(self, machine):
         """As a snapshot does. `restore_disk` goes back to it."""

@@ -196,6 +196,8 @@ class Faults:
                     for _ in range(4):
                         content[random.randrange(len(content))] ^= 0x10
                     path.write_bytes(content)
+        if disk != "good" and cluster.disks:
+            cluster.disks[machine].sync()
 
     def _await_exit(self, broker):
         self._cluster.wait("a broker to exit", lambda: broker.poll() is not None)
