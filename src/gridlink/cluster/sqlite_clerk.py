@@ -2,6 +2,9 @@
 
 A request is read whole before its transaction begins, and answered after that has ended. No lock
 is therefore ever held while the clerk waits for its broker.
+
+SQLite does not notice a changed byte in a row. So each swap keeps a checksum of all the rows in the
+file's header, and it is checked whenever the file is opened or read whole.
 """
 
 import marshal
@@ -9,9 +12,11 @@ import os
 import sqlite3
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from hashlib import blake2s
 
 LOCK_WAIT = 2.0
+DAMAGED = "the file is damaged. Restore it from a copy, or start the run in a new folder."
 
 
 def connect(path: str) -> sqlite3.Connection:
@@ -28,6 +33,13 @@ def connect(path: str) -> sqlite3.Connection:
             time.sleep(0.01)
     db.execute("PRAGMA synchronous = FULL")
     db.execute("CREATE TABLE IF NOT EXISTS keys (key TEXT PRIMARY KEY, value BLOB NOT NULL)")
+    try:
+        if db.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+            raise sqlite3.DatabaseError(DAMAGED)
+        read_all(db)
+    except sqlite3.Error:
+        db.close()
+        raise
     return db
 
 
@@ -37,7 +49,12 @@ def get(db: sqlite3.Connection, key: str) -> bytes | None:
 
 
 def read_all(db: sqlite3.Connection) -> dict[str, bytes]:
-    return dict(db.execute("SELECT key, value FROM keys"))
+    with db:
+        db.execute("BEGIN")
+        rows = db.execute("SELECT key, value FROM keys").fetchall()
+        if _stated_checksum(db) != _checksum(rows):
+            raise sqlite3.DatabaseError(DAMAGED)
+    return dict(rows)
 
 
 def swap(
@@ -47,8 +64,30 @@ def swap(
         db.execute("BEGIN IMMEDIATE")
         if get(db, guard) != expected:
             return False
+        old = [(key, value) for key in writes if (value := get(db, key)) is not None]
+        checksum = _stated_checksum(db) ^ _checksum([*old, *writes.items()])
         db.executemany("INSERT OR REPLACE INTO keys VALUES (?, ?)", writes.items())
+        db.execute(f"PRAGMA user_version = {checksum}")
         return True
+
+
+def settle(db: sqlite3.Connection) -> None:
+    """Empty the log into the file. SQLite takes damage in a log for its end, and says nothing."""
+    db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
+
+def _stated_checksum(db: sqlite3.Connection) -> int:
+    return int(db.execute("PRAGMA user_version").fetchone()[0])
+
+
+def _checksum(rows: Iterable[tuple[str, bytes]]) -> int:
+    """Of 31 bits. Adding a row again takes it out."""
+    total = 0
+    for key, value in rows:
+        if not (isinstance(key, str) and isinstance(value, bytes)):
+            raise sqlite3.DatabaseError(DAMAGED)
+        total ^= int.from_bytes(blake2s(b"%s\0%s" % (key.encode(), value)).digest()[:4])
+    return total >> 1
 
 
 def serve(path: str) -> None:
@@ -59,7 +98,7 @@ def serve(path: str) -> None:
         name, arguments = marshal.load(sys.stdin.buffer)
         try:
             db = db or connect(path)
-            call = {"get": get, "read_all": read_all, "swap": swap}[name]
+            call = {"get": get, "read_all": read_all, "swap": swap, "settle": settle}[name]
             reply = ("", call(db, *arguments))  # type: ignore[operator]
         except sqlite3.Error as error:
             reply = (str(error), None)

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any, cast
 
 from gridlink.cluster import sqlite_clerk
@@ -64,6 +65,9 @@ class SqliteStore:
     def close(self) -> None:
         with self._turn:
             self._closed = True
+            if self._clerk:
+                with suppress(OSError, EOFError):
+                    self._clerk.ask(("settle", ()))
             self._dismiss()
 
     def _call(self, name: str, *arguments: object) -> object:
