@@ -102,6 +102,18 @@ def test_a_damaged_map_is_refused(path, name, value, cause):
         read_rows(path, SOURCE.cells(), TARGET.cells())
 
 
+def test_a_negative_weight_is_refused_unless_it_is_rounding(path):
+    whole = read_rows(path, SOURCE.cells(), TARGET.cells())
+    with netCDF4.Dataset(path, "a") as file:
+        file["S"][0] = -1e-12
+    found = read_rows(path, SOURCE.cells(), TARGET.cells())
+    np.testing.assert_array_equal(found.weights, whole.weights[1:])
+    with netCDF4.Dataset(path, "a") as file:
+        file["S"][0] = -0.01
+    with pytest.raises(ConfigError, match=r"negative weight -0\.01"):
+        read_rows(path, SOURCE.cells(), TARGET.cells())
+
+
 def test_links_with_no_weight_may_have_any_address(path):
     links = len(read_rows(path, SOURCE.cells(), TARGET.cells()).weights)
     with netCDF4.Dataset(path, "a") as file:

@@ -35,6 +35,11 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
     angle: Floats | None = None
     """Of the grid's x direction, in degrees anticlockwise from east."""
 
+    def __post_init__(self) -> None:
+        """Edges may come off the wire, and the work on them grows with how far they reach."""
+        if self.lon.ndim == 1 and not np.ptp(self.lon) <= edges.MOST_DEGREES:
+            raise ValueError("the edges go too far round the sphere")
+
     def __len__(self) -> int:
         return len(self.index)
 

@@ -12,6 +12,9 @@ ROUND_OFF = 1e-10
 SINGLE_PRECISION = 1e-4
 """How far, in degrees, a coordinate that was once a 32-bit number may be from its true value."""
 
+MOST_DEGREES = 1080
+"""From the first edge of longitude to the last."""
+
 
 def numbers(values: ArrayLike, name: str) -> Floats:
     """A float64 copy, with NaN for masked entries."""
@@ -29,7 +32,7 @@ def checked_longitudes(values: ArrayLike) -> Floats:
     if not _is_monotonic(edges):
         edges = edges - 360 * np.cumsum(np.round(np.diff(edges, prepend=edges[0]) / 360))
     _require_monotonic(edges, "lon_edges")
-    if np.abs(np.diff(edges)).max() > 360 + SINGLE_PRECISION or np.ptp(edges) > 1080:
+    if np.abs(np.diff(edges)).max() > 360 + SINGLE_PRECISION or np.ptp(edges) > MOST_DEGREES:
         raise ConfigError(
             f"lon_edges run from {edges[0]:g} to {edges[-1]:g}, which is too far round the "
             "sphere. They must be in degrees."

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gridlink.errors import ConfigError
 from gridlink.grids import polygons
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, dot, locate, sums, unit
 from gridlink.grids.cells import Cells
@@ -17,6 +18,10 @@ from gridlink.regrid.weights import weights
 _ASTRAY = 0.25
 """A centre that is further from the grid's than this share of the cell's diameter is another's."""
 
+_ROUNDING = 1e-9
+"""A negative weight that is no larger than this stands for 0."""
+_ABSURD = 1e100
+"""Sums of weights this large could overflow."""
 _REMAKE = "Make the map again for these grids, with `gridlink weights` for example."
 
 
@@ -60,7 +65,23 @@ def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Row
         lacks_fractions = _normalization(file) == "fracarea" and bool(file.text(None, "CDO"))
     exists = locate(source.index[source.mask], index)[1]
     rows = collect(len(target), cell[exists], index[exists], weight[exists])
+    rows = _positive(rows, path, target)
     return _with_true_fractions(rows, source, target) if lacks_fractions else rows
+
+
+def _positive(rows: Rows, path: str | os.PathLike[str], target: Cells) -> Rows:
+    """A cell is divided by the sum of its valid sources' weights, which must not come near 0."""
+    if (rows.weights > 0).all():
+        return rows
+    cell, worst = rows.targets(), rows.weights.argmin()
+    if rows.weights[worst] < -_ROUNDING:
+        raise ConfigError(
+            f"{path}: target cell {target.index[cell[worst]]} has the negative weight "
+            f"{rows.weights[worst]:.3g}, so its value would have no bound beside masked or invalid "
+            'sources. Use a first-order or monotone map, or method = "conservative2" and no map.'
+        )
+    kept = rows.weights > 0
+    return collect(len(rows), cell[kept], rows.sources[kept], rows.weights[kept])
 
 
 def _with_true_fractions(rows: Rows, source: Cells, target: Cells) -> Rows:
@@ -87,8 +108,8 @@ def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints
     column = _addresses(file, _side(file, "source").address, used, sources)
     place, wanted = locate(target.index[target.mask], row)
     weight = weight[wanted] * _rescaling(file, side, math.prod(target.shape))[row[wanted]]
-    if not np.isfinite(weight).all():
-        cell = row[wanted][~np.isfinite(weight)][0]
+    if (wrong := ~(abs(weight) < _ABSURD)).any():
+        cell = row[wanted][wrong][0]
         raise file.error(f"a weight of target cell {cell} is missing or not finite. {_REMAKE}")
     return np.flatnonzero(target.mask)[place[wanted]], column[wanted], weight
 
