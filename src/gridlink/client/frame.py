@@ -191,6 +191,10 @@ class Finisher:
         self._specs = {
             name: self._finishers[k].strand.fields[name] for name, k in self._strand_of.items()
         }
+        self._forms = {
+            name: (field_shape(spec, self._cells), np.dtype(spec.dtype))
+            for name, spec in self._specs.items()
+        }
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
         self._lag, self._span = coupling.input.lag, coupling.span
         self._by_holders = self._by_lanes = None
@@ -225,19 +229,18 @@ class Finisher:
         if not isinstance(out, Mapping):
             raise UsageError(f"out must map field names to arrays, not be {type(out).__name__}.")
         for name, array in out.items():
-            if name not in self._strand_of:
+            if name not in self._forms:
                 raise UsageError(f'out has "{name}", but the fields are {list(self._no_fields)}.')
-            spec = self._specs[name]
-            shape = field_shape(spec, self._cells)
+            shape, dtype = self._forms[name]
             if not (
                 isinstance(array, np.ndarray)
                 and array.shape == shape
-                and array.dtype == spec.dtype
+                and array.dtype == dtype
                 and array.flags.writeable
             ):
                 found = f"{getattr(array, 'dtype', type(array).__name__)} {np.shape(array)}"
                 raise UsageError(
-                    f'out["{name}"] must be a writable {spec.dtype} array of shape {shape}, '
+                    f'out["{name}"] must be a writable {dtype} array of shape {shape}, '
                     f"but is {found}."
                 )
 
@@ -258,17 +261,32 @@ class Finisher:
                 masks.append(finisher.fill(size, inbox, out or {}, fields))
                 continue
             sent = finisher.totals(size, inbox)
+            k = strand_of[next(iter(finisher.planes))]
+            received = self._received(finishers[k], masks[k], fields)
             for name, planes in finisher.planes.items():
-                budgets[name] = self._budget(name, sent[planes], fields[name], fraction(name))
+                if self._specs[name].levels:
+                    budgets[name] = Budget(sent[planes], received[name])
+                else:
+                    budgets[name] = Budget(float(sent[planes.start]), float(received[name][0]))
         return Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)
 
     @np.errstate(invalid="ignore")
-    def _budget(self, name: str, sent: Floats, field: Field, fraction: Floats) -> Budget:
+    def _received(
+        self, finisher: _StrandFinisher, masks: _Masks, fields: dict[str, Field]
+    ) -> dict[str, Floats]:
+        """For a budget: each plane's integral over the cells that this rank owns."""
         assert self._areas is not None
         by_cell = self._coupling.input.normalize == "cell"
-        area = self._areas.reshape(self._cells) * (1 if by_cell else fraction)
-        amounts = np.where((area != 0) & ~field.mask, field.data * area, 0)
-        received = amounts.reshape(len(sent), len(self._areas)).sum(axis=1)
-        if self._specs[name].levels:
-            return Budget(sent, received)
-        return Budget(float(sent[0]), float(received[0]))
+        numbers = None if masks is None else blocks.mask_numbers(masks[0])
+        received, last = {}, None
+        for name, planes in finisher.planes.items():
+            shape = planes.stop - planes.start, len(self._areas)
+            kind = shape if numbers is None else numbers[planes].tobytes()
+            if kind != last:  # Neighbouring fields are mostly valid in the same cells.
+                fraction = 1 if by_cell else finisher.fraction(masks, name).reshape(shape)
+                area = self._areas * fraction
+                counted = (area != 0) & ~fields[name].mask.reshape(shape)
+                amounts, last = np.zeros(shape), kind
+            values = np.asarray(fields[name]).reshape(shape)
+            received[name] = np.multiply(values, area, out=amounts, where=counted).sum(axis=1)
+        return received

@@ -39,7 +39,7 @@ def _masked(values: Any, missing: NDArray[Any]) -> Field:
 
 def handed_over(field: Field, array: NDArray[Any], copy: bool) -> Field:
     """The field, now in the caller's array."""
-    values, missing = np.asarray(array), np.ma.getmaskarray(field)
+    values, missing = np.asarray(array), vars(field)["_mask"]
     if copy:
         values[...] = field.data
     if isinstance(array, np.ma.MaskedArray):
