@@ -13,6 +13,7 @@ import pytest
 from gridlink.cluster.etcd_store import EtcdStore
 from gridlink.cluster.sqlite_store import SqliteStore
 from gridlink.cluster.store import MAX_WRITES, StoreUnavailable
+from gridlink.errors import ConfigError
 from tests.cluster.seeds import alive, eventually, lone_etcd
 
 
@@ -124,9 +125,6 @@ def test_a_killed_broker_loses_no_swap_and_leaves_no_process(busy_writer, tmp_pa
 def test_a_file_that_is_not_sqlite_is_named_and_kept(tmp_path):
     file = tmp_path / "keys.sqlite"
     file.write_text("something else " * 100)
-    with (
-        contextlib.closing(SqliteStore(file)) as store,
-        pytest.raises(StoreUnavailable, match=r"keys\.sqlite: file is not a database"),
-    ):
-        store.get("key")
+    with pytest.raises(ConfigError, match=r"keys\.sqlite: the file is damaged"):
+        SqliteStore(file)
     assert file.read_text().startswith("something else")

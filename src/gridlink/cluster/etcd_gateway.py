@@ -24,6 +24,8 @@ from gridlink.errors import ConfigError
 TIMEOUT = 3.0
 HEDGE_AFTER = 0.2
 
+_NO_GATEWAY = "there is no JSON gateway here. Give etcd the setting enable-grpc-gateway: true."
+
 Json = dict[str, Any]
 
 
@@ -93,9 +95,13 @@ class _Endpoint:
                 headers=self._headers,
                 timeout=timeout,
             )
-            reply = msgspec.json.decode(response.data, type=Json)
-        except (urllib3.exceptions.HTTPError, msgspec.DecodeError) as error:
+        except urllib3.exceptions.HTTPError as error:
             raise StoreUnavailable(f"{self.url}: {error}") from None
+        try:
+            reply = msgspec.json.decode(response.data, type=Json)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            said = response.data[:200].decode(errors="replace").strip()
+            reply = {"message": _NO_GATEWAY if response.status == 404 else said}
         if response.status == 200 and "header" in reply:
             return reply
         # Sessions expire, and end when etcd's users change, so the next attempt logs in again.

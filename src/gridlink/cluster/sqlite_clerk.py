@@ -37,7 +37,7 @@ def connect(path: str) -> sqlite3.Connection:
         if db.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
             raise sqlite3.DatabaseError(DAMAGED)
         read_all(db)
-    except sqlite3.Error:
+    except BaseException:
         db.close()
         raise
     return db
@@ -100,8 +100,10 @@ def serve(path: str) -> None:
             db = db or connect(path)
             call = {"get": get, "read_all": read_all, "swap": swap, "settle": settle}[name]
             reply = ("", call(db, *arguments))  # type: ignore[operator]
-        except sqlite3.Error as error:
+        except sqlite3.OperationalError as error:
             reply = (str(error), None)
+        except (sqlite3.Error, UnicodeDecodeError):
+            reply = (DAMAGED, None)
         sys.stdout.buffer.write(marshal.dumps(reply))
         sys.stdout.buffer.flush()
 

@@ -17,6 +17,7 @@ from typing import Any, cast
 
 from gridlink.cluster import sqlite_clerk
 from gridlink.cluster.store import StoreUnavailable
+from gridlink.errors import ConfigError
 
 TIMEOUT = 10.0
 """Seconds for one call: long enough for a sync on a disk that is busy with a checkpoint."""
@@ -52,6 +53,12 @@ class SqliteStore:
         self._turn = threading.Lock()
         self._clerk: _Clerk | None = None
         self._closed = False
+        try:
+            self.get("")
+        except StoreUnavailable as error:
+            if str(error).endswith(sqlite_clerk.DAMAGED):  # Any other cause may pass.
+                self._dismiss()
+                raise ConfigError(str(error)) from None
 
     def get(self, key: str) -> bytes | None:
         return cast(bytes | None, self._call("get", key))
