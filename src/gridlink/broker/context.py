@@ -14,10 +14,11 @@ Line = tuple[Peer, int]
 
 
 class Context:
-    def __init__(self, env: Env, view: View, me: Holder) -> None:
+    def __init__(self, env: Env, view: View, me: Holder, cores: float) -> None:
         self.env = env
         self.view = view
         self.me = me
+        self.cores = cores
         self.meter = Meter(view.spec.memory)
         self.coordinator: Peer | None = None
         self.standing: dict[str, Message] = {}

@@ -34,7 +34,7 @@ class Node:
         self._env, self._card, self._disk = env, card, disk
         self.view = View(spec)
         me = Holder(card.name, card.life, card.address, card.machine)
-        self._context = Context(env, self.view, me)
+        self._context = Context(env, self.view, me, card.cores)
         self._waiting = self._halting = False
         self.replicas: dict[str, Replica] = {}
         for shard, files in disk.files().items():

@@ -19,7 +19,7 @@ from gridlink.wire.report import Failure, Holdup
 
 log = logging.getLogger(__name__)
 
-LINGER = 0.03
+LINGER = 0.1
 """How long consumer ranks that could be served wait, in case one bundle can serve them all."""
 _INLINE = 16 << 20
 """Pieces of more bytes than this are packed on another thread."""
@@ -30,6 +30,8 @@ class Pulled:
     wanted: set[int] = field(default_factory=set)
     missing: set[int] = field(default_factory=set)
     """The producer ranks that the wanted consumer ranks still wait for."""
+    since: float | None = None
+    """When the first of them could perhaps have been served."""
 
 
 class Outlets:
@@ -44,7 +46,7 @@ class Outlets:
             for output, stream in member.streams.items()
         }
         """The first put of each stream that is not saved, and so may not be seen."""
-        self.linger = holding.alarm(self.review)
+        self.linger = holding.alarm(self._serve_lingering)
         self.handlers: Handlers = {m.Offer: self._offer, m.Pull: self._pull}
 
     def saved(self, component: str, rank: int, put: m.Put, stream: Stream) -> None:
@@ -79,6 +81,16 @@ class Outlets:
             for outlet in outlets.values():
                 for time in list(outlet.pulls):
                     outlet.serve(time, eager=True)
+
+    def _serve_lingering(self) -> None:
+        overdue = self.holding.env.now() - LINGER / 2
+        for outlets in self._outlets.values():
+            for outlet in outlets.values():
+                for time, pulled in list(outlet.pulls.items()):
+                    if pulled.since is not None and pulled.since <= overdue:
+                        outlet.serve(time, eager=True)
+                    elif pulled.since is not None:
+                        self.linger.set(LINGER)
 
     def closed(self, peer: Peer) -> None:
         self._offers = {name: early for name, early in self._offers.items() if name[2] is not peer}
@@ -126,13 +138,18 @@ class Outlet:
         self.pulls: dict[int, Pulled] = {}
 
     def arrived(self, rank: int, time: int) -> None:
-        missing = self.pulls[time].missing
-        if rank in missing:
-            missing.discard(rank)
-            if missing:
-                self._owner.linger.set(LINGER)
-            else:
+        pulled = self.pulls[time]
+        if rank in pulled.missing:
+            pulled.missing.discard(rank)
+            if not pulled.missing:
                 self.serve(time, eager=True)
+            elif pulled.since is None:
+                self._linger(pulled)
+
+    def _linger(self, pulled: Pulled) -> None:
+        if pulled.since is None:
+            pulled.since = self._holding.env.now()
+        self._owner.linger.set(LINGER)
 
     def serve(self, time: int, eager: bool) -> None:
         """Answer a pull as far as can be. Unless `eager`, a part of it waits for the rest."""
@@ -160,14 +177,17 @@ class Outlet:
         if ready and (eager or not pulled.missing):
             served = {r for r in pulled.wanted if pulled.missing.isdisjoint(self._needs[r])}
             pulled.wanted -= served
+            pulled.since = None
             if served:
                 self._send(time, served, ready)
         elif ready:
-            self._owner.linger.set(LINGER)
+            self._linger(pulled)
+        elif eager:
+            pulled.since = None
         if pulled.wanted:
             pulled.missing &= self._needed_by(pulled.wanted)
             if not pulled.missing:
-                self._owner.linger.set()
+                self.serve(time, eager=True)
         else:
             del self.pulls[time]
 

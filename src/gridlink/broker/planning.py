@@ -58,11 +58,11 @@ class Planning:
         )
 
     def _build(self, answers: dict[str, Buffer]) -> None:
-        coupling = self._coupling
+        coupling, cores = self._coupling, self._holding.context.cores
 
         def build(targets: Ranks) -> Body:
             excerpts = {s: codec.decode(answer, planner.Excerpt) for s, answer in answers.items()}
-            return Body.of(codec.encode(planner.build(coupling, targets, excerpts)))
+            return Body.of(codec.encode(planner.build(coupling, targets, excerpts, cores)))
 
         self._registry.compute(coupling.consumer, build, self._built, self._failed)
 

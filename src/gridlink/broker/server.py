@@ -58,6 +58,7 @@ def serve(
         host=socket.gethostname(),
         pid=os.getpid(),
         data_dir=str(folder.data_dir(name)),
+        cores=len(os.sched_getaffinity(0)) / max(1, len(folder.manifest().local)),
         seed=store is not None,
         share=share,
     )

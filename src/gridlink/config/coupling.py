@@ -56,8 +56,11 @@ class Coupling(Struct, frozen=True):
 
     def read_of(self, s: int) -> int | None:
         """The read that holds the put at `s`, if any does."""
-        t = self.round_up(s + self.input.lag)
-        return t if 0 <= t - self.input.lag - self.span <= s else None
+        spec = self.input
+        ahead = -(s + spec.lag) % spec.every
+        if ahead and spec.reduce == "instant":
+            return None
+        return s + spec.lag + ahead if spec.reduce == "instant" or s + ahead >= self.span else None
 
     def held_from(self, unread: int) -> int:
         """The first put that must wait for a consumer rank whose next read is `unread`."""

@@ -1,7 +1,7 @@
 """The choice between direct packets and bundles, for one coupling at one consumer shard.
 
-Lanes cost each rank a few system calls apiece, but ranks work side by side. Bundles cost two more
-hops, and all of a shard's bytes pass through one broker.
+Lanes cost each rank a few system calls apiece, but ranks work side by side, as far as they have
+cores. Bundles cost two more hops, and all of a shard's bytes pass through one broker.
 """
 
 from typing import NamedTuple
@@ -11,14 +11,14 @@ from gridlink.config.coupling import Coupling
 MOST_LANES = 32
 
 # In seconds.
-LANE = 30e-6
+LANE = 50e-6
 """To send or receive one packet."""
 HOPS = 300e-6
 """From the producer's broker to the consumer's, and on to the rank."""
-DELIVERY = 30e-6
+DELIVERY = 100e-6
 """For a broker to hand one rank its delivery."""
-BYTE = 0.2e-9
-"""For a broker to read or write one byte."""
+BYTE = 0.3e-9
+"""For a broker to pack one byte of a piece."""
 
 
 class Traffic(NamedTuple):
@@ -36,10 +36,12 @@ def may_be_direct(coupling: Coupling) -> bool:
     return not coupling.reduced and coupling.input.delivery != "bundled"
 
 
-def is_direct(coupling: Coupling, traffic: Traffic) -> bool:
+def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
+    """`cores` is how many the shard's ranks have among them."""
     if coupling.input.delivery == "direct":
         return True
     if max(traffic.lanes_in, traffic.lanes_out) > MOST_LANES:
         return False
-    direct = LANE * (traffic.lanes_in + traffic.lanes_out)
-    return direct < HOPS + DELIVERY * traffic.ranks + BYTE * 3 * traffic.bytes
+    turns = max(1, traffic.ranks / max(cores, 1))
+    direct = LANE * (traffic.lanes_in + traffic.lanes_out) * turns
+    return direct < HOPS + DELIVERY * traffic.ranks + BYTE * traffic.bytes

@@ -34,7 +34,10 @@ class _Demand(NamedTuple):
 
 
 def build(
-    coupling: Coupling, targets: Mapping[int, Registration], excerpts: Mapping[str, Excerpt]
+    coupling: Coupling,
+    targets: Mapping[int, Registration],
+    excerpts: Mapping[str, Excerpt],
+    cores: float = np.inf,
 ) -> Intake:
     shares = target_shares(coupling, targets)
     target = Cells.merge([share.cells for share in shares.values()])
@@ -45,7 +48,7 @@ def build(
     demands = _demands(coupling, sources, target, shares)
 
     direct = delivery.may_be_direct(coupling)
-    direct = direct and delivery.is_direct(coupling, _traffic(demands, sources))
+    direct = direct and delivery.is_direct(coupling, _traffic(demands, sources), cores)
     by_strand, borders = zip(*(_inboxes(each, sources, direct) for each in demands), strict=True)
     inboxes = {rank: [each[rank] for each in by_strand] for rank in shares}
     routers = [demand.router for demand in demands]

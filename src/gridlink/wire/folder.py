@@ -35,6 +35,8 @@ class Card(Struct, frozen=True, kw_only=True):
     host: str = ""
     pid: int = 0
     data_dir: str = ""
+    cores: float = 1e9
+    """Its share of its host's."""
     seed: bool = False
     """Whether it may be the coordinator."""
     share: str = ""
