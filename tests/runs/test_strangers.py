@@ -122,7 +122,7 @@ def test_well_formed_messages_that_make_no_sense_harm_nobody(live):
         m.Mark(1, "ocean", 7, 1, 10),
         m.Claim(1, "ocean", -1, "../..", 0),
         m.Retire(),
-        m.Update({"run": b"noise"}),
+        m.Update(),
         m.Put("b0", 1, 1, "out", 30, 5),
         m.Attach("b0", 1, 1, "nobody", 0, 1, 1, 0),
         m.Attach("../nowhere", 1, 1, "ocean", 0, 1, 1, 0),

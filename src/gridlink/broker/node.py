@@ -13,7 +13,7 @@ from gridlink.broker.vault import Disk
 from gridlink.broker.watch import Watch
 from gridlink.cluster.election import Candidate
 from gridlink.cluster.store import Store
-from gridlink.cluster.view import View
+from gridlink.cluster.view import View, unpack
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -70,7 +70,7 @@ class Node:
         elif isinstance(message, m.Lead):
             self._uplink.follow(peer, message)
         elif peer is self._context.coordinator:
-            self._obey(message)
+            self._obey(message, body)
 
     def closed(self, peer: Peer) -> None:
         self._watchers.pop(peer, None)
@@ -94,9 +94,9 @@ class Node:
             replica.place(placement)
         return replica
 
-    def _obey(self, message: m.Message) -> None:
-        if isinstance(message, m.Update):
-            self._update(message.records)
+    def _obey(self, message: m.Message, body: Body | None) -> None:
+        if isinstance(message, m.Update) and body:
+            self._update(unpack(body))
         elif isinstance(message, m.Reply):
             self._uplink.answer(message)
         elif isinstance(message, m.Survey):

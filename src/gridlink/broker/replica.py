@@ -63,7 +63,7 @@ class Replica:
             self._seal()
             if holds:
                 self._seed(placement)
-            elif me == placement.spare:
+            elif placement.spare and placement.spare.name == me.name:
                 self._handlers = {m.Lack: self._lend}
         if placement.active and holds and not self.role:
             self._serve(placement)
@@ -110,6 +110,7 @@ class Replica:
     def _seal(self) -> None:
         if self._seeding:
             self._seeding.seal()
+            self._unswept = True
         if self.role:
             self.role.holding.seal()
         self.role, self._seeding, self._handlers = None, None, {}

@@ -11,9 +11,10 @@ from gridlink.cluster.placement import Placer
 from gridlink.cluster.records import Records
 from gridlink.cluster.roster import Roster, refusal
 from gridlink.cluster.survey import Surveyor
-from gridlink.cluster.view import PUBLIC, View
+from gridlink.cluster.view import PUBLIC, View, pack
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
+from gridlink.wire.body import Body
 from gridlink.wire.env import Alarm, Env, Peer
 from gridlink.wire.folder import Card
 from gridlink.wire.records import NEVER, STOPPED, Placement
@@ -38,6 +39,7 @@ class Coordinator:
         self._ready: dict[str, dict[int, m.Ready]] = {}
         self._broken: dict[str, m.Broken] = {}
         self._deferred: list[tuple[Broker, m.Request]] = []
+        self._all_records: Body | None = None
         self._stopped: Failure | bool = False
         self._review_alarm = Alarm(env, self._review)
         self._tick_alarm = Alarm(env, self._tick)
@@ -96,10 +98,10 @@ class Coordinator:
 
     def _broadcast(self, batch: dict[str, bytes]) -> None:
         if public := _public(batch):
-            update = m.Update(public)
+            update, self._all_records = pack(public), None
             for broker in self._brokers.by_name.values():
                 if broker.admitted:
-                    broker.peer.send(update)
+                    broker.peer.send(m.Update(), update)
 
     def _enlist(self, peer: Peer, enlist: m.Enlist) -> None:
         """The commit of its record proves that this coordinator's records are the latest."""
@@ -113,7 +115,8 @@ class Coordinator:
 
         def admit() -> None:
             broker.admitted = self._brokers.changed = True
-            peer.send(m.Update(_public(self._records.committed)))
+            self._all_records = self._all_records or pack(_public(self._records.committed))
+            peer.send(m.Update(), self._all_records)
             self._review_alarm.set(self._records.pace)
 
         self._records.after(admit)

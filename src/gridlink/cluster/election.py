@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 PULSE = 0.25
 """How often the coordinator shows, in the store, that it lives."""
 PATIENCE = 1.2
+_PATIENCE_A_BROKER = 0.0025
+_YOUNG = 30.0
 _PULSE_KEY = "pulse"
 
 
@@ -37,6 +39,7 @@ class Candidate:
         self._pulses = count()
         self._seen: bytes | None = None
         self._seen_since = env.now()
+        self._seen_term, self._term_since = 0, env.now()
         self._ended_term = -1
         self._busy = False
         self._complaint = ""
@@ -97,7 +100,9 @@ class Candidate:
         if pulse != self._seen:
             self._seen, self._seen_since = pulse, now
         term, standing, _ = msgspec.msgpack.decode(pulse) if pulse else (0, None, 0)
-        if pulse and term != self._ended_term and now - self._seen_since < PATIENCE:
+        if term != self._seen_term:
+            self._seen_term, self._term_since = term, now
+        if pulse and term != self._ended_term and now - self._seen_since < self._patience(now):
             return self._idle()
         ballot = msgspec.msgpack.encode((term + 1, self._card.name, self._card.life))
         store, writes = self._store, {LEADER: ballot, _PULSE_KEY: self._pulse(term + 1, ballot)}
@@ -111,6 +116,14 @@ class Candidate:
                 self._lead(term + 1, ballot, values)
 
         self._env.work("store", stand, counted, self._idle)
+
+    def _patience(self, now: float) -> float:
+        """Many brokers keep a coordinator busy, most of all a new one, to which all come at once.
+
+        If that got it replaced, the same would happen to the next.
+        """
+        young = now - self._term_since < _YOUNG
+        return max(PATIENCE, len(self._seekers) * _PATIENCE_A_BROKER * (4 if young else 1))
 
     def _lead(self, term: int, ballot: bytes, values: dict[str, bytes]) -> None:
         log.info("%s is the coordinator in term %d", self._card.name, term)

@@ -7,6 +7,8 @@ answers, the shard waits. Disks are turned to only when their memory is known to
 from collections import Counter
 from collections.abc import Iterable
 from functools import cached_property
+from itertools import chain, product, repeat
+from math import inf
 from typing import Literal
 
 from msgspec.structs import replace
@@ -55,6 +57,11 @@ class Placer:
         if not working and self._works(old) and (kept := [h for h in sources if h in old.holders]):
             other = next(holder for holder in old.holders if holder != kept[0])
             return self._next(old, kept[0], other, start)
+        # A drain that was safe when it began gives way, if a failure has left no other partner.
+        draining = [b.holder for b in brokers.live() if brokers.known[b.holder.name].draining]
+        for source, partner in product(sources, () if working else draining):
+            if self._suit(source, partner):
+                return self._next(old, source, partner, start)
         return None
 
     def _works(self, placement: Placement) -> bool:
@@ -81,12 +88,16 @@ class Placer:
 
     @cached_property
     def _lightest(self) -> int:
-        return min((self._load[holder.name] for holder in self._fit), default=0)
+        return min(map(self._load.get, self._places, repeat(0)), default=0)
 
     @cached_property
     def _fit(self) -> list[Holder]:
         fit = (broker.holder for broker in self._brokers.live() if self._brokers.fit(broker.holder))
         return sorted(fit, key=lambda holder: natural_order(holder.name))
+
+    @cached_property
+    def _places(self) -> dict[str, int]:
+        return {holder.name: at for at, holder in enumerate(self._fit)}
 
     @cached_property
     def _one_machine(self) -> bool:
@@ -105,7 +116,7 @@ class Placer:
         """The brokers that the shard can start from, best first; or why there will never be one."""
         brokers = self._brokers
         if not old.complete:
-            return "empty", self._best_first(old, self._fit)[:2]
+            return "empty", self._any_two(old)
         if alive := [holder for holder in old.complete if brokers.alive(holder)]:
             # A damaged copy does not displace a sound one whose broker has only gone quiet.
             intact = [h for h in old.complete if h.life not in old.damaged and brokers.connected(h)]
@@ -133,7 +144,7 @@ class Placer:
         if sources and (old.synced or cold):
             return "disk" if old.synced else "rollback", sources
         if cold and self._usable(old, DiskState((0, 0), {})):
-            return "rollback", self._best_first(old, self._fit)[:2]
+            return "rollback", self._any_two(old)
         if not back:  # One that is only slow to return may still have its copy.
             return "disk", []
         names = " and ".join(holder.name for holder in old.complete)
@@ -145,6 +156,13 @@ class Placer:
             for name, record in self._view.components.items()
             if placement.shard in record.shards
         )
+
+    def _any_two(self, old: Placement) -> list[Holder]:
+        """For a shard with no data. Ranking all brokers for each of a thousand takes seconds."""
+        home = self._home(old)
+        if home and not old.damaged and self._partner(old, home):
+            return [home]
+        return self._best_first(old, self._fit)[:2]
 
     def _best_first(self, old: Placement, holders: Iterable[Holder]) -> list[Holder]:
         def rank(holder: Holder) -> tuple[bool, bool, bool, bool, int]:
@@ -168,19 +186,19 @@ class Placer:
         home = self._home(old)
         if home and self._suit(source, home):
             return home
-        ring = self._fit
-        suitable = [(at, holder) for at, holder in enumerate(ring) if self._suit(source, holder)]
+        ring, places = self._fit, self._places
         names = {holder.name for holder in (*old.holders, *old.complete)}
-        for _, holder in suitable:
-            if holder.name in names and not (home and self._overloaded(holder, home)):
-                return holder
-        opposite = (ring.index(source) if source in ring else 0) + len(ring) // 2
-        best = min(
-            suitable,
-            key=lambda found: (self._load[found[1].name], (found[0] - opposite) % len(ring)),
-            default=None,
-        )
-        return best[1] if best else None
+        for at in sorted(places[name] for name in names if name in places):
+            if self._suit(source, ring[at]) and not (home and self._overloaded(ring[at], home)):
+                return ring[at]
+        opposite = (places.get(source.name, 0) + len(ring) // 2) % max(1, len(ring))
+        best, least = None, inf
+        for holder in chain(ring[opposite:], ring[:opposite]):
+            if (load := self._load.get(holder.name, 0)) < least and self._suit(source, holder):
+                best, least = holder, load
+                if least == self._lightest:
+                    break
+        return best
 
     def _next(self, old: Placement, source: Holder, partner: Holder, start: Start) -> Placement:
         tail, head = (partner, source) if partner.name == old.shard else (source, partner)

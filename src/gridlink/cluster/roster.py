@@ -74,7 +74,7 @@ class Roster:
     def mark(self, mark: m.Mark) -> m.Reply:
         component, ranks = mark.component, self.ranks(mark.component)
         if mark.life != ranks.lives[mark.rank]:
-            text = "another process has joined as this rank, and has taken its place."
+            text = "another process has joined as this rank, or its component is restarting."
             return m.Failed(mark.ticket, Failure("UsageError", text))
         if mark.time > self._view.components[component].checkpoint:
             marked = ranks.marks.setdefault(mark.time, set())
@@ -112,7 +112,11 @@ class Roster:
         return m.Okay(detach.ticket)
 
     def restart(self, restart: m.Restart) -> m.Reply:
-        """Crashes on several machines at once make one restart."""
+        """Crashes on several machines at once make one restart.
+
+        It ends every life, so that no old one helps to complete a checkpoint before the last
+        machine has heard, and all ranks restart from the same time.
+        """
         view, component = self._view, restart.component
         known = self._brokers.known.get(restart.broker)
         if known and known.card.machine != restart.machine:
@@ -121,6 +125,9 @@ class Roster:
             return refusal(restart, f"The run has no component {component}.")
         count = view.components[component].restarts
         if view.specs[component].checkpoint_every and restart.seen >= count:
+            ranks = self.ranks(component)
+            ranks.lives, ranks.marks = [life + 1 for life in ranks.lives], {}
+            self._records.write(f"ranks/{component}", ranks)
             self._change(component, restarts=count + 1)
         return m.Restarted(restart.ticket, view.restarts())
 

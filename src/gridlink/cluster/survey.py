@@ -15,6 +15,7 @@ from gridlink.wire.status import Cause, Status
 
 _REST = 0.25
 """Between surveys, for every hundred brokers or fewer."""
+_CALM_REST = 1.0
 _ANSWER_TICKS = 10
 _QUIET = 2.0
 _PATIENT = 60.0
@@ -33,6 +34,7 @@ class Surveyor:
         self._inquirers: list[Callable[[Status], None]] = []
         self._next_inquirers: list[Callable[[Status], None]] = []
         self._memory = Memory()
+        self._calm = False
         self._unserved_since: dict[str, int] = {}
 
     def inquire(self, answer: Callable[[Status], None]) -> None:
@@ -47,7 +49,7 @@ class Surveyor:
         if self._asked is not None:
             if brokers.ticks - self._began > _ANSWER_TICKS or not self._awaited():
                 self._conclude()
-        elif (brokers.ticks - self._ended) * TICK >= _REST * max(1, len(brokers.known) / 100) and (
+        elif (brokers.ticks - self._ended) * TICK >= self._rest() and (
             self._next_inquirers or any(broker.waiting for broker in brokers.live())
         ):
             self._begin()
@@ -59,6 +61,13 @@ class Surveyor:
             self._asked.discard(broker)
             if not self._asked:
                 self._conclude()
+
+    def _rest(self) -> float:
+        """A daily reader always waits, and that alone must not keep a large run surveyed."""
+        hundreds = len(self._brokers.known) / 100
+        if self._calm and hundreds > 1 and not self._next_inquirers and not self._unserved_since:
+            return min(_CALM_REST * hundreds, self._view.spec.lost / 3)
+        return _REST * max(1, hundreds)
 
     def _awaited(self) -> bool:
         return any(self._brokers.alive(broker.holder) for broker in self._asked or ())
@@ -93,6 +102,7 @@ class Surveyor:
         inquest = Inquest(self._view, self._roster, findings, self._memory)
         roots, self._memory = inquest.roots(), inquest.memory
         causes = _causes(roots)
+        self._calm = bool(roots) and all(root.kind in ("computing", "absent") for root in roots)
         if not partial:
             self._announce(roots, causes, answers)
         inquirers, self._inquirers = self._inquirers, []

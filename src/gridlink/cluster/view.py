@@ -1,5 +1,6 @@
 """The coordinator's records, as a broker or the coordinator itself knows them."""
 
+import zlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -28,9 +29,13 @@ class View:
         """Without those of detached consumers."""
         self.footprints: dict[str, dict[str, Footprint]] = {}
         """By component, then shard."""
+        self._applied: dict[str, bytes] = {}
 
     def apply(self, records: Mapping[str, bytes]) -> None:
         for key, value in records.items():
+            if self._applied.get(key) == value:
+                continue  # Each new coordinator sends them all again.
+            self._applied[key] = value
             kind, _, name = key.partition("/")
             if kind == "footprint":
                 self.set(key, codec.decode(Body.of(value).data, Footprint))
@@ -84,6 +89,14 @@ class View:
         return [
             name for name, other in sorted(candidates.items()) if may_need(coupling, own, other)
         ]
+
+
+def pack(records: Mapping[str, bytes]) -> Body:
+    return Body.of(zlib.compress(msgspec.msgpack.encode(records), 1))
+
+
+def unpack(body: Body) -> dict[str, bytes]:
+    return msgspec.msgpack.decode(zlib.decompress(body.data.data), type=dict[str, bytes])
 
 
 _KINDS: dict[str, type] = {"run": RunRecord, "placement": Placement, "component": ComponentRecord}

@@ -492,7 +492,7 @@ class Enlist(Message):
 
 
 class Update(Message):
-    records: dict[str, bytes]
+    """Its body holds records, packed once for all the brokers."""
 
 
 class Beat(Message):
