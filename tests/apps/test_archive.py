@@ -3,6 +3,8 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -89,10 +91,12 @@ def test_three_ranks_write_one_dataset_of_the_daily_means(three_days):
     np.testing.assert_allclose(np.where(values > 1e36, np.nan, values), found.sst.values.ravel())
 
 
-def test_the_files_pass_a_cf_checker(request):
-    tool("compliance-checker", "--version")
-    file = request.getfixturevalue("three_days") / "sea_2030-01-30.nc"
-    assert "All tests passed" in tool("compliance-checker", "--test=cf:1.8", file).stdout
+def test_the_files_pass_a_cf_checker(three_days):
+    checker = Path(sys.executable).with_name("compliance-checker")
+    done = subprocess.run(
+        [checker, "--test=cf:1.8", three_days / "sea_2030-01-30.nc"], capture_output=True, text=True
+    )
+    assert "All tests passed" in done.stdout, done.stdout + done.stderr
 
 
 def archive_and_die_at_a_sync(rank, fatal):
