@@ -180,7 +180,7 @@ def simulated_system(network):
         },
         control: {
             "time": SimpleNamespace(monotonic=lambda: network.clock.now, sleep=sleep),
-            "Port": lambda token: Port(network, window=1000),
+            "Port": lambda folder, run: Port(network, window=1000),
             "write_whole": lambda path, content: None,
         },
     }

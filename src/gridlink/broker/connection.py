@@ -50,6 +50,7 @@ class Owner(Protocol):
     loop: asyncio.AbstractEventLoop
     hangups: Hangups
     readers: ThreadPoolExecutor
+    channel_of: Callable[..., Channel]
 
     def redeliver(self, peer: Any, message: Message, body: Body | None) -> None: ...
 
@@ -66,7 +67,7 @@ class Connection:
         self.segment: segment.Segment | None = None
         self.silent_for = 0.0
         self._writing = self._lent = False
-        self._channel = Channel(sock or socket.socket(), expect)
+        self._channel = owner.channel_of(sock or socket.socket(), expect)
         self._descriptor = self._channel.sock.fileno()
         if sock is None:
             self.close()
@@ -124,6 +125,8 @@ class Connection:
         except (OSError, ValueError) as error:
             return self._fail(error)
         self._deliver(received)
+        if channel.must_answer:
+            self.flush()
         if channel.lacking >= LONG_BODY and not self.closed:
             self._lent = True
             self._loop.remove_reader(self._descriptor)

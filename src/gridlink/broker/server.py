@@ -20,7 +20,7 @@ from gridlink.broker.node import Node
 from gridlink.broker.vault import FolderDisk
 from gridlink.cluster.store import Store
 from gridlink.errors import ConfigError
-from gridlink.wire import sockets
+from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body
 from gridlink.wire.env import Pool
 from gridlink.wire.folder import Card, RunFolder, local_address
@@ -98,6 +98,7 @@ class Server:
         self.hangups = Hangups(loop)
         self._manifest = folder.manifest()
         self._hello = Hello(PROTOCOL, folder.token(), "")
+        self.channel_of = transport.channels(folder, self._manifest.run)
         cores = min(16, len(os.sched_getaffinity(0)))
         self.readers = ThreadPoolExecutor(cores, "read")
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}

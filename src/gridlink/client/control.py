@@ -181,7 +181,7 @@ class _Caller:
 
 @contextmanager
 def _caller(folder: RunFolder) -> Iterator[_Caller]:
-    port = Port(folder.token())
+    port = Port(folder, folder.manifest().run)
     try:
         yield _Caller(port)
     finally:

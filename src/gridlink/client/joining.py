@@ -64,7 +64,7 @@ def join(
         )
     rank = find_rank(component, spec.ranks, rank)
     directory = Directory.of_rank(folder, manifest, component, rank)
-    return enter(Port(folder.token()), directory, component, spec, rank, grid, cells, halo)
+    return enter(Port(folder, manifest.run), directory, component, spec, rank, grid, cells, halo)
 
 
 def attach(
@@ -88,7 +88,9 @@ def attach(
     spec = guest(manifest.run, name, ranks, inputs)
     rank = find_rank(name, ranks, rank)
     directory = Directory.of_rank(folder, manifest, name, rank)
-    return enter(Port(folder.token()), directory, name, spec, rank, grid, cells, None, guest=True)
+    return enter(
+        Port(folder, manifest.run), directory, name, spec, rank, grid, cells, None, guest=True
+    )
 
 
 def enter(

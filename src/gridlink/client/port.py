@@ -6,9 +6,11 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from gridlink.wire import segment, sockets
+from gridlink.config.spec import RunSpec
+from gridlink.wire import segment, sockets, transport
 from gridlink.wire.body import Body, Buffer, SharedFile
 from gridlink.wire.channel import Channel
+from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import PROTOCOL, Hello, Message
 
 Handler = Callable[["Line", Any, Body | None], None]
@@ -64,6 +66,8 @@ class Line:
         except OSError:
             self.close()
             return self.handler(self, None, None)
+        if self._channel.must_answer:
+            self.flush()
         self.unanswered = 0
         for message, body in received:
             if not self.closed:
@@ -85,9 +89,9 @@ class Line:
 
 
 class Port:
-    def __init__(self, token: str) -> None:
+    def __init__(self, folder: RunFolder, run: RunSpec) -> None:
         self.now = time.monotonic
-        self._token = token
+        self._token, self._channel_of = folder.token(), transport.channels(folder, run)
         self._epoll = select.epoll()
         self._lines: dict[int, Line] = {}
         self._listener: tuple[socket.socket, Hello, Handler] | None = None
@@ -102,7 +106,7 @@ class Port:
         """With `share`, the line brings a segment of that many bytes to a broker on this host."""
         hello = Hello(PROTOCOL, self._token, callee)
         try:
-            channel = Channel(sockets.dial(address, watchful=not callee), reuse=True)
+            channel = self._channel_of(sockets.dial(address, watchful=not callee), reuse=True)
         except OSError:
             return Line(self, None, handler)
         line = self._add(channel, handler)
@@ -178,4 +182,4 @@ class Port:
             if stranger is None:
                 return sock.close()
             stranger.close()
-        self._callers.append(self._add(Channel(sock, hello), handler))
+        self._callers.append(self._add(self._channel_of(sock, hello), handler))

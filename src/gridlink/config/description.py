@@ -13,7 +13,7 @@ def describe(run: RunSpec) -> str:
     start = f" from {run.start} ({run.calendar} calendar)" if run.start else ""
     lines = [
         f"run {run.name}{start}: lost {run.lost:g}s, stalled {run.stalled:g}s, "
-        f"{run.memory / 2**20:g} MiB a broker, durability {run.durability}"
+        f"{run.memory / 2**20:g} MiB a broker, durability {run.durability}{', TLS' * run.tls}"
     ]
     for name, component in run.components.items():
         lines.extend(_component(name, component))

@@ -45,11 +45,13 @@ def load(path: str | os.PathLike[str]) -> RunSpec:
 def parse(text: str, origin: str | os.PathLike[str] = "run.toml") -> RunSpec:
     """`origin` is the file's path: errors name it, and relative paths begin in its folder."""
     root = Document(str(origin), Path(origin).absolute().parent, text).root()
-    root.allow("run", "timeouts", "storage", "components")
+    root.allow("run", "timeouts", "storage", "network", "components")
     run, timeouts, storage = root.table("run"), root.table("timeouts"), root.table("storage")
     run.allow("name", "start", "calendar")
     timeouts.allow("lost", "stalled")
     storage.allow("memory", "durability")
+    network = root.table("network")
+    network.allow("tls")
     default = RunSpec(components={})
     calendar = run.choice("calendar", quantities.CALENDARS, default.calendar)
     return RunSpec(
@@ -60,6 +62,7 @@ def parse(text: str, origin: str | os.PathLike[str] = "run.toml") -> RunSpec:
         stalled=timeouts.read("stalled", _timeout, default.stalled),
         memory=storage.read("memory", quantities.size, default.memory),
         durability=storage.choice("durability", ("auto", "memory", "disk"), default.durability),
+        tls=network.flag("tls"),
         components=_components(root),
     )
 

@@ -90,3 +90,4 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     stalled: float = 900.0
     memory: int = 2 << 30
     durability: Literal["auto", "memory", "disk"] = "auto"
+    tls: bool = False

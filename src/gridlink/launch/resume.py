@@ -10,7 +10,7 @@ from gridlink.wire.folder import RunFolder
 
 
 def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
-    """The run that the folder holds, if any, with the timeouts, storage and commands of `run`."""
+    """The run that the folder holds, if any, with those settings of `run` that may change."""
     if not folder.manifest_file.exists():
         return run
     saved = folder.manifest().run
@@ -28,11 +28,13 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
         stalled=run.stalled,
         memory=run.memory,
         durability=run.durability,
+        tls=run.tls,
     )
     if changes := differences(updated, run):
         raise ConfigError(
             f"{folder.path} holds a different run: {'; '.join(changes[:5])}. Only timeouts, "
-            "storage and commands may change when a run is resumed. Use a new --dir for a new run."
+            "storage, network and commands may change when a run is resumed. "
+            "Use a new --dir for a new run."
         )
     if (changes := differences(same_brokers, updated)) and claims.running(folder):
         raise ConfigError(

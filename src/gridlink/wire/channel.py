@@ -70,6 +70,8 @@ class Channel:
         self.descriptor: int | None = None
         """A file descriptor that came with the greeting. Whoever takes it closes it."""
         self.unsent: deque[Any] = deque()
+        self.must_answer = False
+        """Whether what was received calls for a flush, as a TLS handshake does."""
         self.lacking = 0
         """Bytes still to come of the body being read."""
         self._unread = bytearray()

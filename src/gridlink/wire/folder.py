@@ -57,15 +57,20 @@ class RunFolder:
         self.path = Path(path).absolute()
         self.manifest_file = self.path / "run.json"
         self.token_file = self.path / "token"
+        self.tls_file = self.path / "tls.pem"
         self.store_file = self.path / "cluster.sqlite"
         self.stopped_file = self.path / "stopped"
         """Exists from `down` to the next `up`."""
 
     def create(self, manifest: Manifest, token: str | None = None) -> None:
-        """Write the manifest, and the token unless the folder has one."""
+        """Write the manifest, any TLS key, and the token unless the folder has one."""
         self.path.mkdir(parents=True, exist_ok=True)
         if not self.token_file.exists():
             write_whole(self.token_file, (token or secrets.token_hex(32)).encode())
+        if manifest.run.tls:
+            from gridlink.wire.certificate import derive
+
+            write_whole(self.tls_file, derive(self.token(), "wire", "run.gridlink.invalid"))
         write_whole(self.manifest_file, msgspec.json.encode(manifest))
 
     def manifest(self) -> Manifest:

@@ -1,0 +1,168 @@
+"""Two ends of a TLS channel on loopback, driven as epoll would drive them."""
+
+import os
+import select
+import socket
+import ssl
+from contextlib import ExitStack, closing
+
+import numpy as np
+import pytest
+
+from gridlink.errors import ConfigError
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.certificate import derive
+from gridlink.wire.channel import Channel, Refused
+from gridlink.wire.tls import Tls
+from tests.harness import PATIENCE
+
+TOKEN = "the token of these tests"
+HELLO = m.Hello(m.PROTOCOL, TOKEN, "")
+
+
+@pytest.fixture
+def key(tmp_path):
+    def write(token=TOKEN, purpose="wire"):
+        file = tmp_path / f"{token} {purpose}.pem"
+        file.write_bytes(derive(token, purpose, "run.gridlink.invalid"))
+        return file
+
+    return write
+
+
+@pytest.fixture
+def ends():
+    """A caller's socket and its callee's, with buffers so small that most sends are partial."""
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as cleanup:
+        both = socket.create_connection(listener.getsockname()), listener.accept()[0]
+        for sock in both:
+            cleanup.enter_context(sock).setblocking(False)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 40_000)
+        yield both
+
+
+def deliver(caller, callee, count):
+    """The callee's next messages. A channel is called only when its socket is ready."""
+    found, stuck = [], {end: not end.flush() for end in (caller, callee)}
+    while len(found) < count:
+        full = [end.sock for end in stuck if stuck[end]]
+        readable, writable, _ = select.select([caller.sock, callee.sock], full, [], PATIENCE)
+        assert readable or writable, "nothing moves"
+        for end in stuck:
+            if end.sock in readable:
+                found += end.receive()
+            if end.sock in writable or end.must_answer:
+                stuck[end] = not end.flush()
+    return found
+
+
+def greeted(ends, tls):
+    caller, callee = tls.channel(ends[0]), tls.channel(ends[1], HELLO)
+    caller.queue(HELLO)
+    caller.queue(m.Ping())
+    assert deliver(caller, callee, 1) == [(m.Ping(), None)]
+    assert callee.expect is None
+    return caller, callee
+
+
+def test_bodies_of_any_size_arrive_whole_and_in_order_both_ways(ends, key):
+    caller, callee = greeted(ends, Tls(key()))
+    sizes = [0, 1, *range(16_340, 16_400), *range(65_490, 65_540), 9_000_001, *[7] * 5000, 0]
+    bodies = [Body.of(np.random.default_rng(size).bytes(size)) for size in sizes]
+    for sender, receiver in ((caller, callee), (callee, caller)):
+        for time, body in enumerate(bodies):
+            sender.queue(m.Packet(time), body)
+        found = deliver(sender, receiver, len(bodies))
+        assert [message.time for message, _ in found] == list(range(len(bodies)))
+        assert [body.data.tobytes() for _, body in found] == [b.data.tobytes() for b in bodies]
+
+
+def test_records_that_come_a_byte_at_a_time_are_put_together(ends, key):
+    caller, callee = greeted(ends, Tls(key()))
+    caller.queue(m.Packet(5), Body.of(b"field"))
+    assert caller.flush()
+    select.select([callee.sock], [], [], PATIENCE)
+    found = []
+    for byte in callee.sock.recv(1000):
+        assert not found
+        caller.sock.send(bytes([byte]))
+        select.select([callee.sock], [], [], PATIENCE)
+        found = callee.receive()
+    assert [(message.time, body.data.tobytes()) for message, body in found] == [(5, b"field")]
+
+
+def test_last_words_are_read_before_the_end(ends, key):
+    caller, callee = greeted(ends, Tls(key()))
+    caller.queue(m.Stop(1))
+    assert caller.flush()
+    caller.close()
+    select.select([callee.sock], [], [], PATIENCE)
+    assert callee.receive() == [(m.Stop(1), None)]
+    select.select([callee.sock], [], [], PATIENCE)
+    with pytest.raises(ConnectionResetError):
+        callee.receive()
+
+
+def test_a_changed_bit_ends_the_connection(ends, key):
+    caller, callee = greeted(ends, Tls(key()))
+    caller.queue(m.Stop(1))
+    assert caller.flush()
+    select.select([callee.sock], [], [], PATIENCE)
+    record = bytearray(callee.sock.recv(1000))
+    record[20] ^= 1
+    caller.sock.send(record)
+    with pytest.raises(Refused, match="BAD_RECORD_MAC"):
+        deliver(caller, callee, 1)
+
+
+def test_a_silent_callee_neither_gets_the_token_nor_keeps_the_caller_writing(ends, key):
+    caller = Tls(key()).channel(ends[0])
+    caller.queue(HELLO)
+    assert caller.flush()
+    assert len(caller.unsent) == 1
+
+
+@pytest.mark.parametrize("other", [{"token": "another run's token"}, {"purpose": "etcd"}])
+def test_a_caller_trusts_no_other_certificate(ends, key, other):
+    caller, callee = Tls(key()).channel(ends[0]), Tls(key(**other)).channel(ends[1], HELLO)
+    caller.queue(HELLO)
+    with pytest.raises(Refused, match="CERTIFICATE_VERIFY_FAILED"):
+        deliver(caller, callee, 1)
+    assert len(caller.unsent) == 1
+
+
+@pytest.mark.parametrize("shown", [None, "another run's token"])
+def test_the_token_is_not_enough_without_the_certificate(ends, key, shown):
+    lax = Tls(key(shown or TOKEN))
+    if not shown:
+        lax._caller = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        lax._caller.check_hostname = False
+    lax._caller.verify_mode = ssl.CERT_NONE
+    caller = lax.channel(ends[0])
+    caller.queue(HELLO)
+    caller.queue(m.Stop(1))
+    with pytest.raises(Refused, match="CERTIFICATE"):
+        deliver(caller, Tls(key()).channel(ends[1], HELLO), 1)
+
+
+def test_a_plain_caller_is_refused_with_the_remedy(ends, key):
+    caller = Channel(ends[0])
+    caller.queue(HELLO)
+    with pytest.raises(Refused, match=r"network\.tls = true"):
+        deliver(caller, Tls(key()).channel(ends[1], HELLO), 1)
+
+
+def test_only_a_unix_socket_of_the_same_user_is_dialled(key, monkeypatch):
+    tls, (ours, theirs) = Tls(key()), socket.socketpair()
+    with closing(tls.channel(ours)) as channel:
+        assert type(channel) is Channel
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    with pytest.raises(PermissionError):
+        tls.channel(theirs)
+
+
+def test_a_missing_key_is_named(tmp_path):
+    with pytest.raises(ConfigError, match=r"TLS key, .*tls\.pem"):
+        Tls(tmp_path / "tls.pem")
