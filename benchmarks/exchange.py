@@ -34,6 +34,7 @@ _COSTS = ("user_ms", "system_ms", "switches", "faults")
 
 def run_file(workload: Workload) -> str:
     lines = ["[storage]", f'durability = "{workload.durability}"']
+    lines += ["[network]", f"tls = {str(workload.tls).lower()}"]
     for side, name in enumerate(SIDES):
         lines += [f"[components.{name}]", f"ranks = {workload.ranks[side]}"]
         lines += [f"[components.{name}.outputs.out]", f"every = {STEP}"]

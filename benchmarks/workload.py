@@ -13,7 +13,17 @@ SIDES = ("ocean", "atmosphere")
 WARM_UP = 5
 """Exchanges before those that count. The first of them includes the set-up."""
 
-_GRIDLINK_ONLY = {"dtype", "land", "invalid", "behind", "durability", "delivery", "no_wait", "out"}
+_GRIDLINK_ONLY = {
+    "dtype",
+    "land",
+    "invalid",
+    "behind",
+    "durability",
+    "delivery",
+    "no_wait",
+    "out",
+    "tls",
+}
 
 CASES: dict[str, dict[str, Any]] = {
     "blocks": {},
@@ -57,6 +67,7 @@ class Workload:
     delivery: str = _option("auto", "as in the run file", "auto", "direct", "bundled")
     no_wait: bool = _option(False, "put(wait=False), with the receipt awaited after the get")
     out: bool = _option(False, "get(out=) into the same arrays each time")
+    tls: bool = _option(False, "as in the run file")
     ranks_per_machine: int = _option(16, "on each simulated machine")
 
     @classmethod

@@ -150,3 +150,9 @@ def test_real_grids_pass_by_constants_bounds_and_conservation(tmp_path):
     assert (
         passed(cli(*SMALL, "--steps", 2, *files, "--dir", tmp_path))["conservation_error"] < 1e-12
     )
+
+
+def test_the_models_run_without_the_archiver_and_the_viewer(tmp_path):
+    summary = passed(cli(*SMALL, "--steps", 48, "--no-consumers", "--dir", tmp_path))
+    assert summary["archive_files_due"] == 0
+    assert list(RunFolder(tmp_path).manifest().run.components) == ["ocean", "atmosphere", "ice"]

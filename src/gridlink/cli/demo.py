@@ -50,6 +50,8 @@ def command(
     checkpoint_steps: Annotated[
         int, _option("Checkpoint this often, so that a killed model restarts.", min=0)
     ] = 0,
+    consumers: Annotated[bool, _option("Attach the archiver and the viewer.")] = True,
+    tls: Annotated[bool, _option("Encrypt every TCP connection.")] = False,
     ocean_grid: Annotated[Path | None, _option("A grid file for the ocean and the ice.")] = None,
     atmosphere_grid: Annotated[Path | None, _option("A grid file for the atmosphere.")] = None,
     prepare: Annotated[
@@ -91,6 +93,8 @@ def command(
             step_seconds=step_seconds or sized.step_seconds,
             imbalance=imbalance,
             checkpoint_steps=checkpoint_steps,
+            consumers=consumers,
+            tls=tls,
             ocean_file=str(ocean_grid.absolute()) if ocean_grid else "",
             atmosphere_file=str(atmosphere_grid.absolute()) if atmosphere_grid else "",
         )

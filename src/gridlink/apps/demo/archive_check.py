@@ -21,6 +21,8 @@ class ArchiveCheck(NamedTuple):
 
 def check_archive(world: World, archive: Path) -> ArchiveCheck:
     due = found = values = wrong = 0
+    if not world.scenario.consumers:
+        return ArchiveCheck(0, 0, 0, 0)
     for name, feed in FEEDS["archiver"].items():
         domain = world.domains[feed.producer]
         answer = None

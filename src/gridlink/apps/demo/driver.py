@@ -60,7 +60,7 @@ class Job:
         self.ledger = Ledger(directory)
         self.records: dict[str, Records] = {}
         self.programs: dict[str, subprocess.Popen[bytes]] = {}
-        for component in MODELS + CONSUMERS:
+        for component in self.scenario.components:
             ranks = range(self.scenario.ranks[component])
             self.ledger.create(self.scenario, component, ranks)
             self.records[component] = self.ledger.open(component, ranks)

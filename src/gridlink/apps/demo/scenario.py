@@ -33,6 +33,13 @@ class Scenario(Struct, frozen=True, kw_only=True):
     imbalance: float = 0.2
     """The share of a step by which the quickest ranks finish early."""
     checkpoint_steps: int = 0
+    consumers: bool = True
+    """Whether the archiver and the viewer take part."""
+    tls: bool = False
+
+    @property
+    def components(self) -> tuple[str, ...]:
+        return MODELS + CONSUMERS if self.consumers else MODELS
 
     def scaled(self, fraction: float) -> Self:
         """That share of the machines, the ranks and the cells, for weak scaling."""

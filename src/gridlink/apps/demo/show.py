@@ -31,8 +31,9 @@ def run_with_progress(scenario: Scenario, keep_in: Path | None) -> Summary:
 def _run(scenario: Scenario, directory: Path) -> None:
     console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
     models = " + ".join(f"{scenario.ranks[name]} {name}" for name in MODELS)
+    consumers = ", an archiver and a viewer," if scenario.consumers else ""
     console.print(
-        f"{models} ranks ({scenario.layout}), an archiver and a viewer, "
+        f"{models} ranks ({scenario.layout}){consumers} "
         f"on {scenario.machines} simulated machines in {directory}"
     )
     url_file = directory / "viewer.url"

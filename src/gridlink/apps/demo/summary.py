@@ -67,7 +67,7 @@ class Summary(Struct, kw_only=True):
 def summarize(directory: Path, whole_archive: bool = True) -> Summary:
     """Without `whole_archive`, the archive's files may have stayed on other machines."""
     scenario, ledger = Scenario.load(directory), Ledger(directory)
-    records = {component: ledger.gather(scenario, component) for component in FEEDS}
+    records = {name: ledger.gather(scenario, name) for name in scenario.components}
     for component, found in records.items():
         _require_all_reads(scenario, component, found)
     models = np.concatenate([records[name] for name in MODELS])

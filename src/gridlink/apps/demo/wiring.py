@@ -101,7 +101,9 @@ BUDGETS = {"ocean": "air", "atmosphere": "sea"}
 
 def run_file(scenario: Scenario) -> str:
     lines = ["[run]", 'name = "halvard"', f'start = "{START}"', f'calendar = "{CALENDAR}"']
-    for component, feeds in FEEDS.items():
+    if scenario.tls:
+        lines += ["", "[network]", "tls = true"]
+    for component in scenario.components:
         table = f"components.{component}"
         lines += [
             "",
@@ -115,7 +117,7 @@ def run_file(scenario: Scenario) -> str:
             lines += ["", f"[{table}.outputs.{OUTPUT}]", f"every = {STEP}"]
             for name, (units, _) in FIELDS[component].items():
                 lines += [f'fields.{name} = {{ units = "{units}" }}']
-        for name, feed in feeds.items():
+        for name, feed in FEEDS[component].items():
             lines += ["", f"[{table}.inputs.{name}]", f'from = "{feed.producer}.{OUTPUT}"']
             if len(feed.scales) < len(FIELDS[feed.producer]):
                 lines += [f"fields = {json.dumps(list(feed.scales))}"]
