@@ -18,6 +18,8 @@ class Channel:
 
     expect = None
 
+    must_answer = False
+
     def __init__(self, end, window):
         self.end, self._window = end, window
         self.sock = self
