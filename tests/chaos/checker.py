@@ -243,7 +243,7 @@ def _is_warranted(history, lives, life, call):
         return history.end is not None and call.step >= history.end
     during = [f for f in history.faults if f.began < call.ended < (f.settled or np.inf)]
     if call.error == "RunStopped":
-        return any(fault.kind == "down_and_up" for fault in during)
+        return any(fault.kind.startswith("down") for fault in during)
     lost = history.workload.lost
     if call.error == "PeerLost" and _was_dead(history, call.culprit, call.ended - lost, call.began):
         return True

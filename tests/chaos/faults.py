@@ -152,15 +152,18 @@ class Faults:
 
     def down_and_up(self, machine):
         cluster = self._cluster
-        brokers, cluster.brokers = cluster.brokers, {}
-        try:
-            control.stop(cluster.folders[machine], PATIENCE)
-            for broker in brokers.values():
-                self._await_exit(broker)
-        except BaseException:
-            cluster.brokers = brokers
-            raise
+        self._down()
         cluster.wait("the ranks to hear of the stop", lambda: not cluster.ranks_running())
+        yield
+        self._change_disk(machine)
+        cluster.start_all()
+
+    def down_in_failover(self, machine):
+        """The power fails as soon as the run is down, which must lose nothing."""
+        cluster = self._cluster
+        self._lose_first(machine)
+        self._down()
+        cluster.kill(*cluster.machines)
         yield
         self._change_disk(machine)
         cluster.start_all()
@@ -170,13 +173,34 @@ class Faults:
         cluster.kill(*cluster.machines)
         cluster.power_cuts += 1
         yield
-        self._change_disk(machine)
+        if machine is not None:
+            self._change_disk(machine)
         cluster.start_all()
 
     def power_cut_in_failover(self, machine):
+        self._lose_first(machine)
+        yield from self.power_cut(machine)
+
+    def power_cut_twice(self, machine):
+        """The second comes while the run recovers from the first."""
+        for _ in self.power_cut(machine):
+            pass
+        time.sleep(self._chance.uniform(0, 3))
+        yield from self.power_cut(None)
+
+    def _lose_first(self, machine):
         self._cluster.kill(machine, ranks=False)
         time.sleep(self._chance.choice([0.005, 0.02, 0.1, 1]))
-        yield from self.power_cut(machine)
+
+    def _down(self):
+        cluster = self._cluster
+        running = dict(cluster.brokers)
+        control.stop(cluster.folders[self._chance.choice(list(running))], PATIENCE)
+        cluster.brokers = {}
+        try:
+            cluster.wait("all to stop", lambda: all(b.poll() is not None for b in running.values()))
+        finally:
+            cluster.brokers = {m: broker for m, broker in running.items() if broker.poll() is None}
 
     def _restart(self, machine):
         self._change_disk(machine)

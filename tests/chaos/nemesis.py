@@ -13,7 +13,12 @@ PAUSES = {"pause_broker": 4, "pause_machine": 3}
 CUTS = {"cut_off": 4, "deafen": 2, "mute": 2, "cut_one_link": 3, "split": 2}
 RANKS = {"kill_rank": 5, "roll_back": 3, "pause_rank": 2, "replace_rank": 3}
 SOLOS = {"drain": 2, "lose_two_in_turn": 3, "down_and_up": 3, "power_cut": 3}
-SOLOS |= {"power_cut_in_failover": 2, "abandon_rank": 1}
+SOLOS |= {
+    "down_in_failover": 1,
+    "power_cut_in_failover": 2,
+    "power_cut_twice": 1,
+    "abandon_rank": 1,
+}
 """These wait for the run to act, so nothing else strikes meanwhile."""
 KINDS = LOSSES | PAUSES | CUTS | RANKS | SOLOS
 _LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
