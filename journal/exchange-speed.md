@@ -1,0 +1,73 @@
+# Where an exchange's time goes
+
+Figures are p50 in milliseconds from `benchmarks.exchange`, single runs of 20 to 25 steps on an idle
+32-core AMD EPYC virtual machine with Debian's Python 3.11. Runs differ by about 10%. On it, YAC over
+TCP took 39 (blocks), 19 (fat) and 1.2 (small), and the bare-sockets floor 28.5 (blocks).
+
+## The baseline
+
+Commit `719f2f8` is the first that runs the whole Halvard job with every value checked. Later versions
+are compared with it.
+
+| At `719f2f8` | |
+| --- | --- |
+| blocks, 384 + 512 ranks | 74.8; p99 83.7; first frame after 2.0 s |
+| fat, 12 + 16 ranks | 61.2 |
+| small, 16 + 16 ranks | 8.7 |
+| `demo --full`, 50 steps of 1 s, on a busy host | 1,492,732,800 values, none wrong; overhead 3.1% |
+| The same, dense | none wrong; overhead 28.8% |
+
+## The wrong guess
+
+The design expected passes over memory to decide the figure. At 896 ranks they do not. A profile gave
+the kernels and copies 15% of a broker's time, and the interpreter 55%. With 28 processes to a core,
+each wakes to cold caches and a cold TLB: a step's 120 calls in a rank cost 0.7 ms, some ten times their
+warm price. So the thing to count is wake-ups, and the calls in each.
+
+## Steps taken
+
+| Change | blocks | fat | small |
+| --- | --- | --- | --- |
+| Baseline: a put, an ask and a done each go down the chain | 74.8 | 61.2 | 8.7 |
+| A put asks for the next reads in advance (`dca3411`) | 58.2 direct, 54.4 bundled | 60.4 | 9.3 |
+| Packing during the acknowledgement, `sendfile`, Reno, shorter kernel calls (`bb1d2e7`) | 46.8 direct, 42.0 bundled | 42.4 | 6.4 |
+
+Asking in advance took the brokers from 4,900 wake-ups a step to 1,800. Its cost is one case of
+leniency: if a rank *and* its tail die after a put, nobody knows whether the following get returned,
+and a new life may begin on either side of it. While the tail lives, a word in shared memory settles it.
+
+## Direct or bundled
+
+The probe had direct ahead for blocks, 31 to 39. It sent raw cells in its bundles. Finishing cells for
+a whole shard sends a sixteenth of the bytes, and a packet costs about 50 µs at each end against 100 µs
+for a delivery, so where ranks share cores bundles win (42.0 to 46.8), and where each has its own core
+direct does (9.3 to 24.8 on the small case). Both are kept, and the cost model is told the cores.
+
+Bundles first waited 30 ms for stragglers. That is shorter than a saturated exchange, so nearly every
+step was split into partial bundles, whose gathers were compiled anew each time: 2.6 ms a broker and
+step under the profiler. They now wait 100 ms, from their own first piece.
+
+## Tried and dropped
+
+These were switches in a trial commit that was not kept.
+
+| Idea | Result | Why not |
+| --- | --- | --- |
+| `SCHED_BATCH` for brokers | blocks 54.0 → 50.4 | Beside ranks that spin in MPI, a broker would wait a time slice at each hop |
+| Huge pages for a broker's heap | 53.0, against 52.2 to 58.0 | Within the noise, and it unshares memory |
+| `sendfile` for every piece over 64 KB | blocks 52.2 → 58.0; fat 54.9 → 48.4 | Kept from 1 MiB, where the piece has left the cache anyway |
+| Reading bodies on threads from 500 KB | small 8.1 → 12.3 | The hand-over costs more than the copy |
+
+The host's default congestion control was BBR, which paces bursts after a silence. Reno left p50 alone
+and took p99 from 126 to 65 for blocks, and from 146 to 80 for fat.
+
+Reader threads at first gained almost nothing (37 ms to take 166 MB, against 48 on one thread), since
+each 100 KB cost three hand-overs of the interpreter's lock. Blocking reads of 1 MiB cut those. A bare
+program with the same threads takes 13 ms.
+
+## What is left
+
+A rank and its share of two brokers cost about 1.3 ms of processor time a step, where YAC's whole step
+is 1.4. Half of YAC's time would need the whole path from put to get in C, in ranks and brokers, which
+the rule that the system is Python forbids. With few ranks the second copy is itself the gap: a bare
+program needs 3 ms to move the small case's pieces to one other process, and YAC's step takes 1.2.
