@@ -43,3 +43,43 @@ a tenth, so the gain for blocks is not established.
 
 In the same test, the other direction costs 10 ms to pack and 33 ms to finish, and the atmosphere's
 frames 22 ms: about 0.12 ms a rank for both directions, without writing the pieces.
+
+## Cold calls
+
+A real rank is slower than that test says, because its code and Python objects are cold too. CPU
+microseconds in the calls of one step, inside the ranks of `benchmarks.exchange`, on eight cores of
+a busy host. Blocks is a quarter of the usual case: 96 + 128 ranks, with as many cells each.
+
+| Before → after | Write | Pack, all lanes | Finish |
+| --- | --- | --- | --- |
+| Blocks, ocean | 141 → 134 | 118 → 110 | 180 → 125 |
+| Blocks, atmosphere | 54 → 38 | 42 → 29 | 111 → 55 |
+| Two equal grids | 223 → 193 | 132 → 10 | 212 → 131 |
+| 12 + 16 ranks, ocean (all cores, mean of two runs) | 4,200 → 2,200 | 2,200 → 2,200 | 1,900 → 1,400 |
+
+- **A dropped frame's arrays are used again**, not only its memory. A user may have changed a shape,
+  a fill value or a flag, or kept a view, so `regrid/fingerprint.h` compares all of that and every
+  reference count with how the arrays were made. On any difference they are made afresh.
+- **Arrays are read through numpy's C interface**, and a call's bookkeeping is on the stack. The
+  buffer protocol and a `malloc` for each loan touched far more cold memory.
+- **A route that is a whole piece is that piece.** It needs no copy and no second digest.
+- **Scattered moves read a copy of their sources** and write in order. Finishing the round-robin
+  ocean went from 55 to 43 ms in the test above; blocks gained little.
+- **Results over 4 MB bypass the cache.** Writing the 12 large pieces went from 16 to 10 ms. Smaller
+  results would be written faster that way too (160 MB in planes of 21 KB: 11 ms for 22), but
+  whoever reads them next would pay it back, and the model's reading is not in the benchmark.
+- **Folds.** Adding four pieces in one pass took 12% off a mean. Minima and maxima without a branch
+  take half the time they did, and still twice a mean's.
+
+Tried and dropped:
+
+| Idea | Packing, before → after, in ms |
+| --- | --- |
+| A compiled list of the cache lines that sums read, prefetched across batches | Blocks 32 → 28 to 46; 12 ranks 16 → 19 to 22 |
+| Four neighbouring terms at once, with a transposition that keeps their order | Blocks 35 → 33 to 42; 12 ranks 20 → 18 to 26 |
+
+The ranges are over prefetch distances. Sums wait for memory, not for instructions.
+
+Packing a round-robin ocean still takes 180 ms, five times as long as blocks. Each consumer shard's
+table uses about one value of each cache line, so a broker reads its pieces eight times over.
+Packing all of a broker's tables in one pass should cure that, and has not been tried.
