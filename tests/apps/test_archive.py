@@ -161,6 +161,34 @@ def test_a_month_built_from_days_equals_one_read_of_the_month(start_run, keys):
         np.testing.assert_allclose(february[name][0], field.filled(np.nan), rtol=3e-7)
 
 
+@pytest.mark.parametrize("closes", [True, False])
+def test_a_rank_that_has_only_land_keeps_in_step_and_ends_with_the_job(start_run, closes):
+    run = start_run(with_archiver(2))
+    sea = ocean.SEA.copy()
+    sea[:3] = False
+    grid, out, steps = gridlink.Grid.rectilinear(ocean.LON, ocean.LAT, sea), run.dir / "archive", 0
+    for hours, days in ((12, 0), (60, 2), (144, 6)):
+        link = run.up().join("ocean", grid=grid)
+        ranks = [start_archiver(run, rank=rank) for rank in (0, 1)]
+        for t in range(steps * PERIOD, hours * 3600 + 1, PERIOD):
+            link.put("surface", t, ocean.fields(t))
+            steps += 1
+        wait_until(lambda days=days: len(list(out.glob("*.nc"))) == days)
+        if closes:
+            link.close()
+        else:
+            wait_until(lambda: run.status().ranks[1].inputs.get("sea", 0) > DAY)
+            run.down()
+        results(ranks)
+        run.down()
+        link.abort()
+        assert len(list(out.rglob("*2030-*"))) <= days + 1
+    found = dataset(out)
+    assert found.sst[:, :3].isnull().all()
+    expected = [ocean.mean("sst", ocean.puts_of_days(day, day + 1))[3:] for day in range(6)]
+    np.testing.assert_allclose(found.sst[:, 3:], expected, rtol=1e-14)
+
+
 def test_a_guest_attaches_to_a_live_run_and_leaves_it(start_run):
     run = start_run(OCEAN)
     out = run.path / "mine"

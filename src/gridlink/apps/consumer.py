@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 import gridlink
 from gridlink import EndOfStream, Frame, Grid, Link, RunStopped, StepReleased
+from gridlink.apps.pacer import Pacer
 from gridlink.client.environment import find_rank
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
@@ -136,15 +137,20 @@ def _frames(link: Link, patient: bool) -> Iterator[tuple[str, int, Frame]]:
             for name, t in unread.items()
         }
         interval, marked = link.spec.checkpoint_every, link.restart_time
+        pacer = Pacer(link.folder)
+
+        def turn(name: str) -> tuple[int, bool]:
+            """The producers' order, so that a lagged input never waits behind a later put."""
+            return due[name] - inputs[name].input.lag, link.has_sources(name) is False
+
         while due:
             if interval and (reached := min(due.values()) // interval * interval) > marked:
                 link.checkpoint(marked := reached)
-            # In the producers' order, so that a lagged input never waits behind a later put.
-            name = min(due, key=lambda each: due[each] - inputs[each].input.lag)
+            name = min(due, key=turn)
             t = due[name]
             due[name] += inputs[name].input.every
             try:
-                yield name, t, _get(link, name, t, patient)
+                yield name, t, _get_paced(link, name, t, patient, pacer)
             except EndOfStream:
                 del due[name]
             except StepReleased:
@@ -152,6 +158,14 @@ def _frames(link: Link, patient: bool) -> Iterator[tuple[str, int, Frame]]:
                     raise
     except RunStopped:
         return
+
+
+def _get_paced(link: Link, name: str, t: int, patient: bool, pacer: Pacer) -> Frame:
+    """Only the first get tells whether the input has sources. Later ones wait before they read."""
+    first = _get(link, name, t, patient) if link.has_sources(name) is None else None
+    if not link.has_sources(name):
+        pacer.await_put(link.couplings[name], t)
+    return _get(link, name, t, patient) if first is None else first
 
 
 def _get(link: Link, name: str, t: int, patient: bool) -> Frame:

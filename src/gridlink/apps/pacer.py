@@ -1,0 +1,45 @@
+"""Keeps a rank whose cells need no producer, as over land, in step with the run.
+
+Its gets return at once and without end, so it follows the producer in the run's status instead.
+"""
+
+import time
+
+from gridlink.client import control
+from gridlink.config.coupling import Coupling
+from gridlink.errors import EndOfStream, Timeout
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.records import STOPPED
+
+_LONGEST_PAUSE = 2.0
+_RANKS_A_SECOND = 300
+"""A status costs the coordinator more the more ranks there are, so a large run is asked seldom."""
+
+
+class Pacer:
+    def __init__(self, folder: RunFolder) -> None:
+        self._folder = folder
+        self._unput: dict[str, int] = {}
+        """For each input, the first step that no producer rank was known to have put."""
+
+    def await_put(self, coupling: Coupling, t: int) -> None:
+        """Return once some producer rank has put all that the read at `t` holds."""
+        last, pause = coupling.window(t)[1], 0.02
+        while self._unput.get(coupling.name, 0) <= last:
+            if self._folder.stopped_file.exists():
+                raise STOPPED.error()
+            try:
+                status = control.status(self._folder)
+            except Timeout:
+                continue
+            ranks = [rank for rank in status.ranks if rank.component == coupling.producer]
+            unput = (rank.outputs.get(coupling.input.output, 0) for rank in ranks)
+            self._unput[coupling.name] = max(unput, default=0)
+            if self._unput[coupling.name] > last:
+                return
+            producer = next(each for each in status.components if each.name == coupling.producer)
+            closed = sum(rank.state == "closed" for rank in ranks)
+            if producer.detached or closed == producer.ranks:
+                raise EndOfStream(f"{producer.name} has ended before t={last}.", producer.name)
+            time.sleep(pause)
+            pause = min(2 * pause, max(_LONGEST_PAUSE, len(status.ranks) / _RANKS_A_SECOND))
