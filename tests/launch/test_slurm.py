@@ -74,3 +74,11 @@ def test_a_job_stops_near_its_limit_and_the_next_resumes_on_other_nodes(start_ru
     assert "ocean 0 begins at 4" in (run.path / "slurm-2.out").read_text()
     assert sorted(card.machine for card in run.folder.cards()) == ["node2", "node3", "node4"]
     assert reads(run, "ocean") == [*range(6), *range(4, 12)]
+
+
+def test_a_task_of_an_array_runs_whatever_filters_the_user_has_set(start_run, submit, monkeypatch):
+    run = start_run(coupled(), up=False)
+    monkeypatch.setenv("SBATCH_ARRAY_INX", "3")
+    monkeypatch.setenv("SBATCH_EXPORT", "ALL,SQUEUE_STATES=PENDING,SINFO_PARTITION=other")
+    submit(run).result()
+    assert reads(run, "atmosphere") == EVERY_STEP

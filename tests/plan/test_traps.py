@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.config.spec import FieldSpec
+from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
 
@@ -96,3 +97,14 @@ def test_an_unmasked_nan_is_data_and_a_masked_one_is_not(reduce):
     values, fractions = exchange.read(usual, odd, usual)["f"]
     assert np.isnan(values[0]) and values[1] == 7
     assert fractions.tolist() == [1, 2 / 3]
+
+
+def test_source_cells_that_overlap_without_being_repeats_are_refused():
+    def second_from(west):
+        lon = np.array([[0, 10, 10, 0], [west, 20, 20, west]])
+        return Grid.polygons(lon, np.array([[0, 0, 10, 10]] * 2))
+
+    target = Grid.rectilinear([8, 12], [2, 8])
+    Exchange(couple(), second_from(10 - 1e-5), target)
+    with pytest.raises(ConfigError, match=r"cell 0 1\.250 times.* among 0, 1\."):
+        Exchange(couple(), second_from(9), target)

@@ -119,8 +119,10 @@ class Head:
             self.flow.stir()
 
     def _want(self, peer: Peer, want: m.Want, _: None) -> None:
-        session, _member = self._caller(peer)
-        if session and not self._faulty(session, want.ticket, session.component):
+        session, member = self._caller(peer)
+        if member and want.output not in member.streams:
+            peer.close()
+        elif session and not self._faulty(session, want.ticket, session.component):
             self.flow.want(session, want)
 
     def _put(self, peer: Peer, put: m.Put, body: Body) -> None:

@@ -169,6 +169,8 @@ class Replica:
             peer.send(m.Failed(0, failure))
         elif attach.component not in self._context.view.specs:
             peer.close()  # A guest is ahead of its record, and will attach again.
+        elif not 0 <= attach.rank < self._context.view.specs[attach.component].ranks:
+            peer.close()
         elif member and member.life > attach.life:
             peer.send(m.Failed(0, FENCED))
         elif self.sessions.attach(peer, attach):

@@ -32,7 +32,7 @@ class Uplink:
                     self._seeds[address].send(m.Seek())
 
     def follow(self, peer: Peer, lead: m.Lead) -> None:
-        if lead.term >= self.term:
+        if lead.term >= self.term and peer in self._seeds.values():
             self.term, self._context.coordinator = lead.term, peer
             peer.send(self._enlistment())
             for message in self._context.standing.values():

@@ -43,11 +43,11 @@ class Sender:
     def receive(self, line: Line, message: Any, body: Body | None) -> None:
         for routes in self._routes.values():
             routes.pop(line, None)
-        if not isinstance(message, m.Lane) or body is None or message.coupling.input.every <= 0:
+        if not isinstance(message, m.Lane) or body is None:
             return line.close()
         try:
             packer = Packer(message.coupling, codec.decode(body.data, Table))
-        except ValueError:
+        except (ValueError, LookupError):
             return line.close()
         spec = message.coupling.input
         self._routes.setdefault(spec.output, {})[line] = _Outgoing(spec.every, spec.lag, packer)
@@ -62,7 +62,7 @@ class Sender:
             route.skipped = route.skipped + 1 if line.backlog else 0
             try:
                 data = None if route.skipped else route.packer.pack(pieces)
-            except (ValueError, KeyError):
+            except (ValueError, LookupError, TypeError, OverflowError):
                 route.skipped, data = _MAX_SKIPPED, None
             # A whole piece may be sent from its slot. Should the slot be written again before the
             # consumer has it all, the digest fails, and the holders deliver.

@@ -44,7 +44,7 @@ class _Cells(msgspec.Struct):
 def read_label(path: Path) -> Label:
     try:
         label = msgspec.json.decode((path / "recording.json").read_bytes(), type=Label)
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, ValueError, msgspec.DecodeError) as error:
         raise ConfigError(
             f"{path} holds no recording ({error}). Make one with `gridlink record`."
         ) from None

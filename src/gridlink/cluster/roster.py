@@ -90,9 +90,11 @@ class Roster:
         view = self._view
         if admit.name in view.spec.components:
             return refusal(admit, f"{admit.name} is in the run file: call join(), not attach().")
+        if admit.spec.outputs or not _SHARD_NAME.fullmatch(admit.name):
+            return refusal(admit, "a guest has a plain name, and no outputs.")
         for spec in admit.spec.inputs.values():
             producer = view.spec.components.get(spec.producer)
-            if admit.spec.outputs or producer is None or spec.output not in producer.outputs:
+            if producer is None or spec.output not in producer.outputs:
                 return refusal(admit, f"the run has no output {spec.producer}.{spec.output}.")
         name, number = admit.name, 1
         while (record := view.components.get(name)) and (

@@ -7,6 +7,7 @@ from gridlink.config.document import Table, as_name, suggestion
 from gridlink.config.quantities import model_duration, shown
 from gridlink.config.spec import (
     MAIN_GRID,
+    MAX_BEHIND,
     ComponentSpec,
     InputSpec,
     Method,
@@ -17,7 +18,6 @@ from gridlink.config.spec import (
 from gridlink.config.units import same_units
 
 MAX_FIELDS = 1024
-MAX_BEHIND = 1_000_000
 
 
 def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSpec:

@@ -4,7 +4,8 @@ import datetime
 import re
 from fractions import Fraction
 
-LONGEST = 1 << 48
+from gridlink.config.spec import LONGEST
+
 """Seconds, about nine million years. Sums of a few durations then fit 64 bits."""
 
 _SECONDS = {

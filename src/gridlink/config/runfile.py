@@ -16,6 +16,8 @@ from gridlink.config.inputs import MAX_FIELDS, read_input
 from gridlink.config.quantities import model_duration, shown, wall_duration
 from gridlink.config.spec import (
     MAIN_GRID,
+    MAX_LEVELS,
+    MAX_RANKS,
     ComponentSpec,
     FieldSpec,
     GridSource,
@@ -27,8 +29,6 @@ from gridlink.errors import ConfigError
 MAX_COMPONENTS = 256
 MAX_PER_COMPONENT = 128
 """Of outputs, of inputs and of grids."""
-MAX_RANKS = 1_000_000
-MAX_LEVELS = 10_000
 
 
 def load(path: str | os.PathLike[str]) -> RunSpec:

@@ -1,11 +1,21 @@
 """A run as every process sees it: checked, with all defaults filled in and durations in seconds."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 Reduction = Literal["instant", "mean", "sum", "min", "max"]
 Method = Literal["conservative", "conservative2", "bilinear", "nearest"]
+
+LONGEST = 1 << 48
+"""Seconds, of any duration."""
+MAX_RANKS = 1_000_000
+MAX_LEVELS = 10_000
+MAX_BEHIND = 1_000_000
+
+# The bounds are checked whenever a spec is decoded, from a socket or from the run folder.
+Duration = Annotated[int, Meta(ge=0, le=LONGEST)]
+Period = Annotated[int, Meta(ge=1, le=LONGEST)]
 
 MAIN_GRID = ""
 """The name of the grid of an input or output that names none."""
@@ -14,14 +24,14 @@ MAIN_GRID = ""
 class FieldSpec(Struct, frozen=True, kw_only=True):
     units: str = ""
     dtype: Literal["float64", "float32"] = "float64"
-    levels: int = 0
+    levels: Annotated[int, Meta(ge=0, le=MAX_LEVELS)] = 0
     """With levels, the field is shaped (levels, *cells.shape); with 0, like the cells."""
     standard_name: str = ""
     long_name: str = ""
 
 
 class OutputSpec(Struct, frozen=True, kw_only=True):
-    every: int
+    every: Period
     fields: dict[str, FieldSpec]
     grid: str = MAIN_GRID
 
@@ -41,11 +51,11 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     output: str
     fields: dict[str, ReadField]
     """By the consumer's name for each."""
-    every: int
-    lag: int = 0
+    every: Period
+    lag: Duration = 0
     reduce: Reduction = "instant"
     normalize: Literal["covered", "cell"] = "covered"
-    max_behind: int = 4
+    max_behind: Annotated[int, Meta(ge=1, le=MAX_BEHIND)] = 4
     grid: str = MAIN_GRID
     weights: str = ""
     """The absolute path of a map file that replaces the computed weights."""
@@ -70,9 +80,9 @@ class GridSource(Struct, frozen=True, kw_only=True):
 
 
 class ComponentSpec(Struct, frozen=True, kw_only=True):
-    ranks: int
+    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
     command: str = ""
-    checkpoint_every: int = 0
+    checkpoint_every: Duration = 0
     """0 if the component takes no checkpoints."""
     replay: Literal["exact", "keep-first"] = "exact"
     grids: dict[str, GridSource] = {}

@@ -51,6 +51,8 @@ class Allocation(Site):
         self._nodes = _ask("scontrol", "show", "hostnames", os.environ["SLURM_JOB_NODELIST"])
         self._port = port or 20000 + int(job) % 10000  # below the kernel's ephemeral ports
         self._log = folder.log_file("srun.brokers")
+        if array := os.environ.get("SLURM_ARRAY_JOB_ID"):  # One task's own id names them all.
+            job = f"{array}_{os.environ['SLURM_ARRAY_TASK_ID']}"
         self._squeue = ("squeue", "--noheader", f"--jobs={job}")
         self._cpus = int(_ask(*self._squeue, "--format=%C")[0])
         seconds = self._ask_time_left()
@@ -133,7 +135,8 @@ class Allocation(Site):
         if len(self._nodes) == 1:
             refuse_memory_only(self.run)
         if len(self._nodes) > 1 or os.environ.get("SLURMD_NODENAME") != self._nodes[0]:
-            host = _ask("sinfo", "--noheader", f"--nodes={self._nodes[0]}", "--format=%o")[0]
+            first = f"--nodes={self._nodes[0]}"
+            host = _ask("sinfo", "--all", "--noheader", first, "--format=%o")[0]
         folder.create(Manifest(run=resumed(self.run, folder), seeds=[f"{host}:{self._port}"]))
         folder.stopped_file.unlink(missing_ok=True)
         return local.broker_names(max(len(self._nodes), had, 3))
@@ -171,7 +174,9 @@ def seconds_left(text: str) -> float:
 
 
 def _ask(*command: str) -> list[str]:
-    answer = subprocess.run(command, capture_output=True, text=True, check=False)
+    """Without the filters that a user's profile may set, which could hide this very job."""
+    env = {k: v for k, v in os.environ.items() if not k.startswith(("SQUEUE_", "SINFO_"))}
+    answer = subprocess.run(command, capture_output=True, text=True, check=False, env=env)
     if answer.returncode or not answer.stdout.split():
         raise GridlinkError(
             f"`{' '.join(command)}` failed: {answer.stderr.strip()} "

@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Mapping
+from typing import Annotated
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from gridlink.config.coupling import Coupling
 from gridlink.grids import cover, polygons
@@ -25,7 +26,7 @@ _BIN_ACROSS = math.hypot(180 / COARSE, 180 / COARSE) + 0.01
 class Query(Struct, frozen=True, eq=False):
     """Asks for the cells that touch a cover, or are listed. With neither, it asks for all."""
 
-    rows: int = 0
+    rows: Annotated[int, Meta(ge=0, le=_FINEST)] = 0
     cover: bytes = b""
     cells: Ints | None = None
 

@@ -42,6 +42,14 @@ class Recipe(Struct, frozen=True, eq=False):
     moved: Bools
     """For each row: is it its one source as it stands, rather than a weighted sum?"""
 
+    def __post_init__(self) -> None:
+        """`starts` may come off the wire, and says how much memory the next step takes."""
+        starts = self.starts
+        if starts.shape != (len(self.moved) + 1,) or starts[0] or starts[-1] != len(self.sources):
+            raise ValueError("a recipe's arrays do not match")
+        if (starts[1:] < starts[:-1]).any():
+            raise ValueError("a recipe has a row of negative length")
+
     @classmethod
     def moving(cls, sources: ArrayLike) -> "Recipe":
         index = np.asarray(sources, np.int32)

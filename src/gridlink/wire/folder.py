@@ -83,16 +83,19 @@ class RunFolder:
                     "Use the release that wrote it, or a later one."
                 )
             return msgspec.json.decode(text, type=Manifest)
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, ValueError, msgspec.DecodeError) as error:
             raise ConfigError(
                 f"{self.path} holds no run ({error}). Start one with `gridlink up RUN.toml --dir`."
             ) from None
 
     def token(self) -> str:
         try:
-            return self.token_file.read_text().strip()
-        except OSError as error:
-            raise ConfigError(f"Cannot read the run's token: {error}") from None
+            token = self.token_file.read_text().strip()
+        except (OSError, UnicodeDecodeError) as error:
+            raise ConfigError(f"Cannot read the run's token in {self.path}: {error}") from None
+        if not token:
+            raise ConfigError(f"{self.token_file} is empty, which would let anyone in. Remove it.")
+        return token
 
     def data_dir(self, broker: str) -> Path:
         return self.path / "data" / broker
@@ -110,7 +113,7 @@ class RunFolder:
         try:
             text = (self.path / "brokers" / f"{broker}.json").read_bytes()
             return msgspec.json.decode(text, type=Card)
-        except (OSError, msgspec.DecodeError):
+        except (OSError, ValueError, msgspec.DecodeError):
             return None
 
     def cards(self) -> list[Card]:

@@ -1,8 +1,8 @@
 """Every message of the protocol. Bulk bytes travel beside a message, as its body."""
 
-from typing import Literal, Union
+from typing import Annotated, Literal, Union
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
@@ -14,6 +14,8 @@ from gridlink.wire.status import Status, Timing
 PROTOCOL = 1
 ANY = 1 << 62
 """A model time later than every other."""
+Time = Annotated[int, Meta(ge=0, le=ANY)]
+"""One that a ledger adds to. Past 64 bits, the ledger could never be stored again."""
 
 
 class Message(Struct, tag=True, array_like=True, gc=False):
@@ -73,22 +75,22 @@ class Want(Call):
     """Asks for credit for a put."""
 
     output: str
-    time: int
+    time: Time
 
 
 class Put(Call):
     """The body is the piece. The tail finds the same bytes at `slot` of the rank's segment."""
 
     output: str
-    time: int
+    time: Time
     slot: int
-    reads: dict[str, int] = {}
+    reads: dict[str, Time] = {}
     """Asks in advance for the next read of these inputs. Each has the word of its place here."""
 
 
 class Ask(Call):
     input: str
-    time: int
+    time: Time
     fetch: bool
     """Whether the holders are to deliver the read, not just record it."""
     schedule: bool
@@ -97,7 +99,7 @@ class Ask(Call):
 
 class Done(Call):
     input: str
-    time: int
+    time: Time
 
 
 class Probe(Call):

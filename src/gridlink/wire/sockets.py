@@ -6,7 +6,7 @@ from contextlib import suppress
 SILENCE = 4
 """Seconds after which the kernel gives up on a machine that answers nothing.
 
-A frozen process does not count: its kernel still answers.
+A frozen process counts only once more is sent to it than its kernel will take in.
 """
 
 
