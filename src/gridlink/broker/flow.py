@@ -6,7 +6,6 @@ again to each new head; until they do, it holds everything.
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.ledger import Stream
@@ -24,10 +23,8 @@ _GATHER = 0.01
 _LEISURE = 0.3
 
 
-class Position(NamedTuple):
-    unread: int
-    kept: int
-    closed: bool
+Position = tuple[int, int, bool]
+"""A consumer rank's first unread read, its first kept one, and whether it has closed."""
 
 
 @dataclass
@@ -38,6 +35,7 @@ class Follower:
     serves: dict[int, list[int]]
     """For each producer rank, the places in `ranks` of those that need it."""
     positions: list[Position] = field(default_factory=list)
+    distinct: set[Position] = field(default_factory=set)
     stamp: Stamp = (0, 0)
 
 
@@ -91,8 +89,8 @@ class Flow:
                 for follower in self._followers.get(key, {}).values()
                 if follower.positions
                 for place in follower.serves.get(session.rank, ())
-                if not (position := follower.positions[place]).closed
-                and self._held_from(coupling, max(position.unread, feed.floor)) <= time
+                for unread, _, closed in [follower.positions[place]]
+                if not closed and self._held_from(coupling, max(unread, feed.floor)) <= time
             ]
             if blockers:
                 yield Holdup(key, "put", time, [session.rank], blockers), []
@@ -113,8 +111,8 @@ class Flow:
         follower = self._followers[cursors.coupling][cursors.origin]
         stamp = cursors.origin_epoch, cursors.number
         if stamp >= follower.stamp and len(cursors.unread) == len(follower.ranks):
-            columns = zip(cursors.unread, cursors.kept, cursors.closed, strict=True)
-            follower.positions, follower.stamp = list(map(Position._make, columns)), stamp
+            columns = list(zip(cursors.unread, cursors.kept, cursors.closed, strict=True))
+            follower.positions, follower.distinct, follower.stamp = columns, set(columns), stamp
             self.stir()
 
     def _sound(self, peer: Peer, sound: m.Sound, _: None) -> None:
@@ -151,15 +149,19 @@ class Flow:
 
     def _positions(self, coupling: Coupling) -> dict[int, set[Position]]:
         """For each producer rank here, where the consumer ranks that need it are."""
-        assumed = [] if self._unheard(coupling) == [] else [Position(0, 0, False)]
-        found = {rank: set(assumed) for rank in self._ledger.members[coupling.producer]}
+        shared = set() if self._unheard(coupling) == [] else {(0, 0, False)}
+        found: dict[int, set[Position]] = {
+            r: set() for r in self._ledger.members[coupling.producer]
+        }
         for follower in self._followers.get(coupling.key, {}).values():
-            positions = follower.positions
-            alike = len(set(positions)) <= 1
-            for rank, places in follower.serves.items():
-                if rank in found:
-                    found[rank].update(positions[:1] if alike else (positions[p] for p in places))
-        return found
+            alike = len(follower.distinct) <= 1
+            if alike and follower.serves.keys() >= found.keys():
+                shared |= follower.distinct  # as on a dense schedule in lock-step
+                continue
+            for rank in follower.serves.keys() & found.keys():
+                places = () if alike else follower.serves[rank]
+                found[rank] |= {follower.positions[at] for at in places} or follower.distinct
+        return {rank: positions | shared for rank, positions in found.items()}
 
     def _settle(self) -> None:
         self._stale = False
