@@ -1,7 +1,5 @@
 """Each function takes one rule out of the production code, by pytest's `monkeypatch`."""
 
-from copy import copy
-
 import numpy as np
 
 from gridlink.broker import seeding
@@ -9,7 +7,7 @@ from gridlink.broker.head import Head
 from gridlink.broker.progress import Progress
 from gridlink.broker.sessions import Sessions
 from gridlink.client import inflow
-from gridlink.client.outflow import Outflow
+from gridlink.client.direct import Sender
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.roster import Roster
 from gridlink.wire import messages as m
@@ -50,14 +48,9 @@ def trust_any_disk(real, placer, placement, state):
     return True
 
 
-@_around(Outflow, "_answered")
-def send_any_replay_directly(real, outflow, call):
-    reply = call.reply
-    if isinstance(reply, m.Saved):
-        call.reply = copy(reply)
-        call.reply.outcome = "same"
-    real(outflow, call)
-    call.reply = reply
+@_around(Sender, "send")
+def send_any_replay_directly(real, sender, packets, saved):
+    real(sender, packets, True)
 
 
 @_around(Head, "_put")

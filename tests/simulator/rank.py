@@ -84,8 +84,7 @@ class Rank(Process):
                 if time >= first and link.due(name, time):
                     self._put(time) if name == OUTPUT else self._get(name, time)
                 if name == OUTPUT and UNREAD in self._spec.outputs:
-                    blank = {FIELD: np.zeros(link.cell_shapes[""])}
-                    self._call(link.put, UNREAD, link.next_time(UNREAD), blank)
+                    self._put_unread(time)
             sleep(self._random.uniform(0, 2 * scenario.pace) if self._spec.outputs else 1e-3)
         if self.key[0] == "archive":
             self._read_past_the_end(max(firsts[INPUT], scenario.steps))
@@ -103,6 +102,11 @@ class Rank(Process):
         self._referee.acknowledged(piece, self._variant, same, self.generation)
         self._world.happened(self, "put", time)
         sleep(1e-4)
+
+    def _put_unread(self, until):
+        blank = {FIELD: np.zeros(self.link.cell_shapes[""])}
+        for time in range(self.link.next_time(UNREAD), until + 1):
+            self._call(self.link.put, UNREAD, time, blank)
 
     def _put_early(self, output, time, fields):
         receipt = self.link.put(output, time, fields, wait=False)

@@ -1,7 +1,6 @@
 """Whole stories of failure, and those in which the simulator once found a bug."""
 
 from dataclasses import replace
-from itertools import permutations
 
 import pytest
 
@@ -23,7 +22,7 @@ from tests.simulator.scripting import (
     holding,
     one_way,
 )
-from tests.simulator.world import World
+from tests.simulator.world import STORE, World
 
 CHECKPOINTING = one_way(ocean={"checkpoint_every": 4}, air={"checkpoint_every": 4})
 SPILLING = one_way(run={"memory": 100})
@@ -176,12 +175,39 @@ def test_a_put_does_not_wait_for_ever_for_a_consumer_whose_plan_failed(monkeypat
     assert World(one_way(), seed=0).play(script).ranks[OCEAN].error is errors.ConfigError
 
 
-@pytest.mark.parametrize("homes", permutations(["b0", "b1", "b2", "b3"], 2), ids="-".join)
-def test_shards_come_to_rest_when_a_broker_is_lost_for_good(homes):
+def test_shards_come_to_rest_when_the_least_loaded_broker_cannot_take_them():
     def story(world):
         sleep(1)
-        faults.destroy_broker(world, homes[0])
+        faults.crash_broker(world, "b0", 2)
+        sleep(1)
+        faults.destroy_broker(world, "b1")
+        sleep(2)
 
     run = RunSpec(components={"ocean": component(2)})
-    ranks = {("ocean", rank): home for rank, home in enumerate(homes)}
-    play(replace(one_way(), run=run, homes=ranks, brokers=4), story)
+    homes = {("ocean", 0): "b0", ("ocean", 1): "b1"}
+    play(replace(one_way(), run=run, homes=homes, brokers=4), story)
+
+
+def test_holders_that_are_late_after_a_power_cut_are_not_taken_for_lost():
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        late = [world.machine(name) for name in (HOME, head(world))]
+        faults.partition(
+            world, late, [m for m in map(world.machine, world.names) if m not in late] + [STORE], 15
+        )
+        faults.power_cut(world, 1)
+        sleep(15)
+
+    play(one_way(run={"durability": "disk", "lost": 4.0}), story)
+
+
+def test_a_drain_gives_way_when_another_broker_dies_and_leaves_no_partner():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        faults.pause(world, world.brokers["b1"], 60)
+        faults.drain(world, "b2")
+        expect(lambda: not any(rank.alive for rank in world.ranks.values()))
+        sleep(60)
+
+    homes = {OCEAN: "b0", AIR: "b1", ARCHIVE: "b2"}
+    play(replace(one_way(), homes=homes, brokers=3), story)
