@@ -1,0 +1,166 @@
+"""Spoilt tables, registrations and pieces on their way to the C kernels.
+
+A broker contains any exception from these, so only a crash, a hang or a want of memory is a fault.
+A rank that packs for a lane must not raise at all, since that would fail its put.
+"""
+
+import warnings
+from types import SimpleNamespace
+
+import numpy as np
+
+from gridlink.client.direct import Sender
+from gridlink.client.frame import Finisher
+from gridlink.config.spec import ComponentSpec, FieldSpec, ReadField
+from gridlink.plan import planner
+from gridlink.plan.codec import decode, encode
+from gridlink.plan.footprint import footprint, is_sound
+from gridlink.plan.packing import Packer, Tray
+from gridlink.plan.pieces import fold
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from tests.fuzz.mutations import spoil_bytes, spoil_encoded
+from tests.plan.exchange import Exchange, couple, dealt, globe, tripolar
+
+FIELDS = {"f": FieldSpec(), "g": FieldSpec(), "deep": FieldSpec(dtype="float32", levels=2)}
+
+
+def _sample(source, target, method="conservative", weight_by="", **settings):
+    reads = {name: ReadField(source=name, method=method) for name in FIELDS}
+    reads["deep"] = ReadField(source="deep", method=method, weight_by=weight_by)
+    coupling = couple(FIELDS, reads, **settings)
+    exchange = Exchange(coupling, source, target, dealt(source, 3, 1), dealt(target, 2))
+    noise = np.random.default_rng(0).random((4, source.size))
+    put = {"f": np.ma.masked_less(noise[0], 0.2), "g": noise[1], "deep": noise[2:]}
+    return exchange, put, exchange.pieces([put] * coupling.input.every)
+
+
+def _samples():
+    warnings.simplefilter("ignore", RuntimeWarning)
+    regular, coarse, curved = globe(12, 6, np.arange(72) % 7 > 0), globe(5, 4), tripolar()
+    return [
+        _sample(regular, coarse, delivery="direct"),
+        _sample(regular, regular, delivery="direct"),
+        _sample(curved, coarse, "conservative2", vectors=(("f", "g"),), delivery="direct"),
+        _sample(regular, curved, steps=2, reduce="mean", weight_by="g", budget=True),
+        _sample(curved, curved, "bilinear", steps=2, reduce="max", fill="nearest"),
+        _sample(curved, regular, strays="nearest"),
+    ]
+
+
+def _spoilt(dice, struct):
+    spoil = spoil_encoded if dice.random() < 0.9 else spoil_bytes
+    return decode(spoil(dice, encode(struct)), type(struct))
+
+
+def _spoilt_block(dice, block):
+    content = spoil_bytes(dice, block.tobytes(), dice.choice((32, 96, None)))
+    return np.frombuffer(content, np.uint8).copy()
+
+
+def _contained(work):
+    def target(_folder):
+        samples = _samples()
+
+        def case(dice):
+            try:
+                work(dice, *dice.choice(samples))
+            except (MemoryError, SystemError):
+                raise
+            except Exception:
+                return "refused"
+            return "accepted"
+
+        return case
+
+    return target
+
+
+def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
+    coupling = exchange.coupling
+    tray = Tray(coupling, intake)
+    for shard, table in intake.tables.items():
+        for ranks in [[rank] for rank in table.needs] if alone else [None]:
+            tray.add(shard, ranks, spoil(Packer(coupling, table).pack(pieces, ranks)))
+    for rank, part in intake.parts.items():
+        finisher = Finisher(coupling, part, exchange.b.ranks[rank])
+        frames = [finisher.finish(coupling.first, spoil(tray.take(rank)))]
+        if part.lanes:
+            packets = [spoil(Packer(coupling, lane).pack(pieces)) for lane in part.lanes.values()]
+            frames.append(finisher.finish_packets(coupling.first, packets))
+        for frame in frames:
+            for name in FIELDS:
+                frame[name].sum(), frame.fraction(name)
+
+
+def _schedule(dice, exchange, _put, pieces):
+    _read(exchange, _spoilt(dice, exchange.intakes["s0"]), pieces, dice.random() < 0.5)
+
+
+def _piece(dice, exchange, put, pieces):
+    def sometimes(block):
+        return _spoilt_block(dice, block) if dice.random() < 0.15 else block
+
+    if exchange.coupling.reduced:
+        piece = exchange.piece(0, put)
+        total = sometimes(fold(exchange.coupling, None, [sometimes(piece)]))
+        pieces = {**pieces, 0: fold(exchange.coupling, total, [sometimes(piece)])}
+    pieces = {rank: sometimes(piece) for rank, piece in pieces.items()}
+    _read(exchange, exchange.intakes["s0"], pieces, dice.random() < 0.5, sometimes)
+
+
+def _registration(dice, exchange, _put, _pieces):
+    def sometimes(struct):
+        return _spoilt(dice, struct) if dice.random() < 0.2 else struct
+
+    coupling = exchange.coupling
+    sources = {rank: sometimes(each) for rank, each in exchange.a.ranks.items()}
+    targets = {rank: sometimes(each) for rank, each in exchange.b.ranks.items()}
+    producer = ComponentSpec(ranks=1, outputs={"out": coupling.output})
+    found = sometimes(footprint(producer, sources))
+    is_sound(producer, [found])
+    footprint(ComponentSpec(ranks=1, inputs={"in": coupling.input}), targets)
+    query = sometimes(planner.query(coupling, targets, {"s0": found})["s0"])
+    planner.build(coupling, targets, {"s0": sometimes(planner.excerpt(coupling, query, sources))})
+
+
+class _Line(SimpleNamespace):
+    __hash__ = object.__hash__
+    backlog = 0
+    word = "accepted"
+
+    def send(self, message, body=None):
+        pass
+
+    def close(self):
+        self.word = "refused"
+
+
+def lanes(_folder):
+    samples = _samples()[:3]
+
+    def case(dice):
+        exchange, _, pieces = dice.choice(samples)
+        rank, table = dice.choice(list(exchange.intakes["s0"].parts[0].lanes.items()))
+        coupling, content = exchange.coupling, encode(table)
+        if dice.random() < 0.3:
+            try:
+                coupling = _spoilt(dice, coupling)
+            except ValueError:
+                return "refused"
+        else:
+            content = spoil_encoded(dice, content)
+        sender, line = Sender(rank), _Line()
+        sender.receive(line, m.Lane(coupling), Body.of(content))
+        sender.send(sender.pack("out", 0, Body(pieces[rank])), True)
+        return line.word
+
+    return case
+
+
+TARGETS = {
+    "schedules": _contained(_schedule),
+    "pieces": _contained(_piece),
+    "registrations": _contained(_registration),
+    "lanes": lanes,
+}

@@ -1,0 +1,139 @@
+"""Bad messages to the brokers of a running exchange, which must keep its answers and its brokers.
+
+FUZZ_SEEDS=N tries more seeds than the first.
+"""
+
+import os
+import random
+import socket
+from contextlib import closing, suppress
+
+import pytest
+
+from gridlink.client import control
+from gridlink.wire import messages as m
+from gridlink.wire.channel import Channel
+from tests.fuzz.mutations import spoil_bytes
+from tests.fuzz.senseless import invent, invent_body, kinds
+from tests.harness import PATIENCE
+from tests.runs.conftest import story  # noqa: F401
+from tests.runs.stories import Pending, model, pair, put, read
+from tests.runs.test_strangers import framed
+
+pytestmark = pytest.mark.parametrize("seed", range(int(os.environ.get("FUZZ_SEEDS", "1"))))
+
+
+class Caller:
+    """A connection with the token, and no manners."""
+
+    def __init__(self, run, card):
+        host, port = card.address.split(":")
+        self._channel = Channel(socket.create_connection((host, int(port)), PATIENCE))
+        self._channel.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._channel.queue(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+        self.close = self._channel.close
+
+    def ask(self, message, answer):
+        self._channel.queue(message)
+        self._channel.flush()
+        while True:
+            for found, _ in self._channel.receive():
+                if isinstance(found, answer):
+                    return found
+
+    def say(self, message, body=None):
+        """Returns once the broker has dealt with it, or has hung up."""
+        self._channel.queue(message, body)
+        with suppress(ConnectionError):
+            self.ask(m.Ping(), m.Pong)
+
+
+class Bystanders:
+    """An ocean and an air in one shard with `stray`, which nobody needs."""
+
+    def __init__(self, start):
+        stray = model("stray", puts=True, reads={"sea": {"source": "ocean", "max_behind": 1000}})
+        self.run = run = start(pair(max_behind=1) + stray)
+        self._links = run.link("ocean", broker="b0"), run.link("air", broker="b0")
+        self.stray = run.link("stray", broker="b0")
+        self._pids, self._time = self._brokers(), 0
+        self.step()
+
+    def _brokers(self):
+        return {name: process.pid for name, process in self.run.broker_processes().items()}
+
+    def step(self):
+        """The second put is held until the first is read, so credit has to work too."""
+        times, self._time = (self._time, self._time + 10), self._time + 20
+        puts = Pending(put, self._links[0], *times)
+        read(self._links[1], *times)
+        puts.result()
+
+    def placement(self):
+        with closing(Caller(self.run, self.run.folder.card("b0"))) as caller:
+            return caller.ask(m.Locate("b0"), m.Moved).placement
+
+    def finish(self):
+        """A step that is put now is still there in the next job."""
+        self.step()
+        put(self._links[0], self._time)
+        assert self._brokers() == self._pids
+        control.stop(self.run.folder, PATIENCE)
+        self.run.down()
+        read(self.run.up().link("air"), self._time)
+
+
+@pytest.fixture
+def live(story):  # noqa: F811
+    return Bystanders(story)
+
+
+def test_damaged_frames_harm_nobody(live, seed):
+    dice, hello = random.Random(seed), framed(m.Hello(m.PROTOCOL, live.run.folder.token(), ""))
+    for _ in range(10):
+        for _ in range(60):
+            message = invent(dice, dice.choice(kinds(m.ToShard)), ("b0",), epoch=0)
+            frame = framed(message, dice.randbytes(dice.choice((0, 40))))
+            data = dice.choice((hello + spoil_bytes(dice, frame), spoil_bytes(dice, hello + frame)))
+            host, port = dice.choice(live.run.folder.cards()).address.split(":")
+            with socket.create_connection((host, int(port)), PATIENCE) as sock:
+                sock.sendall(data)
+        live.step()
+    live.finish()
+
+
+def test_senseless_messages_from_a_stranger_harm_nobody(live, seed):
+    """It is not told to stop the run, nor given the name of a rank or coupling to speak for."""
+    dice, allowed = random.Random(seed), [kind for kind in kinds() if kind is not m.Stop]
+    for _ in range(10):
+        epoch = live.placement().epoch
+        for _ in range(100):
+            message = invent(dice, dice.choice(allowed), ("out", "x"), shard="b0", epoch=epoch)
+            with closing(Caller(live.run, dice.choice(live.run.folder.cards()))) as caller:
+                caller.say(message, invent_body(dice))
+        live.step()
+    live.finish()
+
+
+def test_senseless_calls_of_one_rank_harm_no_other(live, seed):
+    dice = random.Random(seed)
+    calls = [kind for kind in kinds(m.Call) if kind is not m.Attach] + [m.Put, m.Ask, m.Want] * 2
+    put(live.stray, 0)
+    live.stray.abort()
+    for attachment in range(100, 400):
+        placement = live.placement()
+        route = {"shard": "b0", "epoch": placement.epoch}
+        rank = dice.choice((0, 0, 0, 0, 0, 1, -1))
+        attach = m.Attach("b0", placement.epoch, 1, "stray", rank, 1, attachment, 1)
+        with (
+            closing(Caller(live.run, placement.head)) as head,
+            closing(Caller(live.run, placement.tail)) as tail,
+        ):
+            for caller in (tail, head):
+                caller.say(attach)
+            for _ in range(2):
+                call = invent(dice, dice.choice(calls), ("out", "sea"), **route)
+                dice.choice((head, head, head, tail)).say(call, invent_body(dice))
+            if attachment % 20 == 0:
+                live.step()
+    live.finish()

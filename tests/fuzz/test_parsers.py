@@ -1,0 +1,47 @@
+"""The first seeds of each target, and the run file as editors and mail programs leave it."""
+
+import pytest
+
+from gridlink.config.runfile import load, parse
+from gridlink.errors import ConfigError
+from tests.fuzz.__main__ import TARGETS
+from tests.fuzz.cage import fuzz
+from tests.fuzz.files import RUN_FILE
+
+
+@pytest.mark.parametrize("name", TARGETS)
+def test_spoilt_input_is_accepted_or_refused_within_the_caps(name):
+    outcomes, faults = fuzz(TARGETS[name], range(150))
+    assert not faults
+    assert outcomes["refused"] and outcomes["accepted"]
+
+
+SAVED = {
+    "on Windows": RUN_FILE.replace("\n", "\r\n").encode("utf-8-sig"),
+    "with carriage returns": RUN_FILE.replace("\n", "\r").encode(),
+    "indented": RUN_FILE.replace("\n", " \n\n\t").encode(),
+    "with no last newline": RUN_FILE.strip().encode(),
+    "in single quotes": RUN_FILE.replace('"', "'").encode(),
+    "with spaced units": RUN_FILE.replace('"30min"', '"30 min"').replace("2GiB", "2 GiB").encode(),
+}
+MANGLED = {
+    "UTF-16": (RUN_FILE.encode("utf-16"), "UTF-8"),
+    "Latin-1": (RUN_FILE.encode("latin-1"), "UTF-8"),
+    "curly quotes": (RUN_FILE.replace('"60s"', "“60s”").encode(), "curly"),
+    "no-break spaces": (RUN_FILE.replace(" = ", "\xa0= ").encode(), "no-break"),
+    "no quotes": (RUN_FILE.replace('"30min"', "30min").encode(), "needs quotes"),
+}
+
+
+@pytest.mark.parametrize("how", SAVED)
+def test_a_run_file_reads_the_same_when_saved(tmp_path, how):
+    (tmp_path / "run.toml").write_bytes(SAVED[how])
+    assert load(tmp_path / "run.toml") == parse(RUN_FILE)
+
+
+@pytest.mark.parametrize("how", MANGLED)
+def test_the_cause_is_named_for_a_run_file_with(tmp_path, how):
+    content, cause = MANGLED[how]
+    (tmp_path / "run.toml").write_bytes(content)
+    with pytest.raises(ConfigError, match=cause):
+        load(tmp_path / "run.toml")
