@@ -1,0 +1,90 @@
+# The simulator
+
+## The problem
+
+Most of the failure design is about moments a millisecond wide, in which two things go wrong at
+once. Real processes reach a few of them a minute, and never the same one twice. We wanted
+thousands a minute, each repeatable from a number, in the code that ships.
+
+    python -m tests.simulator --seeds 10000 --jobs 8
+    python -m tests.simulator --first 2839 --trace     # every message of one seed
+
+## What is real
+
+| Production code | Simulated |
+| --- | --- |
+| `Node`, with replication, storage, planning and folding | the event loop, thread pools and disk |
+| election and coordinator | the metadata store: a dictionary that can be out of reach |
+| `Link`, `Session`, `Line`, direct routes, the keeper's loop, `down`, `drain` | sockets, threads (greenlets) and the clock |
+| message encoding, slots and pins, the data plane | framing and TCP: ordered, delayed, cut short, timed out |
+
+Framing, authentication, TLS, `FolderDisk`, SQLite, etcd and `gridlink run` are not exercised.
+Jobs run between events, so races between threads are not either.
+
+## Choices
+
+- **Greenlets, not a model of the client.** Half of the protocol is the client's retries. With
+  greenlets its blocking code runs as it is, and two of the bugs below were in it.
+- **The referee judges what ranks saw.** It has its own weights, and gives each life of a producer
+  other random values, so a read shows which put it was made from. Only three things are checked
+  inside the brokers: that two of them have a piece, that storage is bounded, and that none reports
+  damage that its disk does not have.
+- **Half of the faults strike as a chosen kind of message is sent**, at its sender or receiver.
+- **Errors must be earned.** `PeerLost` and `NotSaved` pass only if faults have lasted for `lost`,
+  and `Deadlock` never does. A tenth of the seeds may destroy a shard's last copy. Those that do
+  must still end, in right values or explicit errors.
+- **The collector is off** but for a broker's own sweeps, or the freeing of a blob would move the
+  memory meter at random. That also showed the pieces that reference cycles kept.
+
+Two sets in the broker were iterated in hash order, and became dictionaries. A test compares the
+messages of eight seeds between two processes with different hash seeds.
+
+## Taking the rules out
+
+`test_rules.py` has 14 scripts for the design's 11 rules. Each passes, and each ends in the breach
+that it names when its rule is patched out. Random seeds alone found 8 of the 13 mutations within
+150 seeds, so the scripts are not redundant. The five that they missed are a differing replay sent
+directly, a repeat acknowledged by the head, a withdrawn mark kept, a disk trusted whatever its
+age, and the missing storage check. The last two need conditions that the seeds all but never draw.
+
+The mutation for means, a copy without its total, ends in the data plane's own count of the
+window, not in a wrong value. The rules for etcd's members and for the digest in a frame are
+outside the simulator.
+
+## What it found
+
+| Sequence | Result |
+| --- | --- |
+| One disk rots; a drain or a wrong suspicion seeds from it | the sound copy was erased |
+| A spilled mean rots; the partner has folded it into other bytes | `DataLost` with a sound copy at hand |
+| After a power cut, the newest disk is the damaged one | the same |
+| After a power cut, holders come back later than `lost` | the shard was declared lost, with both disks intact |
+| A rank dies just after a get that its put had asked for | its next read was refused |
+| The least loaded broker is the shard's own | the shard moved to and fro for ever |
+| A broker dies during a drain, leaving no other partner | the shard waited for ever |
+| A consumer's plan fails, or a shard that it needs is lost | a call waited for ever |
+| A broker that was asked for a blob comes back on its old port | seeding waited for ever |
+| Reads were released before a power cut | a false `Deadlock` |
+| A guest's join overtakes its record | an exception in a holder |
+| One flipped bit in a file's format field | the broker refused to start |
+| A failover, or an erase during a write | old pieces stayed in memory, or on disk |
+
+## Wrong guesses
+
+Many early reports were the simulator's own: an audit made while a shard was still moving, a model
+that restarted its puts and gets at times that no model could, a rank that waited in its own barrier
+and so never heard that it was fenced. A packet whose slot is written again while it waits looked
+like corruption, but its digest fails and the holders deliver, so the network now does just that.
+
+Line coverage showed that one flipped bit a file almost never hit a blob that was needed. Heavier
+rot, and lowering the thresholds that only large pieces reach, each brought new paths in.
+
+## What the referee lets pass
+
+- If both disks of a durable shard go back in time, nothing that is left can show it. A restarted
+  rank may then put a step again with other values.
+- One rotten copy may be `DataLost` if the network also fails in that seed.
+- After a power cut, `max_behind` counts from where a rank's other calls are until its first get.
+- A disk that is full as a registration is sealed refuses that component.
+- A cut between only a producer's and a consumer's machines is not routed round. The read fails
+  with `PeerLost`, and succeeds once the cut has healed.
