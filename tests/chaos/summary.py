@@ -30,12 +30,12 @@ def _print_stalls(history):
             by_rank = reached.setdefault(call.step, {})
             by_rank[rank] = min(call.ended, by_rank.get(rank, np.inf))
     moments = np.sort([max(by_rank.values()) for by_rank in reached.values()])
-    starts, gaps = moments[:-1], np.diff(moments)
+    ends, gaps = moments[1:], np.diff(moments)
     print(f"\n{'Seconds; median and worst':27} {'count':>5} {'stall, alone':>15} {'recovery':>15}")
     for kind, count in sorted(Counter(fault.kind for fault in history.faults).items()):
         faults = [fault for fault in history.faults if fault.kind == kind and fault.settled]
         stalls = [
-            gaps[(starts + gaps > fault.began) & (starts < fault.settled)].max(initial=0)
+            gaps[(fault.began < ends) & (ends < fault.settled)].max(initial=0)
             for fault in faults
             if fault.alone
         ]
