@@ -258,6 +258,7 @@ def test_a_full_disk_holds_the_run_and_says_so(start_run):
     wait_until(lambda: "No space left on device" in ranks[0].output)
     wait_until(lambda: [c.component for c in run.status().causes] == ["archiver"])
     assert "archiver" in cli("status", "--dir", run.dir).stdout.splitlines()[0]
+    assert "No space left on device in" in run.status().causes[0].text
     assert not contents(run.dir / "archive")
     flag.unlink()
     results(ranks)

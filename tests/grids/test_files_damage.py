@@ -65,7 +65,7 @@ def test_a_broken_heap_is_refused_before_the_library_loops_on_it(tmp_path):
     [
         (b"", "it is empty"),
         (b"lon,lat\n1,2\n", "not a netCDF file"),
-        (gzip.compress(b"CDF\1"), "gunzip"),
+        (gzip.compress(b"CDF\1", mtime=0), "gunzip"),
         (b"GRIB" + bytes(99), "GRIB"),
         (b"version https://git-lfs.github.com/spec/v1\n", "Git LFS"),
     ],

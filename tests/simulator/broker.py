@@ -101,6 +101,9 @@ class Peer:
         if not self.closed:
             self._end.send(message, body)
 
+    def is_stopped(self):
+        return False
+
     def close(self):
         if not self.closed:
             self.closed, self.segment = True, None

@@ -8,6 +8,7 @@ import select
 import socket
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, Protocol
 
 from gridlink.wire import segment, sockets
@@ -107,6 +108,16 @@ class Connection:
         if not self._lent:
             self._channel.close()
         self._loop.call_soon(self._owner.closed, self)
+
+    def is_stopped(self) -> bool:
+        sock = self._channel.sock
+        if self.closed or sock.family != socket.AF_UNIX:
+            return False
+        try:
+            stat = Path(f"/proc/{sockets.peer_of(sock)[0]}/stat").read_bytes()
+        except OSError:
+            return False
+        return stat.rpartition(b") ")[2][:1] in (b"T", b"t")
 
     def _require_greeting(self) -> None:
         if self._channel.expect:

@@ -159,6 +159,7 @@ class Replica:
             m.Attach: self._attach,
             m.Cancel: self._aside,
             m.Timed: self._aside,
+            m.Explain: self._aside,
             m.Abort: self._aside,
         }
 
@@ -183,6 +184,8 @@ class Replica:
             return
         if isinstance(call, m.Timed):
             session.timing = call.timing
+        elif isinstance(call, m.Explain):
+            session.reason = call.reason
         elif isinstance(call, m.Abort):
             session.parting = call.cause
         else:

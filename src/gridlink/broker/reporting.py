@@ -6,6 +6,9 @@ from gridlink.broker.sessions import Session
 from gridlink.broker.tail import Tail
 from gridlink.wire.report import Holdup, RankReport, Wait
 
+_IDLE = 1.0
+"""Seconds without a call, after which a rank's process is looked at."""
+
 
 def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], list[Holdup]]:
     """A broker that no longer holds the shard still tells which ranks are connected to it."""
@@ -34,6 +37,8 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
             found.away = 0.0 if session.ended is None else max(now - session.ended, 1e-9)
             found.parting, found.timing = session.parting, session.timing
             found.wait = _wait(replica, session, now, holdups)
+            stopped = not found.wait and found.idle > _IDLE and session.peer.is_stopped()
+            found.reason = "stopped by a signal or a debugger" if stopped else session.reason
         if member or found.away == 0:
             ranks.append(found)
     return ranks, _merged(holdups)

@@ -37,6 +37,7 @@ class Session:
     """The last ticket given up. The news may overtake a call that comes by way of the head."""
     parting: Failure | None = None
     timing: Timing | None = None
+    reason: str = ""
 
     def fail(self, ticket: int, failure: Failure) -> None:
         self.waiting = None
@@ -72,6 +73,7 @@ class Sessions:
                 earlier.fail(0, FENCED)
             else:
                 session.timing, session.last_call = earlier.timing, earlier.last_call
+                session.reason = earlier.reason
         self.by_peer[peer] = self.by_rank[key] = session
         if peer.segment:
             self._segments.setdefault(key, {})[attachment] = peer.segment

@@ -195,6 +195,12 @@ class Link:
         found: bool | None = self._find(input, self._inputs, "input").has_sources
         return found
 
+    def explain(self, reason: str) -> None:
+        """Tell whoever waits for this rank why it is slow. An empty reason takes that back."""
+        with self._lock:
+            if not self._closed:
+                self._session.tell_both(m.Explain("", 0, 0, " ".join(reason.split())[:200]))
+
     @property
     def timing(self) -> Timing:
         if self._first is None:

@@ -139,6 +139,13 @@ class ReplayLink(Link):
     def close(self) -> None:
         self._closed = True
 
+    def has_sources(self, input: str) -> bool:
+        """A recording ends, whatever its cells hold."""
+        return True
+
+    def explain(self, reason: str) -> None:
+        """Nobody waits for a replay."""
+
     def abort(self, error: BaseException | None = None) -> None:
         self._closed = True
 

@@ -254,6 +254,8 @@ class Inquest:
             return Root("closed", *key, time, "has closed")
         if report.away != 0:
             return self._departed(key, report, time, where)
+        if report.reason:
+            where += f": {report.reason}"
         if not puts:
             time = report.outputs.get(coupling.input.output, time)
             state = f'is alive ({where}) but has not put "{coupling.input.output}" at t={time}'

@@ -23,6 +23,9 @@ class Peer(Protocol):
 
     def close(self) -> None: ...
 
+    def is_stopped(self) -> bool:
+        """Whether it is a process of this host that a signal or a debugger has stopped."""
+
 
 class Env(Protocol):
     """No timer, job or dial calls back before the call that asks for it has returned."""

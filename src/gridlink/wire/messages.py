@@ -124,6 +124,12 @@ class Timed(Call):
     timing: Timing
 
 
+class Explain(Call):
+    """Why the rank makes no calls, or empty once it does again."""
+
+    reason: str
+
+
 class Abort(Call):
     cause: Failure
 

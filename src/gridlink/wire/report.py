@@ -56,6 +56,8 @@ class RankReport(Struct, array_like=True):
     parting: Failure | None = None
     """The error that it left on."""
     timing: Timing | None = None
+    reason: str = ""
+    """Why it makes no calls, if it has said so or its process is stopped."""
 
 
 class Holdup(Struct, array_like=True):

@@ -1,6 +1,7 @@
 """Opening sockets. An address is `host:port`, or `@name` for a Unix socket of this host."""
 
 import socket
+import struct
 from contextlib import suppress
 
 SILENCE = 4
@@ -43,6 +44,14 @@ def accept(listener: socket.socket, watchful: bool = True) -> socket.socket:
 def address_of(sock: socket.socket) -> str:
     host, port = sock.getsockname()[:2]
     return f"{host}:{port}"
+
+
+def peer_of(sock: socket.socket) -> tuple[int, int]:
+    """The process and the user at the other end of a Unix socket."""
+    process, user, _ = struct.unpack(
+        "iII", sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+    )
+    return process, user
 
 
 def _resolve(address: str) -> tuple[socket.AddressFamily, str | tuple[str, int]]:

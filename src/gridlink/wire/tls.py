@@ -7,7 +7,6 @@ Fortran model. And epoll cannot see bytes that wait inside OpenSSL, so `receive`
 import os
 import socket
 import ssl
-import struct
 from pathlib import Path
 from typing import cast
 
@@ -15,12 +14,11 @@ from gridlink.errors import ConfigError
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
+from gridlink.wire.sockets import peer_of
 
 _STRIDE = 64 << 10
 _TURN = 32
 """After this many strides, other sockets are served."""
-_PEER = struct.Struct("iII")
-"""A Unix socket's SO_PEERCRED: process, user and group."""
 
 
 class Tls:
@@ -41,10 +39,7 @@ class Tls:
         """As `Channel`. A Unix socket stays plain, so only this user's own is shown the token."""
         if sock.family != socket.AF_UNIX:
             return TlsChannel(sock, self._callee if expect else self._caller, expect, reuse)
-        _, user, _ = _PEER.unpack(
-            sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)
-        )
-        if not expect and user != os.geteuid():
+        if not expect and peer_of(sock)[1] != os.geteuid():
             sock.close()
             raise PermissionError("another user listens there")
         return Channel(sock, expect, reuse)

@@ -62,6 +62,7 @@ def _store_when_there_is_room(shelf: Shelf, read: Read, out: Path) -> None:
         except OSError as error:
             if error.errno not in _FULL:
                 raise
+            read.link.explain(f"{error.strerror} in {out}")
             if told is None or time.monotonic() - told > _REMINDER_SECONDS:
                 told = time.monotonic()
                 log.error(
@@ -71,4 +72,5 @@ def _store_when_there_is_room(shelf: Shelf, read: Read, out: Path) -> None:
                 )
             time.sleep(0.5)
     if told is not None:
+        read.link.explain("")
         log.warning("%s has room in %s again.", who, out)
