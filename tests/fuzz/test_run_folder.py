@@ -56,3 +56,14 @@ def test_a_damaged_file_of_the_run_is_named_unless_it_does_no_harm(stopped, name
         assert not isinstance(error, gridlink.Timeout) and str(stopped.dir) in str(error)
     else:
         read(stopped.link("air"), 10, 20)
+
+
+@pytest.mark.parametrize("size", [None, 0], ids=["gone", "empty"])
+def test_stored_steps_are_not_overwritten_for_want_of_the_store(stopped, size):
+    store = stopped.folder.store_file
+    content = store.read_bytes()
+    store.unlink() if size is None else os.truncate(store, size)
+    with pytest.raises(gridlink.ConfigError, match=r"cluster\.sqlite"):
+        stopped.up()
+    store.write_bytes(content)
+    read(stopped.up().link("air"), 10, 20)

@@ -63,15 +63,17 @@ class Holding:
 
     def apply(self, entry: m.Entry, blob: Blob | None) -> m.Outcome:
         ledger, write = self.ledger, entry.write
-        outcome: m.Outcome = "same"
+        if type(write) is m.Put:
+            member = ledger.members[entry.component][entry.rank]
+            outcome = ledger.put(member, write, entry.digest, blob)
+            ledger.number = entry.number
+            return outcome
         if isinstance(write, m.Join):
             assert blob is not None
             ledger.join(entry, write, self.view.specs[entry.component], blob)
         elif isinstance(write, m.Call):
             member = ledger.members[entry.component][entry.rank]
-            if isinstance(write, m.Put):
-                outcome = ledger.put(member, write, entry.digest, blob)
-            elif isinstance(write, m.Ask):
+            if isinstance(write, m.Ask):
                 member.time = write.time
                 member.cursors[write.input].ask(write.time)
             elif isinstance(write, m.Done):
@@ -90,7 +92,7 @@ class Holding:
             assert blob is not None
             ledger.intakes[write.coupling] = blob
         ledger.number = entry.number
-        return outcome
+        return "same"
 
     def compute(
         self,

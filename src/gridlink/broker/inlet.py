@@ -11,6 +11,7 @@ from gridlink.broker.planning import Planning
 from gridlink.broker.progress import Progress
 from gridlink.broker.registry import Registry, as_failure
 from gridlink.broker.sessions import Session, Waiting
+from gridlink.broker.sounding import Soundings
 from gridlink.broker.subscription import Subscription
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
@@ -33,13 +34,6 @@ class Read:
     addresses: dict[int, tuple[int, str]] = field(default_factory=dict)
 
 
-@dataclass
-class Sounding:
-    ticket: int
-    missing: set[str] | None = None
-    oldest: int = 0
-
-
 class Inlet:
     def __init__(self, holding: Holding, registry: Registry, coupling: Coupling) -> None:
         self._holding, self._registry, self.coupling = holding, registry, coupling
@@ -53,7 +47,7 @@ class Inlet:
         """The reads that puts have asked for, and that are to be delivered unbidden."""
         self._advanced: dict[int, tuple[Session | None, int]] = {}
         self.progress = Progress(holding.ledger, coupling)
-        self._sounding: dict[Session, Sounding] = {}
+        self._soundings = Soundings()
         self._position: dict[int, int] = {}
         """The read that each rank is expected to need next."""
         self._reported: dict[int, int] = {}
@@ -157,7 +151,7 @@ class Inlet:
     def probe(self, session: Session, probe: m.Probe) -> None:
         time = self.progress.members[session.rank].cursors[probe.input].unread
         session.waiting = Waiting(probe.ticket, "get", probe.input, time, self._holding.env.now())
-        self._sounding[session] = Sounding(probe.ticket)
+        self._soundings.begin(session, probe.ticket)
         self._given_up = False
         self.review()
 
@@ -165,14 +159,14 @@ class Inlet:
         """The shards that a waiting rank has not heard from, and whether there is a plan."""
         if self._intake is None:
             return self._planning.unanswered if self._planning else [], False
-        if sounding := self._sounding.get(session):
-            return sorted(sounding.missing or ()), True
+        if (missing := self._soundings.missing(session.rank)) is not None:
+            return missing, True
         read = self._reads.get(session.waiting.time) if session.waiting else None
         return sorted(read.missing.get(session.rank, ())) if read else [], True
 
     def receive(self, message: m.FromShard, body: Body | None) -> None:
         if isinstance(message, m.Sounded):
-            return self._sounded(message)
+            return self._soundings.answer(message)
         assert isinstance(message, m.Bundle | m.Refusal)
         read = self._reads.get(message.time)
         if read is None:
@@ -296,36 +290,17 @@ class Inlet:
         members, unread = self.progress.members, self.progress.unread()
         for shard, subscription in self._subscriptions.items():
             if subscription.renew_head(members, unread):
-                for session, sounding in self._sounding.items():
-                    if shard in (sounding.missing or ()):
-                        subscription.sound(session.rank, sounding.ticket)
+                self._soundings.ask_again(subscription)
             if subscription.renew_tail():
                 for time, read in self._reads.items():
                     subscription.pull(
                         time, [r for r, left in read.missing.items() if shard in left]
                     )
-        for session, sounding in list(self._sounding.items()):
-            if sounding.missing is None:
-                sounding.missing = set(self._shards_of[session.rank])
-                for shard in self._shards_of[session.rank]:
-                    self._subscriptions[shard].report(members, unread)
-                    self._subscriptions[shard].sound(session.rank, sounding.ticket)
-                self._answer_probe(session)
-
-    def _sounded(self, sounded: m.Sounded) -> None:
-        session = self._holding.sessions.by_rank.get((self.coupling.consumer, sounded.rank))
-        sounding = self._sounding.get(session) if session else None
-        if session and sounding and sounding.missing and sounding.ticket == sounded.ticket:
-            sounding.missing.discard(sounded.origin)
-            sounding.oldest = max(sounding.oldest, sounded.oldest)
-            self._answer_probe(session)
-
-    def _answer_probe(self, session: Session) -> None:
-        if not self._sounding[session].missing:
-            sounding = self._sounding.pop(session)
-            if session.waiting and session.waiting.ticket == sounding.ticket:
-                session.waiting = None
-                session.peer.send(m.Oldest(sounding.ticket, sounding.oldest))
+        for rank in self._soundings.unasked():
+            subscriptions = [self._subscriptions[shard] for shard in self._shards_of[rank]]
+            for subscription in subscriptions:
+                subscription.report(members, unread)  # Its cursor then holds what it is told of.
+            self._soundings.ask(rank, subscriptions)
 
     def _give_up(self, failure: Failure) -> None:
         """The cause may pass, as an unreadable map file can, so the next get plans again."""
@@ -337,9 +312,7 @@ class Inlet:
         for rank, (session, ask) in self._asking.items():
             if self._asks_for(rank, ask.time):
                 session.fail(ask.ticket, failure)
-        for session, sounding in self._sounding.items():
-            if session.waiting and session.waiting.ticket == sounding.ticket:
-                session.fail(sounding.ticket, failure)
+        self._soundings.fail(failure)
         for session, time in self._pushing.values():
             session.peer.send(m.Pushed(self.coupling.name, time))
-        self._asking, self._pushing, self._sounding = {}, {}, {}
+        self._asking, self._pushing = {}, {}

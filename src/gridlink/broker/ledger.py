@@ -138,10 +138,10 @@ class Ledger(Struct):
             coupling = self.couplings[key]
             read = coupling.read_of(time)
             if read is not None and read >= feed.floor:
-                if coupling.reduced:
-                    feed.unfolded[time] = piece
-                else:
+                if coupling.input.reduce == "instant":
                     feed.reads[read] = piece
+                else:
+                    feed.unfolded[time] = piece
         return "same"
 
     def checkpoint(self, member: Member, time: int) -> None:
@@ -166,9 +166,9 @@ class Ledger(Struct):
         coupling = self.couplings[key]
         feed = self.feed(coupling, rank)
         feed.floor = max(feed.floor, floor)
-        start = coupling.window(feed.floor)[0]
         feed.reads = {time: blob for time, blob in feed.reads.items() if time >= feed.floor}
-        if coupling.reduced:
+        if feed.unfolded or feed.total:
+            start = coupling.window(feed.floor)[0]
             feed.unfolded = {time: blob for time, blob in feed.unfolded.items() if time >= start}
             if feed.through < start:
                 feed.total = None

@@ -62,6 +62,10 @@ def serve(
         seed=store is not None,
         share=share,
     )
+    if card.cores < 1:
+        # With more brokers than cores, each had better wait its turn and then find several
+        # messages, than wake to cold caches for each one.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     loop = uvloop.new_event_loop()
     with listener, sockets.listen(local_address(card.life)) as local:
         server = Server(loop, folder, card, store)

@@ -39,6 +39,8 @@ class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
         self._routes: dict[str, dict[Line, _Outgoing]] = {}
+        self.changed = False
+        """Whether a route has come since the last packing."""
 
     def receive(self, line: Line, message: Any, body: Body | None) -> None:
         for routes in self._routes.values():
@@ -49,12 +51,12 @@ class Sender:
             packer = Packer(message.coupling, codec.decode(body.data, Table))
         except (ValueError, LookupError):
             return line.close()
-        spec = message.coupling.input
+        spec, self.changed = message.coupling.input, True
         self._routes.setdefault(spec.output, {})[line] = _Outgoing(spec.every, spec.lag, packer)
 
     def pack(self, output: str, time: int, piece: Body) -> Packets:
         """While the piece is in the processor's cache, and its acknowledgement on the way."""
-        packets, pieces = [], {self._rank: piece.data}
+        packets, pieces, self.changed = [], {self._rank: piece.data}, False
         for line, route in self._routes.get(output, {}).items():
             read = time + route.lag
             if read % route.every:

@@ -78,11 +78,12 @@ class Outflow:
             log.warning('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, text)
 
     def _answered(self, packets: Packets, call: Call) -> None:
-        saved = call.reply
+        saved, body = call.reply, call.body
         call.body = call.answered = None
         if type(saved) is m.Saved:
-            if packets:
-                self._sender.send(packets, saved.outcome == "same")
+            if self._sender.changed and body:
+                packets = self._sender.pack(self._name, call.message.time, body)
+            self._sender.send(packets, saved.outcome == "same")
             self._held_from = saved.held_from
             self.unsaved = max(self.unsaved, call.message.time + self.period)
 

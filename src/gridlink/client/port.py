@@ -172,14 +172,16 @@ class Port:
         if self._listener is None:
             return
         listener, hello, handler = self._listener
-        try:
-            sock = sockets.accept(listener, watchful=False)
-        except OSError:
-            return
-        self._callers = [line for line in self._callers if not line.closed]
-        if len(self._callers) >= MAX_CALLERS:
-            stranger = next((line for line in self._callers if not line.greeted), None)
-            if stranger is None:
-                return sock.close()
-            stranger.close()
-        self._callers.append(self._add(self._channel_of(sock, hello), handler))
+        for _ in range(MAX_CALLERS):
+            try:
+                sock = sockets.accept(listener, watchful=False)
+            except OSError:
+                return
+            self._callers = [line for line in self._callers if not line.closed]
+            if len(self._callers) >= MAX_CALLERS:
+                stranger = next((line for line in self._callers if not line.greeted), None)
+                if stranger is None:
+                    return sock.close()
+                stranger.close()
+            self._callers.append(line := self._add(self._channel_of(sock, hello), handler))
+            line.read()

@@ -70,6 +70,8 @@ class Session:
         """For each input that this life has read, its next read."""
         self._words: dict[str, int] = {}
         self._done: dict[str, m.Done] = {}
+        self._watched: dict[str, set[Slots]] = {}
+        """For each input, the segments in which a tail may look for its next read."""
         self._last_put: Call | None = None
         self.pushed: dict[str, tuple[int, Body | None]] = {}
 
@@ -103,6 +105,9 @@ class Session:
     def put(self, output: str, time: int, slot: int, piece: Body) -> Call:
         """A put through shared memory also asks for the rank's next reads."""
         reads = self._reads.copy() if slot >= 0 and len(self._reads) <= MAX_WORDS else {}
+        if self.slots:
+            for input in reads:
+                self._watched.setdefault(input, set()).add(self.slots)
         if slot >= 0 and self._lines and (file := self._lines[0].file):
             piece.source = file, slot
         self._last_put = call = self.submit(m.Put("", 0, 0, output, time, slot, reads), piece)
@@ -120,9 +125,9 @@ class Session:
         self._reads[input] = unread
         word = self._words.setdefault(input, len(self._words))
         self._done[input] = done = m.Done("", 0, 0, input, time)
-        if quietly and self.slots and self.asked_in_advance(input, time):
-            self.slots.words[word] = unread
-        else:
+        for slots in self._watched.pop(input, ()):
+            slots.words[word] = unread  # The tail trusts the word, and a report may die with us.
+        if not (quietly and self.asked_in_advance(input, time)):
             self.tell(done)
 
     def tell(self, done: m.Done) -> None:

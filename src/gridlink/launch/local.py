@@ -121,6 +121,12 @@ def brokers_before(folder: RunFolder) -> int:
     manifest, cards = folder.manifest(), folder.cards()
     if manifest.seeds and cards and not folder.store_file.exists():
         raise ConfigError(f"{folder.path} is one machine's part of a run. Use `gridlink broker`.")
+    has_store = folder.store_file.exists() and folder.store_file.stat().st_size
+    if not has_store and any(folder.data_dir("").glob("*/*.shard")):
+        raise ConfigError(
+            f"{folder.store_file} is empty or gone, and without it the brokers would overwrite the "
+            "steps that they hold. Restore it from a copy, or start the run in a new folder."
+        )
     return len(manifest.local or cards)
 
 
