@@ -88,3 +88,13 @@ rot, and lowering the thresholds that only large pieces reach, each brought new 
 - A disk that is full as a registration is sealed refuses that component.
 - A cut between only a producer's and a consumer's machines is not routed round. The read fails
   with `PeerLost`, and succeeds once the cut has healed.
+
+## Figures
+
+Seeds 0 to 9,999 end with no breach: about 58,000 faults in 32 simulated hours, in 235 s on eight
+cores of an AMD EPYC. A machine's crash counts once for each process and once for the network. In
+251 of the seeds more failed than Gridlink promises to survive.
+
+That run came after three of 10,000 seeds each, which had found two, three and one bugs. The next
+5,000 seeds found one more, past the promise: a rank that both disks had forgotten was told that it
+had been detached, not `DataLost`. So fresh seeds are still worth running.
