@@ -95,7 +95,8 @@ class Head:
             return None, None
         member = self._ledger.member(session.component, session.rank)
         if member is None or member.life != session.attachment[0]:
-            session.fail(0, FENCED if member and member.life > session.attachment[0] else _UNKNOWN)
+            unknown = _UNKNOWN if self._view.components[session.component].detached else _FORGOTTEN
+            session.fail(0, FENCED if member and member.life > session.attachment[0] else unknown)
             return None, None
         session.last_call, session.parting = self.holding.env.now(), None
         return session, member
@@ -183,6 +184,11 @@ def detached(component: str) -> Failure:
 
 
 _UNKNOWN = Failure("StepReleased", "this rank is no longer part of the run: it was detached.")
+_FORGOTTEN = Failure(
+    "DataLost",
+    "both of this rank's brokers came back with disks from before it joined. Restart the component "
+    "from its last checkpoint.",
+)
 _CHANGED = Failure(
     "ConfigError",
     "its grid or cells differ from those that this rank first joined with. Join with the same "
