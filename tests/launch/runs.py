@@ -1,5 +1,6 @@
 """Run files for `model.py`, and machines with a folder and a loopback address each."""
 
+import random
 import shlex
 import socket
 from contextlib import ExitStack, suppress
@@ -14,10 +15,10 @@ HOSTS = [f"127.0.0.{n}" for n in range(1, 6)]
 
 
 def free_seeds():
-    """Each seed needs its port and the next."""
+    """Each seed needs its port and the next, below those that the kernel gives to connections."""
     while True:
         with suppress(OSError), ExitStack() as held:
-            port = held.enter_context(socket.create_server((HOSTS[3], 0))).getsockname()[1]
+            port = random.SystemRandom().randrange(10000, 20000)
             for host in HOSTS[:3]:
                 for number in (port, port + 1):
                     held.enter_context(socket.create_server((host, number)))

@@ -4,7 +4,7 @@ from gridlink.broker.head import Head
 from gridlink.broker.replica import Replica
 from gridlink.broker.sessions import Session
 from gridlink.broker.tail import Tail
-from gridlink.wire.report import Holdup, RankReport, Wait
+from gridlink.wire.report import Holdup, RankReport, Wait, merge_holdups
 
 _IDLE = 1.0
 """Seconds without a call, after which a rank's process is looked at."""
@@ -41,7 +41,7 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
             found.reason = "stopped by a signal or a debugger" if stopped else session.reason
         if member or found.away == 0:
             ranks.append(found)
-    return ranks, _merged(holdups)
+    return ranks, merge_holdups(holdups)
 
 
 def _wait(replica: Replica, session: Session, now: float, holdups: list[Holdup]) -> Wait | None:
@@ -59,14 +59,3 @@ def _wait(replica: Replica, session: Session, now: float, holdups: list[Holdup])
         if not planned:
             holdups.append(Holdup(key, "get", waiting.time, [session.rank], []))
     return wait
-
-
-def _merged(holdups: list[Holdup]) -> list[Holdup]:
-    alike: dict[tuple[object, ...], Holdup] = {}
-    for holdup in holdups:
-        first = alike.setdefault(
-            (holdup.coupling, holdup.call, holdup.time, *holdup.blockers), holdup
-        )
-        if first is not holdup:
-            first.waiters += holdup.waiters
-    return list(alike.values())

@@ -201,7 +201,9 @@ class Coordinator:
         self._tick_alarm.set(TICK)
         self._brokers.tick()
         self._surveyor.tick()
-        if self._brokers.changed or self._brokers.ticks % 10 == 0 or self.view.run.waking:
+        ticks, size = self._brokers.ticks, len(self.view.placements)
+        routine = ticks % (10 if ticks < 100 else max(10, size // 20)) == 0
+        if self._brokers.changed or routine or self.view.run.waking:
             self._review()
 
     def _review(self) -> None:

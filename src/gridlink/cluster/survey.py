@@ -10,7 +10,7 @@ from gridlink.cluster.roster import Roster
 from gridlink.cluster.view import View
 from gridlink.wire import messages as m
 from gridlink.wire.env import Env
-from gridlink.wire.report import RankReport
+from gridlink.wire.report import RankReport, merge_holdups
 from gridlink.wire.status import Cause, Status
 
 _REST = 0.25
@@ -96,7 +96,7 @@ class Surveyor:
         self._note_unserved()
         findings = Findings(
             _merged(report for answer in answers.values() for report in answer.ranks),
-            [holdup for answer in answers.values() for holdup in answer.holdups],
+            merge_holdups([holdup for answer in answers.values() for holdup in answer.holdups]),
             {shard: (ticks - since) * TICK for shard, since in self._unserved_since.items()},
         )
         inquest = Inquest(self._view, self._roster, findings, self._memory)

@@ -76,3 +76,15 @@ class Health(Struct, array_like=True):
     disk_bytes: int = 0
     disk_free: int = 0
     disk_error: str = ""
+
+
+def merge_holdups(holdups: list[Holdup]) -> list[Holdup]:
+    """At a start, every shard waits for every absent rank. That must be looked into only once."""
+    alike: dict[tuple[object, ...], Holdup] = {}
+    for holdup in holdups:
+        first = alike.setdefault(
+            (holdup.coupling, holdup.call, holdup.time, *holdup.blockers), holdup
+        )
+        if first is not holdup:
+            first.waiters += holdup.waiters
+    return list(alike.values())
