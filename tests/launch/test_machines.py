@@ -89,6 +89,19 @@ def test_a_spare_takes_over_a_lost_machine_and_its_component_restarts(start_run)
     assert reads(run, "atmosphere", 1) == [*range(6), *EVERY_STEP[4:]]
 
 
+def test_down_ends_every_machine_and_the_next_job_resumes(start_run):
+    run, seeds = start_run(coupled(checkpoints=True), up=False), free_seeds()
+    (hold := run.path / "hold-ocean-6").touch()
+    machines = start_machines(run, seeds=seeds)
+    wait_until(lambda: len(list(run.path.glob("*.held"))) == 2)
+    down = cli("down", "--dir", run.path / "disk3")
+    assert (down.returncode, down.stderr) == (0, "")
+    hold.unlink()
+    assert [machine.wait() for machine in machines] == [1, 1, 1, 1]
+    assert all("stopped from outside" in machine.output for machine in machines)
+    assert all("begins at 4" in output for output in results(start_machines(run, seeds=seeds)))
+
+
 def test_a_spare_is_refused_where_a_producer_cannot_restart(start_run):
     spare = start_machine(start_run(coupled(), up=False), free_seeds(), 4, "spare")
     assert spare.wait() == 1

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import suppress
 
 import msgspec
 
@@ -39,11 +40,15 @@ class Keeper:
             self._process = self._start()
         return self._process.returncode is None
 
+    def wait(self) -> bool:
+        """Give the broker its time to end. False if it has not."""
+        with suppress(subprocess.TimeoutExpired):
+            self._process.wait(local.STOP_TIMEOUT)
+        return self._process.returncode is not None
+
     def stop(self) -> None:
         self._process.terminate()
-        try:
-            self._process.wait(local.STOP_TIMEOUT)
-        except subprocess.TimeoutExpired:
+        if not self.wait():
             self._process.kill()
             self._process.wait()
 

@@ -122,12 +122,16 @@ class Share(Site):
 
     def is_over(self) -> bool:
         """The broker serves other machines until a seed sees that all ranks have finished."""
-        if self._station.seed is not None and time.monotonic() > self._next_look:
+        if self._station.seed is not None and (asked := time.monotonic()) > self._next_look:
             with suppress(Timeout):
                 if self._all_finished():
                     control.stop(self.folder)
-            self._next_look = time.monotonic() + _LOOK_SECONDS
+            now = time.monotonic()
+            self._next_look = now + max(_LOOK_SECONDS, 10 * (now - asked))
         return not self._keeper.watch()
+
+    def await_stop(self) -> None:
+        self._keeper.wait()
 
     def stop(self, failed: bool) -> None:
         try:
@@ -156,7 +160,7 @@ class Share(Site):
             self.announce_restart(component)
 
     def _all_finished(self) -> bool:
-        ranks = control.status(self.folder, timeout=2).ranks
+        ranks = control.status(self.folder).ranks
         states = [rank.state for rank in ranks if rank.component in self.run.components]
         expected = sum(spec.ranks for spec in self.run.components.values())
         if len(states) < expected or set(states) - {"closed", "lost"}:

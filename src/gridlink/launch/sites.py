@@ -47,6 +47,9 @@ class Site(ABC):
         """Whether the brokers can stop, now that all the tasks here have finished."""
         return True
 
+    def await_stop(self) -> None:  # noqa: B027
+        """Someone else is stopping the run, and the brokers here must see that through."""
+
     @abstractmethod
     def stop(self, failed: bool) -> None: ...
 

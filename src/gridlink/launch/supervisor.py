@@ -90,6 +90,10 @@ class _Supervisor:
             status = self._supervise()
             failed = False
             return status
+        except RunStopped:
+            failed = False  # A request to stop it again could reach the next job.
+            self._site.await_stop()
+            raise
         finally:
             try:
                 self._end(list(self._lives))
