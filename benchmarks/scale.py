@@ -62,12 +62,13 @@ def report(directory: Path) -> dict[str, Any]:
 def _steps(scenario: Scenario, models: Records, done: int) -> dict[str, Any]:
     wall = models["ended"][:, done].max() - models["started"].min()
     exchange = 1e3 * exchange_seconds(scenario, models)[1 : done + 1]
+    finished = models[models["private"] > 0]
     return {
         "overhead_percent": 100 * (wall / (done * scenario.step_seconds) - 1),
         "exchange_p50_p99_ms": np.percentile(exchange, [50, 99]),
         "exchange_ms": exchange.round().astype(int),
-        "rank_private_mb": _usual_and_most(models["private"] / 1e6),
-        "rank_growth_mb": _usual_and_most((models["private"] - models["private_before"]) / 1e6),
+        "rank_private_mb": _usual_and_most(finished["private"] / 1e6),
+        "rank_growth_mb": _usual_and_most((finished["private"] - finished["private_before"]) / 1e6),
     }
 
 
@@ -94,7 +95,7 @@ def _brokers(ledger: Ledger, begin: float, end: float) -> dict[str, Any]:
 
 
 def _usual_and_most(values: Any) -> Any:
-    return np.percentile(values, [50, 100])
+    return np.percentile(values, [50, 100]) if len(values) else []
 
 
 def main() -> None:
