@@ -4,12 +4,14 @@ import os
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 
 import numpy as np
 import psutil
 import pytest
 
 import gridlink
+from gridlink.client import control
 from tests.harness import cli, wait_until
 from tests.runs.stories import blames, check, exchange, globe, model, pair, put, read, table
 
@@ -154,12 +156,22 @@ def test_a_full_disk_is_left_for_a_spare_broker(story, small_disk):
     assert "b0" not in run.holders("ocean")
 
 
-def test_a_run_that_could_outgrow_a_disk_is_refused_at_the_start(story, small_disk):
+def test_a_run_that_could_outgrow_a_disk_is_refused_until_there_is_room(story, small_disk):
     run = story(table("storage", memory="16MiB") + pair(max_behind=64), brokers=2, up=False)
     small_disk(run.folder.data_dir("b0"))
-    run.up().link("ocean", grid=LARGE)
+    ocean, air = run.up().link("ocean", grid=LARGE), run.link("air", grid=LARGE)
     with pytest.raises(gridlink.ConfigError, match="max_behind"):
-        run.link("air").get("ocean", 0)
+        air.get("ocean", 0)
+    subprocess.run(["mount", "-o", "remount,size=4g", run.folder.data_dir("b0")], check=True)
+
+    def accepted():
+        with suppress(gridlink.ConfigError):
+            put(ocean, 0, cells=CELLS)
+            return True
+
+    wait_until(accepted)
+    wait_until(lambda: control.plan(run.folder).inputs["air.ocean"])
+    read(air, 0, cells=CELLS)
 
 
 def test_memory_disk_and_descriptors_stay_flat_over_ten_thousand_steps(story):

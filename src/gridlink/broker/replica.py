@@ -46,7 +46,8 @@ class Replica:
         if handler and message.epoch == self._epoch:
             handler(peer, message, body)
         elif message.epoch > self._epoch or (message.epoch == self._epoch and not self.role):
-            if len(self._early) >= MAX_EARLY:
+            kept = sum(len(early.data) for _, _, early in self._early if early) if body else 0
+            if len(self._early) >= MAX_EARLY or kept > self._context.meter.budget:
                 peer.close()
             elif not self._halted:
                 self._early.append((peer, message, body))

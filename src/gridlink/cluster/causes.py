@@ -73,7 +73,7 @@ class Inquest:
         self._roots: dict[object, Root] = {}
         self._unregistered: dict[str, list[Rank]] = {}
         self.memory = Memory({self._call(key) for key in self._waits})
-        for holdup in findings.holdups:
+        for holdup in sorted(findings.holdups, key=lambda h: h.coupling):  # for a steady text
             if coupling := view.couplings.get(holdup.coupling):
                 self._link(coupling, holdup)
         for key, wait in self._waits.items():

@@ -230,6 +230,7 @@ class Coordinator:
                 elif old.complete:
                     log.info("shard %s moves to %s", shard, [holder.name for holder in new.holders])
                 self._place(new)
+        self._roster.review()
         self._retire_drained()
 
     def _all_back(self) -> bool:

@@ -145,12 +145,22 @@ class Roster:
             text = f"{component} joined again with another grid or other cells. Use a new folder."
             return self.fault(m.Fault(component, text))
         if record.registration == "open" and len(footprints) == len(record.shards):
-            if not is_sound(view.specs[component], list(footprints.values())):
-                self._change(component, registration="suspect")
-            elif shortage := self._shortage(component):
-                self.fault(m.Fault(component, shortage))
+            if is_sound(view.specs[component], list(footprints.values())):
+                self._seal(component)
             else:
-                self._change(component, registration="sealed")
+                self._change(component, registration="suspect")
+
+    def review(self) -> None:
+        """A component that was refused for want of disk space is let in once there is some."""
+        for component, record in list(self._view.components.items()):
+            if record.registration == "open" and record.fault:
+                holders = [h for s in record.shards for h in self._view.placements[s].holders]
+                if all(map(self._brokers.alive, holders)) and not self._shortage(component):
+                    self._seal(component)
+
+    def _seal(self, component: str) -> None:
+        shortage = self._shortage(component)
+        self._change(component, registration="open" if shortage else "sealed", fault=shortage)
 
     def fault(self, fault: m.Fault) -> None:
         if not self._view.components[fault.component].fault:
