@@ -220,6 +220,9 @@ class Coordinator:
             return
         placer = Placer(view, brokers, waited)
         for shard, old in list(view.placements.items()):
+            if brokers.growing and not old.holders and not old.complete:
+                brokers.changed = True
+                continue
             report = self._broken.get(shard)
             broken = report if report and report.epoch == old.epoch else None
             if broken and broken.damaged:

@@ -26,6 +26,8 @@ _GRACE_TICKS = 30
 """For brokers that nobody suspects to find a new coordinator in."""
 _QUARREL_TICKS = 15
 _ESTRANGED_TICKS = 150
+_FEW = 16
+_ARRIVAL_TICKS = 5
 
 
 class BrokerRecord(Struct):
@@ -63,6 +65,7 @@ class Membership:
         self.changed = True
         self._missed: set[int] = set()
         self._vacant_since: dict[str, int] = {}
+        self._grown_at = -_ARRIVAL_TICKS
         self._quarrels: dict[frozenset[int], tuple[int, int]] = {}
         """The first and last tick at which one of two live brokers suspected the other."""
 
@@ -72,6 +75,8 @@ class Membership:
         record = self.known.get(card.name)
         if record and card.life in record.past:
             return None
+        if record is None:
+            self._grown_at = self.ticks
         if record is None or record.card.life != card.life:
             past = [*record.past[-7:], record.card.life] if record else []
             record = self.known[card.name] = BrokerRecord(card, generation, past=past)
@@ -145,6 +150,11 @@ class Membership:
                 for pair, span in self._quarrels.items()
                 if ticks - span[1] < _ESTRANGED_TICKS
             }
+
+    @property
+    def growing(self) -> bool:
+        """Whether many brokers are still arriving, so that a shard placed now would soon move."""
+        return len(self.known) > _FEW and self.ticks - self._grown_at < _ARRIVAL_TICKS
 
     def live(self) -> list[Broker]:
         return [broker for broker in self.by_name.values() if broker.admitted and not broker.silent]
