@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Protocol
 
-from gridlink.wire import _together, segment, sockets
+from gridlink.wire import segment, sockets
 from gridlink.wire.body import Body
 from gridlink.wire.channel import LONG_BODY, Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
@@ -47,30 +47,9 @@ class Hangups:
                 read()
 
 
-class Batch:
-    """Reads the middling bodies that one turn of the loop has begun, on several cores."""
-
-    def __init__(self, loop: asyncio.AbstractEventLoop, cores: float) -> None:
-        self._loop = loop
-        self.least = 256 << 10 if cores >= 4 else LONG_BODY
-        self._connections: dict[Connection, None] = {}
-
-    def add(self, connection: "Connection") -> None:
-        if not self._connections:
-            self._loop.call_soon(self._read)
-        self._connections[connection] = None
-
-    def _read(self) -> None:
-        connections, self._connections = list(self._connections)[:64], {}
-        rooms = {connection: room for connection in connections if (room := connection.room())}
-        for connection, count in zip(rooms, _together.receive(list(rooms.values())), strict=True):
-            connection.filled(count)
-
-
 class Owner(Protocol):
     loop: asyncio.AbstractEventLoop
     hangups: Hangups
-    batch: Batch
     readers: ThreadPoolExecutor
     channel_of: Callable[..., Channel]
 
@@ -90,7 +69,6 @@ class Connection:
         self.silent_for = 0.0
         self._writing = self._lent = False
         self._channel = owner.channel_of(sock or socket.socket(), expect)
-        self._channel.left_from = owner.batch.least
         self._descriptor = self._channel.sock.fileno()
         if sock is None:
             self.close()
@@ -160,26 +138,11 @@ class Connection:
         self._deliver(received)
         if channel.must_answer:
             self.flush()
-        if channel.lacking < channel.left_from or self.closed:
-            return
-        if channel.lacking < LONG_BODY:
-            self._owner.batch.add(self)
-        else:
+        if channel.lacking >= LONG_BODY and not self.closed:
             self._lent = True
             self._loop.remove_reader(self._descriptor)
             future = self._loop.run_in_executor(self._owner.readers, channel.await_body)
             future.add_done_callback(self._returned)
-
-    def room(self) -> tuple[int, memoryview] | None:
-        channel = self._channel
-        open = channel.lacking and not (self.closed or self._lent)
-        return (self._descriptor, channel.room()) if open else None
-
-    def filled(self, count: int) -> None:
-        try:
-            self._deliver([] if self.closed else self._channel.filled(count))
-        except OSError as error:
-            self._fail(error)
 
     def _deliver(self, received: list[Received]) -> None:
         for message, body in received:

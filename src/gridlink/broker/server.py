@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from gridlink.broker.connection import Batch, Connection, Hangups
+from gridlink.broker.connection import Connection, Hangups
 from gridlink.broker.node import Node
 from gridlink.broker.vault import FolderDisk
 from gridlink.cluster.store import Store
@@ -99,7 +99,7 @@ class Server:
     ) -> None:
         self.loop, self._folder = loop, folder
         self.now = loop.time
-        self.hangups, self.batch = Hangups(loop), Batch(loop, card.cores)
+        self.hangups = Hangups(loop)
         self._manifest = folder.manifest()
         self._hello = Hello(PROTOCOL, folder.token(), "")
         self.channel_of = transport.channels(folder, self._manifest.run)

@@ -74,8 +74,6 @@ class Channel:
         """Whether what was received calls for a flush, as a TLS handshake does."""
         self.lacking = 0
         """Bytes still to come of the body being read."""
-        self.left_from = LONG_BODY
-        """The rest of a body this long is left for the owner to read as it sees fit."""
         self._unread = bytearray()
         self._partial: tuple[Message, Body, Any] | None = None
         """The message whose body is being read, the body, and its hash so far."""
@@ -145,18 +143,6 @@ class Channel:
             data = bytes(self._unread)
             self._unread.clear()
         return self._split(data)
-
-    def room(self) -> memoryview:
-        """Where the rest of the body that is being read goes."""
-        assert self._partial
-        return self._partial[1].data.data[-self.lacking :]
-
-    def filled(self, count: int) -> list[Received]:
-        """As `receive`, after this many bytes were read into `room` by other means."""
-        assert self._partial
-        self._partial[2].update(self.room()[:count])
-        self.lacking -= count
-        return self.receive()
 
     def await_body(self) -> list[Received]:
         """Block until the body that is being read has come, or its sender pauses.
@@ -249,7 +235,7 @@ class Channel:
         body.data.data[: len(start)] = start
         self._partial = message, body, xxh3_128(start)
         self.lacking = size - len(start)
-        if self.lacking >= self.left_from:
+        if self.lacking >= LONG_BODY:
             return []
         try:
             return self._continue_body(*self._partial)
