@@ -180,6 +180,10 @@ gridlink_status gridlink_restart_time(gridlink_link *link, int64_t *t) {
     return gridlink_call(take_integer, t, "restart_time", "(O&)", handle_of, link);
 }
 
+gridlink_status gridlink_next_time(gridlink_link *link, const char *name, int64_t *t) {
+    return gridlink_call(take_integer, t, "next_time", "(O&O&)", handle_of, link, text_of, name);
+}
+
 void gridlink_check(gridlink_status status) {
     if (status == GRIDLINK_OK) return;
     fprintf(stderr, "gridlink: %s\n", gridlink_message());

@@ -57,7 +57,7 @@ module gridlink
     generic :: get => get_int32, get_int64
     generic :: due => due_int32, due_int64
     generic :: checkpoint => checkpoint_int32, checkpoint_int64
-    procedure :: restart_time, close
+    procedure :: restart_time, next_time, close
     procedure, private :: join_one, join_several, put_int32, put_int64, get_int32, get_int64
     procedure, private :: due_int32, due_int64, checkpoint_int32, checkpoint_int64
   end type
@@ -306,6 +306,15 @@ contains
     integer, intent(out), optional :: status
     restart_time = 0
     call settle(c_restart_time(link%handle, restart_time), status)
+  end function
+
+  !> An output's first unsaved put, or an input's first read that is unread and still kept.
+  integer(int64) function next_time(link, name, status)
+    class(gridlink_link), intent(in) :: link
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: status
+    next_time = 0
+    call settle(c_next_time(link%handle, terminated(name), next_time), status)
   end function
 
   ! The same with 32-bit times, which last for 68 years --------------------------------------------

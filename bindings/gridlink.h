@@ -134,6 +134,7 @@ GRIDLINK_CHECKED gridlink_close(gridlink_link **link);
 GRIDLINK_CHECKED gridlink_due(gridlink_link *link, const char *name, int64_t t, bool *due);
 GRIDLINK_CHECKED gridlink_checkpoint(gridlink_link *link, int64_t t);
 GRIDLINK_CHECKED gridlink_restart_time(gridlink_link *link, int64_t *t);
+GRIDLINK_CHECKED gridlink_next_time(gridlink_link *link, const char *name, int64_t *t);
 
 #ifdef __cplusplus
 }

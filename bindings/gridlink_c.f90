@@ -136,6 +136,13 @@ module gridlink_c
       integer(c_int64_t), value :: t
     end function
 
+    integer(c_int) function c_next_time(link, name, t) bind(c, name="gridlink_next_time")
+      import
+      type(c_ptr), value :: link
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int64_t), intent(inout) :: t
+    end function
+
     integer(c_int) function c_restart_time(link, t) bind(c, name="gridlink_restart_time")
       import
       type(c_ptr), value :: link

@@ -129,6 +129,10 @@ def restart_time(joined: Joined | None) -> int:
     return _live(joined).link.restart_time
 
 
+def next_time(joined: Joined | None, name: str) -> int:
+    return _live(joined).link.next_time(name)
+
+
 def release(handle: object) -> None:
     """Takes the library's last reference to a grid or a link."""
 
