@@ -86,14 +86,18 @@ def scatter(rank: int) -> float:
 
 
 def named(size: str) -> Scenario:
-    """`local` is Halvard's grids on as many ranks as this machine's cores can keep up with."""
+    """`local` is Halvard's grids on 32 cores, and has fewer ranks and cells on fewer."""
     if size != "local":
         return {"halvard": HALVARD, "large": LARGE}[size]
     pairs = max(2, min(16, len(os.sched_getaffinity(0)) // 2))
-    ranks = {"ocean": pairs, "atmosphere": pairs, "ice": pairs // 2, "archiver": 1, "viewer": 1}
-    return Scenario(ranks=ranks, machines=3, step_seconds=0.2)
+    return WORKSTATION.scaled(pairs / WORKSTATION.ranks["ocean"])
 
 
+WORKSTATION = Scenario(
+    ranks={"ocean": 16, "atmosphere": 16, "ice": 8, "archiver": 1, "viewer": 1},
+    machines=3,
+    step_seconds=0.2,
+)
 HALVARD = Scenario(
     ranks={"ocean": 384, "atmosphere": 512, "ice": 64, "archiver": 8, "viewer": 1}, machines=60
 )
