@@ -12,13 +12,11 @@ from typing import Any, Protocol
 
 from gridlink.wire import segment, sockets
 from gridlink.wire.body import Body
-from gridlink.wire.channel import Channel, Received, Refused
+from gridlink.wire.channel import LONG_BODY, Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
 
 log = logging.getLogger(__name__)
 
-_LONG_BODY = 1 << 20
-"""A body this long is read on another thread, so that several arrive at once."""
 _GREETING_SECONDS = 30
 
 
@@ -126,7 +124,7 @@ class Connection:
         except (OSError, ValueError) as error:
             return self._fail(error)
         self._deliver(received)
-        if channel.lacking >= _LONG_BODY and not self.closed:
+        if channel.lacking >= LONG_BODY and not self.closed:
             self._lent = True
             self._loop.remove_reader(self._descriptor)
             future = self._loop.run_in_executor(self._owner.readers, self._read_body)

@@ -68,6 +68,16 @@ def serve(
             loop.add_signal_handler(number, server.node.terminate)
         folder.post(card)
         gc.freeze()
+        if os.environ.get("XB"):
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        if os.environ.get("XH"):
+            libc = ctypes.CDLL(None)
+            for l in open("/proc/self/maps").read().splitlines():
+                f = l.split()
+                a, b = (int(x, 16) for x in f[0].split("-"))
+                if f[1] == "rw-p" and (len(f) == 5 or f[5] == "[heap]") and 2<<20 <= b - a:
+                    for adv in (14, 25):
+                        libc.madvise(ctypes.c_void_p(a), ctypes.c_size_t(b - a), adv)
         try:
             loop.run_forever()
         finally:

@@ -1,6 +1,5 @@
 """A rank's sockets. Nothing here blocks but `wait`, which serves them all."""
 
-import os
 import select
 import socket
 import time
@@ -8,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from gridlink.wire import segment, sockets
-from gridlink.wire.body import Body, Buffer
+from gridlink.wire.body import Body, Buffer, SharedFile
 from gridlink.wire.channel import Channel
 from gridlink.wire.messages import PROTOCOL, Hello, Message
 
@@ -25,6 +24,7 @@ class Line:
         self.closed = channel is None
         self.memory: Buffer | None = None
         """The segment that the other end shares."""
+        self.file: SharedFile | None = None
         self.backlog = False
         self.unanswered = 0
         """Pings."""
@@ -102,20 +102,18 @@ class Port:
         """With `share`, the line brings a segment of that many bytes to a broker on this host."""
         hello = Hello(PROTOCOL, self._token, callee)
         try:
-            channel = Channel(sockets.dial(address, watchful=not callee))
+            channel = Channel(sockets.dial(address, watchful=not callee), reuse=True)
         except OSError:
             return Line(self, None, handler)
         line = self._add(channel, handler)
         if not share:
             line.send(hello)
             return line
-        descriptor, line.memory = segment.create(share)
+        line.file, line.memory = segment.create(share)
         try:
-            channel.greet(hello, descriptor)
+            channel.greet(hello, line.file.descriptor)
         except OSError:
             line.close()
-        finally:
-            os.close(descriptor)
         return line
 
     def listen(self, host: str, name: str, handler: Handler) -> str:

@@ -103,6 +103,8 @@ class Session:
     def put(self, output: str, time: int, slot: int, piece: Body) -> Call:
         """A put through shared memory also asks for the rank's next reads."""
         reads = self._reads.copy() if slot >= 0 and len(self._reads) <= MAX_WORDS else {}
+        if slot >= 0 and self._lines and (file := self._lines[0].file):
+            piece.source = file, slot
         self._last_put = call = self.submit(m.Put("", 0, 0, output, time, slot, reads), piece)
         return call
 

@@ -1,5 +1,8 @@
 """Bulk bytes, with the digest that vouches for them."""
 
+import os
+import weakref
+
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_128_digest
@@ -7,11 +10,21 @@ from xxhash import xxh3_128_digest
 Buffer = NDArray[np.uint8]
 
 
+class SharedFile:
+    """An open file descriptor, closed when nothing refers to it."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        weakref.finalize(self, os.close, descriptor)
+
+
 class Body:
-    __slots__ = ("data", "digest")
+    __slots__ = ("data", "digest", "source")
 
     def __init__(self, data: Buffer, digest: bytes = b"") -> None:
         self.data = data
+        self.source: tuple[SharedFile, int] | None = None
+        """A file that has the same bytes at this offset. The kernel sends those without a copy."""
         self.digest = digest or xxh3_128_digest(data)  # type: ignore[arg-type]
 
     @classmethod

@@ -8,24 +8,33 @@ import hmac
 import os
 import socket
 import struct
+import sys
 from collections import deque
-from itertools import islice
+from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 import numpy as np
 from xxhash import xxh3_128, xxh3_128_digest
 
-from gridlink.wire.body import Body, Buffer
+from gridlink.wire.body import Body, Buffer, SharedFile
 from gridlink.wire.messages import PROTOCOL, AnyMessage, Hello, Message
 
 MAX_HELLO = 1 << 10
 MAX_MESSAGE = 64 << 20
 MAX_BODY = 16 << 30
+LONG_BODY = int(os.environ.get("XL", 1 << 20))
+"""A broker reads a body this long on another thread, so that several arrive at once."""
 
 _HEADER = struct.Struct("<IQ16s")
 _NO_DIGEST = bytes(16)
 _READ = 32 << 10
+_SENDFILE = int(os.environ.get("XF", 64 << 10))
+"""From this size on, saving a copy is worth a second system call."""
+_SPARES = 3
+_QUIETLY = int(socket.MSG_NOSIGNAL)
+_MORE = int(socket.MSG_NOSIGNAL | socket.MSG_MORE)
 _STRIDE = 512 << 10
 """A long body is hashed in strides that are still in the processor's cache."""
 
@@ -39,11 +48,22 @@ class Refused(ConnectionError):
     """The other end broke the protocol."""
 
 
+@dataclass(slots=True)
+class _Extent:
+    file: SharedFile
+    start: int
+    end: int
+
+
 class Channel:
     """Methods raise OSError when the connection is of no more use."""
 
-    def __init__(self, sock: socket.socket, expect: Hello | None = None) -> None:
-        """With `expect`, nothing is accepted until the other end has sent an equal greeting."""
+    def __init__(self, sock: socket.socket, expect: Hello | None = None, reuse: bool = False) -> None:
+        """With `expect`, nothing is accepted until the other end has sent an equal greeting.
+
+        With `reuse`, a long body's memory serves again once nothing refers to it.
+        """
+        self._spares: deque[Buffer] = deque(maxlen=_SPARES if reuse else 0)
         self.sock = sock
         self.expect = expect
         self.descriptor: int | None = None
@@ -52,16 +72,19 @@ class Channel:
         self.lacking = 0
         """Bytes still to come of the body being read."""
         self._unread = bytearray()
-        self._message: Message | None = None
-        self._body = Body(np.empty(0, np.uint8), _NO_DIGEST)
-        self._hash = xxh3_128()
+        self._partial: tuple[Message, Body, Any] | None = None
+        """The message whose body is being read, the body, and its hash so far."""
 
     def queue(self, message: Message, body: Body | None = None) -> None:
         text = _encode(message)
         if body is None:
-            self.unsent.append(_HEADER.pack(len(text), 0, _NO_DIGEST) + text)
+            return self.unsent.append(_HEADER.pack(len(text), 0, _NO_DIGEST) + text)
+        size = len(body.data)
+        self.unsent.append(_HEADER.pack(len(text), size, body.digest) + text)
+        if body.source and size >= _SENDFILE:
+            file, start = body.source
+            self.unsent.append(_Extent(file, start, start + size))
         else:
-            self.unsent.append(_HEADER.pack(len(text), len(body.data), body.digest) + text)
             self.unsent.append(body.data)
 
     def greet(self, hello: Hello, descriptor: int) -> None:
@@ -72,22 +95,38 @@ class Channel:
     def flush(self) -> bool:
         """Send what the socket takes. True if that was everything."""
         unsent = self.unsent
-        while unsent:
-            try:
-                sent = self.sock.sendmsg(islice(unsent, 512), (), socket.MSG_NOSIGNAL)
-            except BlockingIOError:
-                return False
-            while unsent and sent >= len(unsent[0]):
-                sent -= len(unsent.popleft())
-            if sent:
-                unsent[0] = memoryview(unsent[0])[sent:]
+        try:
+            while unsent:
+                batch, flags = [], _QUIETLY
+                for item in unsent:
+                    if type(item) is _Extent or len(batch) == 512:
+                        flags = _MORE
+                        break
+                    batch.append(item)
+                if not batch:
+                    self._send_extent(unsent[0])
+                    continue
+                sent = self.sock.sendmsg(batch, (), flags)
+                for item in batch:
+                    if sent < len(item):
+                        unsent[0] = memoryview(item)[sent:]
+                        return False
+                    sent -= len(unsent.popleft())
+        except BlockingIOError:
+            return False
         return True
+
+    def _send_extent(self, extent: _Extent) -> None:
+        size = extent.end - extent.start
+        extent.start += os.sendfile(self.sock.fileno(), extent.file.descriptor, extent.start, size)
+        if extent.start == extent.end:
+            self.unsent.popleft()
 
     def receive(self) -> list[Received]:
         """The messages that one look at the socket completes."""
         try:
-            if self.lacking:
-                return self._continue_body()
+            if self._partial:
+                return self._continue_body(*self._partial)
             data = self._first_read() if self.expect else self.sock.recv(_READ)
         except BlockingIOError:
             return []
@@ -155,8 +194,7 @@ class Channel:
                     raise Refused("a body does not match its digest")
                 found.append((message, Body(np.frombuffer(content, np.uint8), digest)))
             else:
-                self._begin_body(message, size, digest, np.frombuffer(data, np.uint8)[at:])
-                return found
+                return found + self._begin_body(message, size, digest, memoryview(data)[at:])
         if at < end:
             self._unread += data[at:]
         return found
@@ -170,28 +208,50 @@ class Channel:
             raise Refused(f"a greeting for {hello.callee!r} in protocol {hello.protocol}")
         self.expect = None
 
-    def _begin_body(self, message: Message, size: int, digest: bytes, start: Buffer) -> None:
+    def _begin_body(
+        self, message: Message, size: int, digest: bytes, start: memoryview
+    ) -> list[Received]:
+        """A short body is read at once, if it has all arrived. A long one may go to a thread."""
+        body = Body(self._memory(size), digest)
+        body.data.data[: len(start)] = start
+        self._partial = message, body, xxh3_128(start)
+        self.lacking = size - len(start)
+        if self.lacking >= LONG_BODY:
+            return []
         try:
-            data = np.empty(size, np.uint8)
+            return self._continue_body(*self._partial)
+        except (BlockingIOError, ConnectionResetError):  # The next look finds an end again.
+            return []
+
+    def _memory(self, size: int) -> Buffer:
+        spares = self._spares
+        for at in range(len(spares)):
+            if sys.getrefcount(spares[at]) <= _UNUSED and len(spares[at]) == size:
+                return spares[at]
+        try:
+            memory = np.empty(size, np.uint8)
         except MemoryError:
             raise Refused(f"no memory for a body of {size} bytes") from None
-        data[: len(start)] = start
-        self._message, self._body = message, Body(data, digest)
-        self._hash.reset()
-        self._hash.update(start)  # type: ignore[arg-type]
-        self.lacking = size - len(start)
+        spares.append(memory)
+        return memory
 
-    def _continue_body(self) -> list[Received]:
-        body = self._body
+    def _continue_body(self, message: Message, body: Body, hashed: Any) -> list[Received]:
         view = body.data.data
         while self.lacking:
             at = len(view) - self.lacking
             count = self.sock.recv_into(view[at : at + _STRIDE])
             if not count:
                 raise ConnectionResetError("closed by the other end")
-            self._hash.update(view[at : at + count])
+            hashed.update(view[at : at + count])
             self.lacking -= count
-        if self._hash.digest() != body.digest:
+        if hashed.digest() != body.digest:
             raise Refused("a body does not match its digest")
-        self._body = Body(body.data[:0].copy(), _NO_DIGEST)
-        return [(self._message, body)]
+        self._partial = None
+        return [(message, body)]
+
+
+def _references(held: Sequence[object]) -> int:
+    return sys.getrefcount(held[0])
+
+
+_UNUSED = _references([object()])

@@ -17,7 +17,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from gridlink.wire.body import Buffer
+from gridlink.wire.body import Buffer, SharedFile
 
 MAX_WORDS = 512
 _SLOTS = 1024
@@ -76,15 +76,15 @@ def size_for(capacities: Mapping[str, int]) -> int:
     return max(region.stop for region in _layout(capacities).values())
 
 
-def create(size: int) -> tuple[int, Buffer]:
-    """A new segment: its file descriptor, which the caller closes, and its memory."""
+def create(size: int) -> tuple[SharedFile, Buffer]:
+    """A new segment: its file and its memory."""
     libc = ctypes.CDLL(None, use_errno=True)
     descriptor = libc.memfd_create(b"gridlink", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     os.ftruncate(descriptor, size)
     fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_SHRINK)
-    return descriptor, np.frombuffer(mmap.mmap(descriptor, size), np.uint8)
+    return SharedFile(descriptor), np.frombuffer(mmap.mmap(descriptor, size), np.uint8)
 
 
 def adopt(descriptor: int) -> Segment:

@@ -1,5 +1,6 @@
 """Opening sockets. An address is `host:port`, or `@name` for a Unix socket of this host."""
 
+import os
 import socket
 from contextlib import suppress
 
@@ -57,6 +58,8 @@ def _prepare(sock: socket.socket, watchful: bool) -> None:
     if sock.family == socket.AF_UNIX:
         return
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if os.environ.get("XC"):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, os.environ["XC"].encode())
     if watchful:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, SILENCE - 1)
