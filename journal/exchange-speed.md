@@ -49,14 +49,15 @@ step under the profiler. They now wait 100 ms, from their own first piece.
 
 ## Tried and dropped
 
-These were switches in a trial commit that was not kept.
+The first four were switches in commit `4593a70`.
 
 | Idea | Result | Why not |
 | --- | --- | --- |
-| `SCHED_BATCH` for brokers | blocks 54.0 → 50.4 | Beside ranks that spin in MPI, a broker would wait a time slice at each hop |
+| `SCHED_BATCH` for all brokers | blocks 54.0 → 50.4 | Beside ranks that spin in MPI, a broker would wait a time slice at each hop. Kept where brokers outnumber the cores |
 | Huge pages for a broker's heap | 53.0, against 52.2 to 58.0 | Within the noise, and it unshares memory |
 | `sendfile` for every piece over 64 KB | blocks 52.2 → 58.0; fat 54.9 → 48.4 | Kept from 1 MiB, where the piece has left the cache anyway |
 | Reading bodies on threads from 500 KB | small 8.1 → 12.3 | The hand-over costs more than the copy |
+| Reading a turn's middling bodies on four C threads (`6a02fa6`) | small, four pairs on a busy host: 7.1 to 12.2 without, 8.2 to 11.1 with; p99 up by half | No gain seen, and the loop waits for the slowest thread |
 
 The host's default congestion control was BBR, which paces bursts after a silence. Reno left p50 alone
 and took p99 from 126 to 65 for blocks, and from 146 to 80 for fat.
