@@ -1,11 +1,10 @@
-from pathlib import Path
-
 import pytest
+
+from tests.grids.shapes import REAL_GRIDS
 
 
 @pytest.fixture
 def real_grids():
-    folder = Path(__file__).parents[3] / "shared" / "grids"
-    if not folder.is_dir():
+    if not REAL_GRIDS.is_dir():
         pytest.skip("the real grid files are not beside the repository")
-    return folder
+    return REAL_GRIDS

@@ -13,7 +13,8 @@ from gridlink.apps.demo.ledger import Ledger
 from gridlink.apps.demo.scenario import Scenario
 from gridlink.launch import claims
 from gridlink.wire.folder import RunFolder
-from tests.harness import PATIENCE, REPOSITORY, cli, gridlink_command, results, wait_until
+from tests.grids.shapes import REAL_GRIDS
+from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
 from tests.launch.runs import free_seeds, start_machine
 
 SMALL = ("demo", "--full", "--fraction", 0.008, "--step-seconds", 0.01, "--json")
@@ -142,11 +143,10 @@ def test_machines_run_their_shares_and_a_report_needs_all_their_results(tmp_path
 
 
 def test_real_grids_pass_by_constants_bounds_and_conservation(tmp_path):
-    grids = REPOSITORY.parent / "shared" / "grids"
-    if not grids.exists():
+    if not REAL_GRIDS.exists():
         pytest.skip("the real grid files are not here")
-    files = ["--ocean-grid", grids / "cf_orca2_tripolar_votemper.nc"]
-    files += ["--atmosphere-grid", grids / "scrip_ne4np4_pentagons.nc"]
+    files = ["--ocean-grid", REAL_GRIDS / "cf_orca2_tripolar_votemper.nc"]
+    files += ["--atmosphere-grid", REAL_GRIDS / "scrip_ne4np4_pentagons.nc"]
     assert (
         passed(cli(*SMALL, "--steps", 2, *files, "--dir", tmp_path))["conservation_error"] < 1e-12
     )

@@ -12,6 +12,7 @@ from gridlink.regrid.rows import collect
 from gridlink.regrid.weights import weights
 
 REAL_GRIDS = Path(__file__).resolve().parents[3] / "shared" / "grids"
+"""Published grid files, which are not ours to distribute. Tests skip if they are absent."""
 
 
 def to_vectors(lon, lat):

@@ -1,17 +1,14 @@
 """Real models' grids through the distributed planner."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
 
 from gridlink.config.spec import ReadField
 from gridlink.grids.grid import Grid
+from tests.grids.shapes import REAL_GRIDS
 from tests.plan.exchange import Exchange, bits, couple, dealt
 
-GRIDS = Path(__file__).parents[3] / "shared" / "grids"
-
-pytestmark = pytest.mark.skipif(not GRIDS.is_dir(), reason="the real grids are not here")
+pytestmark = pytest.mark.skipif(not REAL_GRIDS.is_dir(), reason="the real grids are not here")
 
 
 @pytest.mark.parametrize(
@@ -22,7 +19,7 @@ pytestmark = pytest.mark.skipif(not GRIDS.is_dir(), reason="the real grids are n
     ],
 )
 def test_a_real_pair_conserves_with_the_same_bits_under_three_decompositions(source, target):
-    source, target = (Grid.from_file(GRIDS / name) for name in (source, target))
+    source, target = (Grid.from_file(REAL_GRIDS / name) for name in (source, target))
     methods = ("conservative", "conservative2", "bilinear", "nearest")
     reads = {method: ReadField(source="f", method=method) for method in methods}
     coupling = couple(reads=reads, fill="nearest", strays="nearest", budget=True)

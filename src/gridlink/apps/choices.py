@@ -7,9 +7,8 @@ from typing import Any
 import numpy as np
 
 from gridlink import Grid
-from gridlink.config.document import suggestion
-from gridlink.config.quantities import shown
 from gridlink.config.spec import RunSpec
+from gridlink.config.wording import shown, suggestion
 from gridlink.errors import ConfigError
 
 MOST_CELLS = 1 << 28

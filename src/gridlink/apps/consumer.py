@@ -17,8 +17,8 @@ from gridlink.apps.pacer import Pacer
 from gridlink.client.environment import find_rank
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.document import suggestion
 from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError, PeerLost, PeerStalled
 from gridlink.wire.folder import RunFolder
 

@@ -70,7 +70,7 @@ def command(
         site = slurm.Allocation(run, place, margin, port)
     else:
         site = ThisMachine(run, place, brokers, simulate_machines)
-    typer.echo(f"gridlink: Running {run.name} in {place.path}", err=True)
+    typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
     with recording(place):
         status = supervisor.run(
             site, cwd=run_file.parent, restarts=restarts, echo=None if quiet else typer.echo

@@ -5,8 +5,9 @@ from typing import Any
 
 from msgspec import to_builtins
 
-from gridlink.config.quantities import duration_text, shown
+from gridlink.config.quantities import duration_text
 from gridlink.config.spec import ComponentSpec, InputSpec, RunSpec
+from gridlink.config.wording import shown
 
 
 def describe(run: RunSpec) -> str:

@@ -1,6 +1,5 @@
 """A TOML document whose tables are read key by key, with errors that give the line and a remedy."""
 
-import difflib
 import re
 import tomllib
 from bisect import bisect_left
@@ -9,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
-from gridlink.config.quantities import shown
+from gridlink.config.wording import shown, suggestion
 from gridlink.errors import ConfigError
 
 MAX_BYTES = 256 << 10
@@ -206,13 +205,3 @@ def as_name(value: object) -> str:
             "beginning with a letter or digit."
         )
     return value
-
-
-def suggestion(wrong: str, valid: Collection[str]) -> str:
-    """The nearest valid name, or else the first few."""
-    by_lower = {name.lower(): name for name in valid}
-    if near := difflib.get_close_matches(wrong[:80].lower(), by_lower, n=1):
-        return f'Did you mean "{by_lower[near[0]]}"?'
-    if not valid:
-        return "There are none to choose from."
-    return f"Choose from: {', '.join(list(valid)[:20])}{', ...' if len(valid) > 20 else '.'}"

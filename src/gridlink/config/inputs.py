@@ -3,8 +3,8 @@
 from collections.abc import Mapping
 from typing import get_args
 
-from gridlink.config.document import Table, as_name, suggestion
-from gridlink.config.quantities import model_duration, shown
+from gridlink.config.document import Table, as_name
+from gridlink.config.quantities import model_duration
 from gridlink.config.spec import (
     MAIN_GRID,
     MAX_BEHIND,
@@ -16,6 +16,7 @@ from gridlink.config.spec import (
     Reduction,
 )
 from gridlink.config.units import same_units
+from gridlink.config.wording import shown, suggestion
 
 MAX_FIELDS = 1024
 

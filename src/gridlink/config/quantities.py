@@ -5,8 +5,7 @@ import re
 from fractions import Fraction
 
 from gridlink.config.spec import LONGEST
-
-"""Seconds, about nine million years. Sums of a few durations then fit 64 bits."""
+from gridlink.config.wording import shown
 
 _SECONDS = {
     spelling: seconds
@@ -116,11 +115,3 @@ def date(value: object, calendar: str) -> str:
     except ValueError:
         raise ValueError(f"{shown(value)} does not exist in the {calendar} calendar.") from None
     return f"{year:04}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}"
-
-
-def shown(value: object) -> str:
-    """A value for a message: short, on one line, and quoted if it is text."""
-    text = str(value).lower() if isinstance(value, bool) else str(value)
-    text = "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text[:81])
-    text = text if len(text) <= 80 else text[:77] + "..."
-    return f'"{text}"' if isinstance(value, str) else text

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from gridlink.config import quantities
 from gridlink.config.cycles import find_cycle
-from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text, suggestion
+from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text
 from gridlink.config.inputs import MAX_FIELDS, read_input
-from gridlink.config.quantities import model_duration, shown, wall_duration
+from gridlink.config.quantities import model_duration, wall_duration
 from gridlink.config.spec import (
     MAIN_GRID,
     MAX_LEVELS,
@@ -24,6 +24,7 @@ from gridlink.config.spec import (
     OutputSpec,
     RunSpec,
 )
+from gridlink.config.wording import shown, suggestion
 from gridlink.errors import ConfigError
 
 MAX_COMPONENTS = 256

@@ -8,7 +8,7 @@ Reduction = Literal["instant", "mean", "sum", "min", "max"]
 Method = Literal["conservative", "conservative2", "bilinear", "nearest"]
 
 LONGEST = 1 << 48
-"""Seconds, of any duration."""
+"""Seconds: about nine million years. Sums of a few durations then fit 64 bits."""
 MAX_RANKS = 1_000_000
 MAX_LEVELS = 10_000
 MAX_BEHIND = 1_000_000

@@ -11,6 +11,14 @@ from numpy.typing import ArrayLike, NDArray
 
 from gridlink.errors import ConfigError
 from gridlink.grids import edges, polygons
+from gridlink.grids.arguments import (
+    centre_line,
+    checked_area,
+    checked_indices,
+    checked_mask,
+    holding,
+    per_cell,
+)
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import numbers
@@ -66,12 +74,12 @@ class Grid:
         """
         lon, lat = edges.checked_longitudes(lon_edges), edges.checked_latitudes(lat_edges)
         shape = (len(lat) - 1, len(lon) - 1)
-        exists = _mask(mask, shape)
+        exists = checked_mask(mask, shape)
         lines = None
         if centres is not None:
             lines = (
-                _centre_line(centres[0], lon, "longitudes"),
-                _centre_line(centres[1], lat, "latitudes"),
+                centre_line(centres[0], lon, "longitudes"),
+                centre_line(centres[1], lat, "latitudes"),
             )
         return cls(
             shape,
@@ -79,8 +87,8 @@ class Grid:
             lat,
             mask=exists,
             centres=lines,
-            model_area=_model_area(model_area, shape, exists),
-            angle=None if angle is None else _per_cell(angle, "angle", shape, exists),
+            model_area=checked_area(model_area, shape, exists),
+            angle=None if angle is None else per_cell(angle, "angle", shape, exists),
         )
 
     @classmethod
@@ -109,15 +117,15 @@ class Grid:
                 "(cells, corners) or (rows, columns, corners), with at least 3 corners."
             )
         given = lon.shape[:-1]
-        whole, held, order = _holding(given, cells, shape)
-        exists = _mask(mask, given)
+        whole, held, order = holding(given, cells, shape)
+        exists = checked_mask(mask, given)
 
         def arranged(values: ArrayLike, name: str) -> Floats:
-            return _per_cell(values, name, given, exists)[order]
+            return per_cell(values, name, given, exists)[order]
 
         lon, lat = (corners.reshape(-1, corners.shape[-1])[order] for corners in (lon, lat))
         polygons.tidy(lon, lat)
-        own_area = _model_area(model_area, given, exists)
+        own_area = checked_area(model_area, given, exists)
         grid = cls(
             whole,
             lon,
@@ -190,7 +198,7 @@ class Grid:
                 self.mask.ravel() if self.held is None else self._exists(np.arange(len(chosen)))
             )
         else:
-            chosen = distinct(_indices(index, self.size))
+            chosen = distinct(checked_indices(index, self.size))
             place = self._places(chosen)
             exists = self._exists(place)
         geometry = slice(None) if self.is_rectilinear else place
@@ -231,88 +239,3 @@ class Grid:
             values[self.held] = own
         values.flags.writeable = False
         return values.reshape(self.shape)
-
-
-def _flat(values: NDArray[Any], name: str, shape: tuple[int, ...]) -> NDArray[Any]:
-    if values.shape not in (shape, (math.prod(shape),)):
-        hint = " Transpose it." if values.shape == shape[::-1] else ""
-        raise ConfigError(f"{name} has shape {values.shape}, but the cells have {shape}.{hint}")
-    return values.reshape(-1)
-
-
-def _mask(mask: ArrayLike | None, shape: tuple[int, ...]) -> Bools | None:
-    if mask is None:
-        return None
-    values = _flat(np.asarray(mask.filled(0) if hasattr(mask, "filled") else mask), "mask", shape)
-    if values.dtype.kind not in "biuf" or (values.dtype.kind == "f" and np.isnan(values).any()):
-        raise ConfigError("mask must be booleans, true where a cell exists, with no NaN or text.")
-    return values.astype(bool, copy=False)
-
-
-def _per_cell(values: ArrayLike, name: str, shape: tuple[int, ...], mask: Bools | None) -> Floats:
-    flat = _flat(numbers(values, name), name, shape)
-    if mask is not None:
-        flat[~mask & ~np.isfinite(flat)] = 0
-    if not np.isfinite(flat).all():
-        place = int(np.argmin(np.isfinite(flat)))
-        raise ConfigError(f"{name} is {flat[place]} at unmasked cell {place}. It must be finite.")
-    return flat
-
-
-def _model_area(
-    area: ArrayLike | None, shape: tuple[int, ...], mask: Bools | None
-) -> Floats | None:
-    if area is None:
-        return None
-    flat = _per_cell(area, "model_area", shape, mask)
-    wrong = ((flat <= 0) | (flat > 4.1 * np.pi)) & (True if mask is None else mask)
-    if wrong.any():
-        raise ConfigError(
-            f"model_area is {flat[wrong][0]:g} at unmasked cell {np.argmax(wrong)}. It must be "
-            "positive and in steradians: divide square metres by the model's radius squared."
-        )
-    return flat
-
-
-def _centre_line(values: ArrayLike, between: Floats, name: str) -> Floats:
-    low, high = edges.intervals(between)
-    line = _per_cell(values, f"the centres' {name}", low.shape, None)
-    if name == "longitudes":
-        line -= 360 * np.round((line - edges.middles(between)) / 360)
-    outside = (line < low - edges.SINGLE_PRECISION) | (line > high + edges.SINGLE_PRECISION)
-    if outside.any():
-        at = int(np.argmax(outside))
-        raise ConfigError(
-            f"the centres' {name} must lie between the edges, but [{at}] is {line[at]:g}, "
-            f"outside {low[at]:g} to {high[at]:g}."
-        )
-    return np.clip(line, low, high)
-
-
-def _indices(cells: ArrayLike, size: int) -> Ints:
-    index = np.asarray(cells).ravel()
-    if index.size and index.dtype.kind not in "iu":
-        raise ConfigError(f"cells must be integer global indices, not {index.dtype}.")
-    if index.size and not 0 <= index.min() <= index.max() < size:
-        wrong = index[(index < 0) | (index >= size)][0]
-        raise ConfigError(f"cells include {wrong}, but this grid's run from 0 to {size - 1}.")
-    return index.astype(np.int64)
-
-
-def _holding(
-    given: tuple[int, ...], cells: ArrayLike | None, shape: int | tuple[int, ...] | None
-) -> tuple[tuple[int, ...], Ints | None, Ints | slice]:
-    """The whole grid's shape, the cells that are held, and the order that sorts the given ones."""
-    whole = given if shape is None else tuple(int(length) for length in np.atleast_1d(shape))
-    if cells is None:
-        if math.prod(whole) != math.prod(given) or not math.prod(given):
-            raise ConfigError(
-                f"there are corners for {math.prod(given)} cells of a grid of shape {whole}. "
-                "A rank that gives only its own cells names them with cells= and shape=."
-            )
-        return whole, None, slice(None)
-    if shape is None:
-        raise ConfigError("cells= needs shape=, the shape or size of the whole grid.")
-    index = _indices(_flat(np.asarray(cells), "cells", given), math.prod(whole))
-    held, first = np.unique(index, return_index=True)
-    return whole, held, first

@@ -1,7 +1,6 @@
 """Pieces: one rank's owned, unmasked cells of one step, and their totals over a window."""
 
 from collections.abc import Mapping, Sequence
-from difflib import get_close_matches
 from operator import itemgetter
 from typing import Any
 
@@ -10,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import FieldSpec, OutputSpec
+from gridlink.config.wording import suggestion
 from gridlink.errors import UsageError
 from gridlink.plan.registration import Registration
 from gridlink.plan.strands import piece_order, planes_of, strands, width_of
@@ -106,8 +106,7 @@ class PieceWriter:
             return UsageError(f"the fields must be a mapping from {listed} to arrays, not {kind}.")
         for name in fields:
             if name not in self._names:
-                close = get_close_matches(str(name), self._names, 1)
-                hint = f'Did you mean "{close[0]}"?' if close else f"Its fields are {listed}."
+                hint = suggestion(str(name), self._names)
                 return UsageError(f'this output has no field "{name}". {hint}')
         missing = next(name for name in self._names if name not in fields)
         return UsageError(f'field "{missing}" is missing. A put takes all of {listed}.')

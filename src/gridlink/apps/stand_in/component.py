@@ -13,8 +13,8 @@ from gridlink.apps.dates import time_label
 from gridlink.apps.stand_in.series import Between, Series, files_with, find_records
 from gridlink.client.environment import find_rank
 from gridlink.client.stored_field import GridCheck
-from gridlink.config.document import suggestion
 from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError, EndOfStream
 from gridlink.wire.folder import RunFolder
 

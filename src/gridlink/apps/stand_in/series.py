@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 
 from gridlink.apps.dates import time_units
 from gridlink.client.stored_field import GridCheck, StoredField
-from gridlink.config.document import suggestion
 from gridlink.config.spec import FieldSpec, RunSpec
+from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError
 from gridlink.grids.files.coordinates import bounds_of
 from gridlink.grids.files.netcdf import File, open_file

@@ -39,7 +39,7 @@ def read(file: File, options: Options) -> Outline:
         outline = _from_cells(file, options, survey, grid)
     outline.dimensions = grid.dimensions
     if options.own_mask:
-        outline.mask = implied_mask(file, options, grid.variables, grid.dimensions)
+        outline.mask = implied_mask(file, grid.variables, grid.dimensions)
     if options.own_area:
         outline.area = own_area(file, options, grid.variables, grid.dimensions)
     return outline

@@ -32,9 +32,7 @@ def named_mask(file: File, options: Options, name: str, dimensions: tuple[str, .
     return np.asarray(np.any(masks, axis=0))
 
 
-def implied_mask(
-    file: File, options: Options, variables: list[str], dimensions: tuple[str, ...]
-) -> Bools | None:
+def implied_mask(file: File, variables: list[str], dimensions: tuple[str, ...]) -> Bools | None:
     """The cells where the data is not missing, if all the data agrees about them."""
     mask, witness, moving = None, "", ""
     for name in variables[:_MOST_VARIABLES]:

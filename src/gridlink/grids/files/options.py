@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
-from gridlink.config.document import suggestion
+from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError
 
 Format = Literal["scrip", "map", "esmf", "ugrid", "mpas", "fms", "oasis", "cf"]

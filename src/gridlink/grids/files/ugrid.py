@@ -51,7 +51,7 @@ def read(file: File, options: Options) -> Outline:
         and not file.text(data, "cf_role")
     ]
     if options.own_mask:
-        outline.mask = implied_mask(file, options, on_faces, (faces,))
+        outline.mask = implied_mask(file, on_faces, (faces,))
     if options.own_area:
         outline.area = own_area(file, options, on_faces, (faces,))
     return outline

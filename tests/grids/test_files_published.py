@@ -1,16 +1,16 @@
 """Published grid files, against the counts and coverage that were stated with them."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
 
 from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import vectors
 from tests.grids.gridfiles import refusal
+from tests.grids.shapes import REAL_GRIDS
 
-GRIDS = Path(__file__).resolve().parents[3] / "shared" / "grids"
-pytestmark = pytest.mark.skipif(not GRIDS.is_dir(), reason="the published grid files are absent")
+pytestmark = pytest.mark.skipif(
+    not REAL_GRIDS.is_dir(), reason="the published grid files are absent"
+)
 
 TEMPEST, SCRIP_MAP = (
     "weights_tempest_cs20_to_triangles.nc",
@@ -52,7 +52,7 @@ SETS = [
 
 @pytest.mark.parametrize(("name", "options", "shape", "unmasked", "covers"), SETS)
 def test_loads_as_described(name, options, shape, unmasked, covers):
-    grid = Grid.from_file(GRIDS / name, **options)
+    grid = Grid.from_file(REAL_GRIDS / name, **options)
     assert grid.shape == shape
     assert grid.mask.sum() == (unmasked or grid.size)
     if covers is not None:
@@ -72,32 +72,32 @@ def test_loads_as_described(name, options, shape, unmasked, covers):
     ],
 )
 def test_model_areas_are_in_steradians(name, options, tolerance):
-    grid = Grid.from_file(GRIDS / name, **options)
+    grid = Grid.from_file(REAL_GRIDS / name, **options)
     exists = grid.mask.ravel()
     ratio = grid.cells().model_area[exists] / grid.area.ravel()[exists]
     assert abs(np.median(ratio) - 1) < tolerance
 
 
 def test_mpas_mesh_and_its_scrip_export_are_one_grid():
-    native = Grid.from_file(GRIDS / "mpas_qu240_ocean_mesh.nc")
-    exported = Grid.from_file(GRIDS / "scrip_mpas_qu240_ocean_radians.nc")
+    native = Grid.from_file(REAL_GRIDS / "mpas_qu240_ocean_mesh.nc")
+    exported = Grid.from_file(REAL_GRIDS / "scrip_mpas_qu240_ocean_radians.nc")
     np.testing.assert_allclose(
         vectors(native.lon, native.lat), vectors(exported.lon, exported.lat), atol=1e-12
     )
 
 
 def test_rotated_pole_cells_have_the_areas_of_their_rotated_rectangles():
-    grid = Grid.from_file(GRIDS / "cf_rotated_pole_europe_land_fraction.nc")
+    grid = Grid.from_file(REAL_GRIDS / "cf_rotated_pole_europe_land_fraction.nc")
     edges = np.radians(-20.79 + 0.44 * np.arange(96))
     expected = np.diff(np.sin(edges))[:, None] * np.radians(0.44) * np.ones(85)
     np.testing.assert_allclose(grid.area, expected, rtol=2e-5)
 
 
 def test_corners_inferred_from_centres_are_near_the_models_own():
-    name = GRIDS / "cf_mom6_tripolar_half_degree_areacello.nc"
+    name = REAL_GRIDS / "cf_mom6_tripolar_half_degree_areacello.nc"
     given, inferred = Grid.from_file(name), Grid.from_file(name, bounds=False)
     assert inferred.area[given.mask].sum() == pytest.approx(given.area[given.mask].sum(), rel=1e-4)
 
 
 def test_a_map_with_no_corners_and_moved_centres_is_refused():
-    assert "too uneven" in refusal(GRIDS / SCRIP_MAP, grid="source")
+    assert "too uneven" in refusal(REAL_GRIDS / SCRIP_MAP, grid="source")
