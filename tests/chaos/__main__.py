@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -25,8 +26,11 @@ def parse():
     add("--seconds", type=float, help="strike for this long (default: 45)")
     add("--faults", type=int, default=0, help="strike at least this often")
     add("--only", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND", help="%(choices)s")
+    add("--failovers", type=int, metavar="N", help="instead, time each kind of failover N times")
     add("--machines", type=int, choices=range(5, 251), metavar="N", help="default: 5, or 60")
     add("--loopback", action="store_true", help="no namespaces, etcd or network faults")
+    add("--tls", action="store_true", help="set network.tls")
+    add("--fortran", nargs="+", default=[], metavar="COMPONENT", help="these use that client")
     add("--dir", type=Path, help="a new folder to keep logs and records in")
     load = parser.add_mutually_exclusive_group().add_argument
     load("--grids", type=Path, metavar="FOLDER", help="use the real grids in this folder")
@@ -47,7 +51,10 @@ def strike(cluster, options):
     nemesis, found = Nemesis(cluster, options.only), {}
     seconds = (0 if options.faults else 45) if options.seconds is None else options.seconds
     try:
-        nemesis.run(seconds, options.faults)
+        if options.failovers:
+            nemesis.time_failovers(options.failovers)
+        else:
+            nemesis.run(seconds, options.faults)
     except (Breakdown, gridlink.GridlinkError) as error:
         found["the_run_goes_on"] = [str(error)]
         if status := cluster.status():
@@ -64,7 +71,7 @@ def main():
     options = parse()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     os.environ["PATH"] += os.pathsep + os.pathsep.join(["/usr/sbin", "/sbin"])
-    load = choose_workload(options)
+    load = replace(choose_workload(options).in_fortran(options.fortran), tls=options.tls)
     namespaces = not options.loopback and network.leave_host_network()
     own_disks = namespaces and disks.leave_host_mounts()
     path = (options.dir or Path(tempfile.mkdtemp(prefix="gridlink-chaos-"))).absolute()
@@ -72,7 +79,7 @@ def main():
         f"Seed {load.seed}: {len(load.ranks)} ranks on {load.machines} machines",
         "in network namespaces, with etcd" if namespaces else "simulated on loopback",
         "and disks that lose unsynced writes" if own_disks else "and disks that keep all writes",
-        f"(memory {load.memory}, durability {load.durability}), in {path}",
+        f"(memory {load.memory}, durability {load.durability}, TLS {load.tls}), in {path}",
         flush=True,
     )
     with closing(Cluster(load, path, namespaces, own_disks)) as cluster:

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -22,7 +22,7 @@ from gridlink.cluster.store import StoreUnavailable
 from gridlink.config.runfile import load
 from gridlink.launch.local import ONE_THREAD, broker_names, is_alive, local_manifest
 from gridlink.wire.folder import RunFolder, write_whole
-from tests.chaos import record
+from tests.chaos import fortran, record
 from tests.chaos.disks import Disk
 from tests.chaos.network import Network, address
 
@@ -48,6 +48,8 @@ class Cluster:
         self._supervisors = {machine: [] for machine in self.machines}
         self._log_starts = {}
         workload.save(self.records)
+        if any(component.fortran for component in workload.components.values()):
+            fortran.build(self.records)
         (path / "logs").mkdir()
         self.network = Network(self.names) if namespaces else None
         self.folders = [RunFolder(path / (n if namespaces else "run")) for n in self.names]
@@ -164,17 +166,25 @@ class Cluster:
     def etcd_leader(self):
         def leader():
             for seed in SEEDS:
-                gateway = Gateway([f"https://{address(seed)}:{_PORT + 1}"], login)
                 with suppress(StoreUnavailable):
-                    found = gateway.call("maintenance/status", {})
+                    found = self._ask_etcd(seed, "status")
                     if found.get("leader") == found["header"]["member_id"]:
                         return [seed]
             return None
 
         if not self.network:
             return self.coordinator()
-        login = seed_login(self.disk(0) / "etcd")
         return self.wait("etcd to have a leader", leader)[0]
+
+    def make_etcd_leader(self, seed):
+        def leads():
+            with suppress(StoreUnavailable):
+                member = self._ask_etcd(seed, "status")["header"]["member_id"]
+                self._ask_etcd(self.etcd_leader(), "transfer-leadership", targetID=member)
+            return self.etcd_leader() == seed
+
+        if self.network:
+            self.wait("etcd to change its leader", leads)
 
     def etcd_serves(self, seed):
         if not self.network:
@@ -203,6 +213,11 @@ class Cluster:
                 raise Breakdown(f"a hang: waited {PATIENCE} s for {what}")
             time.sleep(0.05)
         return value
+
+    def _ask_etcd(self, seed, method, **request):
+        login = seed_login(self.disk(0) / "etcd")
+        with closing(Gateway([f"https://{address(seed)}:{_PORT + 1}"], login)) as gateway:
+            return gateway.call(f"maintenance/{method}", request)
 
     def _listens(self, machine):
         card = self.folders[machine].card(self.names[machine])

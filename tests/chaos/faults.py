@@ -139,12 +139,14 @@ class Faults:
 
     def abandon_rank(self, rank):
         """A producer stays dead until another rank's call has failed for it."""
-        cluster = self._cluster
+        cluster, began = self._cluster, time.time()
         send(cluster.rank_processes(rank), signal.SIGTERM)
         yield
         cluster.wait(
             f"PeerLost, with {rank} dead",
-            lambda: any(progress.error == "PeerLost" for progress in cluster.progress().values()),
+            lambda: any(
+                p.error == "PeerLost" and p.failed_at > began for p in cluster.progress().values()
+            ),
         )
         cluster.start_ranks(cluster.where[rank], [rank])
 

@@ -1,10 +1,14 @@
 """Draws rounds of faults from a seed, and sees the run recover from each."""
 
+import os
 import random
+import signal
 import time
+from itertools import product
 
+from gridlink.launch.local import is_alive
 from tests.chaos import record
-from tests.chaos.cluster import SEEDS, Breakdown
+from tests.chaos.cluster import SEEDS, Breakdown, send
 from tests.chaos.faults import Faults
 from tests.chaos.record import Fault
 
@@ -23,6 +27,10 @@ SOLOS |= {
 KINDS = LOSSES | PAUSES | CUTS | RANKS | SOLOS
 _LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
 """In seconds: on both sides of each of Gridlink's own timeouts, but short of `lost`."""
+_ROLES = "broker", "coordinator", "both_leaders"
+"""The last is both the coordinator and etcd's leader."""
+_ENDS = {"killed": signal.SIGKILL, "silent": signal.SIGSTOP}
+_BUSY = "ocean", "atmosphere"
 
 
 class Nemesis:
@@ -34,11 +42,7 @@ class Nemesis:
     def run(self, seconds, count):
         """Strike for at least this long, and this often. Then let the ranks finish."""
         cluster = self._cluster
-        cluster.start_brokers(*cluster.machines)
-        self._await_etcd()
-        for machine in cluster.machines:
-            cluster.copy_disk(machine)
-            cluster.start_ranks(machine)
+        self._start()
         if self._chance.random() < 0.5 and "kill_broker" in self._kinds:
             cluster.wait(
                 "a rank to join", lambda: any(p.joined for p in cluster.progress().values())
@@ -49,6 +53,53 @@ class Nemesis:
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline or len(self.faults) < count:
             self._round(random.Random(self._chance.random()))
+        self._finish()
+
+    def time_failovers(self, count):
+        """Each broker stays away until the run has moved on without it. Its ranks live."""
+        cluster = self._cluster
+        self._start()
+        self._settle()
+        for _, role, (how, number) in product(range(count), _ROLES, _ENDS.items()):
+            self._await_etcd()
+            machine = cluster.coordinator()
+            if role == "broker":
+                hosts = {m for (name, _), m in cluster.where.items() if name in _BUSY}
+                machine = self._chance.choice(sorted(hosts - {machine, cluster.etcd_leader()}))
+            else:
+                leader = machine if role == "both_leaders" else (machine + 1) % len(SEEDS)
+                cluster.make_etcd_leader(leader)
+            self._settle()
+            self._time_failover(f"{how}_{role}", machine, number)
+        self._finish()
+
+    def _time_failover(self, kind, machine, number):
+        cluster = self._cluster
+        processes = cluster.processes(machine, ranks=False)
+        del cluster.brokers[machine]
+        self.faults.append(fault := Fault(kind, cluster.names[machine], time.time()))
+        fault.undone = fault.began
+        send(processes, number)
+        cluster.wait("two copies", cluster.has_two_copies)
+        fault.copied = time.time()
+        self._settle()
+        fault.settled = time.time()
+        print(f"{record.clock(fault.began)} {kind}, host load {os.getloadavg()[0]:.0f}", flush=True)
+        send(processes, signal.SIGKILL)
+        cluster.wait("the broker to die", lambda: not any(map(is_alive, processes)))
+        cluster.start_brokers(machine)
+        self._settle()
+
+    def _start(self):
+        cluster = self._cluster
+        cluster.start_brokers(*cluster.machines)
+        self._await_etcd()
+        for machine in cluster.machines:
+            cluster.copy_disk(machine)
+            cluster.start_ranks(machine)
+
+    def _finish(self):
+        cluster = self._cluster
         end = max(progress.step for progress in cluster.progress().values())
         (cluster.records / "end").write_text(str(end + 3 + int(1 / cluster.workload.step_seconds)))
         cluster.wait("the ranks to finish", lambda: not cluster.ranks_running())

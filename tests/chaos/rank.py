@@ -12,6 +12,7 @@ import xxhash
 
 import gridlink
 from tests.chaos import record
+from tests.chaos.fortran import FortranLink
 from tests.chaos.record import Birth, Call, Seen
 from tests.chaos.workload import OUTPUT, PATTERNS, STEP, invalid, level_offsets, values
 
@@ -70,7 +71,7 @@ class Rank:
                     return None
                 if not isinstance(error, gridlink.Timeout):
                     print(record.clock(time.time()), call.error, error, flush=True)
-                    self._progress.now.error = call.error
+                    self._progress.now.error, self._progress.now.failed_at = call.error, time.time()
                     self._progress.write()
                 if kind == "close" or not isinstance(error, CHANGE_NOTHING):
                     raise
@@ -88,7 +89,12 @@ class Rank:
         component, progress = self._component, self._progress
         if self._link:
             self._link.abort()
-        self._link = link = gridlink.join(self._name, self._rank, grid, self._cells, run=run)
+        if component.fortran:
+            link = FortranLink(self._workload, self._records, self._name, self._rank, run)
+            progress.now.pid = link.pid
+        else:
+            link = gridlink.join(self._name, self._rank, grid, self._cells, run=run)
+        self._link = link
         first = {}
         if component.produces:
             call.next[OUTPUT] = unsaved = link.next_time(OUTPUT) // STEP

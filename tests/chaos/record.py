@@ -27,7 +27,8 @@ class Birth(Struct):
 class Seen(Struct):
     """A frame."""
 
-    window: tuple[int, int]
+    window: tuple[int, int] | None
+    """The Fortran client gives none."""
     digest: str
     """Of all its bits."""
     stamps: tuple[float | None, float | None]
@@ -83,6 +84,8 @@ class Fault(Struct):
     settled: float = 0.0
     """When two copies of everything were back, and all ranks had moved on."""
     alone: bool = True
+    copied: float = 0.0
+    """In a timed failover: when `status` first showed two copies again."""
 
 
 class Progress(Struct):
@@ -93,6 +96,7 @@ class Progress(Struct):
     step: int = -1
     reads: dict[str, int] = {}
     error: str = ""
+    failed_at: float = 0.0
     closed: bool = False
 
 

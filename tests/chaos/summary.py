@@ -15,22 +15,48 @@ def report(history, breaches):
     print(f"\n{len(history.faults)} faults, {history.end} steps, {len(lives)} lives of ranks")
     print(f"{made['put']} puts, {made['get']} gets, {made['checkpoint']} checkpoints")
     print("Errors:", ", ".join(f"{count} {name}" for name, count in errors.items()) or "none")
-    _print_stalls(history)
+    if any(fault.copied for fault in history.faults):
+        _print_failovers(history, calls)
+    else:
+        _print_stalls(history)
     for name, found in breaches.items():
         print(f"\nBREACH of {name}, {len(found)} times:", *found[:6], sep="\n  ")
     print("\nFAILED" if breaches else "\nEvery promise held.")
     return int(bool(breaches))
 
 
-def _print_stalls(history):
-    """A stall is the longest time in which the ocean as a whole got no step further."""
+def _print_failovers(history, calls):
+    """Ranks' work is uneven, so a failover shows more sharply in the longest put than in a step."""
+    puts = np.array([(c.began, c.ended) for c in calls if c.call == "put" and c.returned]).T
+    ends, gaps = _steps(history)
+    kinds = {}
+    for fault in (fault for fault in history.faults if fault.settled):
+        during = puts[:, (fault.began < puts[1]) & (puts[1] < fault.settled)]
+        began, ended = during[:, (during[1] - during[0]).argmax()]
+        step = gaps[(fault.began < ends) & (ends < fault.settled)].max()
+        row = ended - began, ended - fault.began, step, fault.copied - fault.began
+        kinds.setdefault(fault.kind, []).append(row)
+    print(f"\nA usual step takes {median(gaps):.2f} s, and a put {median(puts[1] - puts[0]):.3f} s")
+    titles = "longest put", "its end", "longest step", "two copies"
+    print(f"{'Seconds; median and worst':27}", *(f"{title:>15}" for title in titles))
+    for kind, rows in kinds.items():
+        print(f"{kind:27}", *(f"{_spread(column):>15}" for column in zip(*rows, strict=True)))
+
+
+def _steps(history):
+    """When the ocean as a whole got a step further, and how long that took."""
     reached = {}
     for rank, lives in enumerate(history.of("ocean")):
         for call in (call for life in lives for call in life.made("put") if call.returned):
             by_rank = reached.setdefault(call.step, {})
             by_rank[rank] = min(call.ended, by_rank.get(rank, np.inf))
     moments = np.sort([max(by_rank.values()) for by_rank in reached.values()])
-    ends, gaps = moments[1:], np.diff(moments)
+    return moments[1:], np.diff(moments)
+
+
+def _print_stalls(history):
+    """A stall is the longest step."""
+    ends, gaps = _steps(history)
     print(f"\n{'Seconds; median and worst':27} {'count':>5} {'stall, alone':>15} {'recovery':>15}")
     for kind, count in sorted(Counter(fault.kind for fault in history.faults).items()):
         faults = [fault for fault in history.faults if fault.kind == kind and fault.settled]

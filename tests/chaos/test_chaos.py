@@ -7,6 +7,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
+from tests.bindings.compiling import need
 from tests.chaos import record
 from tests.harness import REPOSITORY, wait_until
 
@@ -48,6 +49,15 @@ def test_every_promise_holds_on_loopback(chaos):
 
 def test_every_promise_holds_on_real_grids(chaos, real_grids):
     assert chaos("--seed", 3, "--faults", 3, "--grids", real_grids).wait() == 0
+
+
+def test_every_promise_holds_with_tls(chaos):
+    assert chaos("--seed", 4, "--faults", 4, "--tls").wait() == 0
+
+
+def test_every_promise_holds_for_fortran_models(chaos):
+    need("gfortran")
+    assert chaos("--seed", 6, "--faults", 4, "--fortran", "ice", "river", "viewer").wait() == 0
 
 
 def test_a_chaos_run_that_is_killed_takes_its_cluster_along(chaos, tmp_path):

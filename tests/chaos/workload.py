@@ -46,6 +46,7 @@ class Component:
     drifts: bool = False
     """Whether a restarted rank may put other values than it did before."""
     blocks_a_rank: int = 1
+    fortran: bool = False
 
     @cached_property
     def owner(self):
@@ -71,6 +72,7 @@ class Workload:
     lost: float = 15
     memory: str = "2GiB"
     durability: str = "auto"
+    tls: bool = False
 
     @property
     def ranks(self):
@@ -81,6 +83,10 @@ class Workload:
         ranks = self.ranks
         return [r for at, r in enumerate(ranks) if at * self.machines // len(ranks) == machine]
 
+    def in_fortran(self, names):
+        changed = {name: replace(self.components[name], fortran=True) for name in names}
+        return replace(self, components=self.components | changed)
+
     def sampled(self, count):
         """The places, among a rank's `count` cells, of those that are recorded."""
         return np.linspace(0, count - 1, min(count, self.sample)).round().astype(int)
@@ -89,6 +95,7 @@ class Workload:
         lines = [
             f'timeouts = {{ lost = "{self.lost:g}s" }}',
             f'storage = {{ memory = "{self.memory}", durability = "{self.durability}" }}',
+            f"network.tls = {str(self.tls).lower()}",
         ]
         for name, component in self.components.items():
             lines += [f"[components.{name}]", f"ranks = {component.ranks}"]
