@@ -4,7 +4,6 @@ import logging
 import os
 import sys
 from importlib import import_module
-from importlib.util import find_spec
 from typing import Annotated
 
 import typer
@@ -46,9 +45,8 @@ def build(wanted: str = "") -> typer.Typer:
     app.callback()(_gridlink)
     panels = {name: panel for panel, names in COMMANDS.items() for name in names}
     for name in [wanted] if wanted in panels else panels:
-        module = f"gridlink.cli.{name.replace('-', '_')}"
-        if find_spec(module):
-            app.command(name, rich_help_panel=panels[name])(import_module(module).command)
+        module = import_module(f"gridlink.cli.{name.replace('-', '_')}")
+        app.command(name, rich_help_panel=panels[name])(module.command)
     return app
 
 

@@ -18,5 +18,5 @@ def command(
 
     run, place = load(run_file), RunFolder(folder)
     up(run, place, brokers, simulate_machines)
-    typer.echo(f"{len(place.manifest().local)} brokers serve {run.name}. For the models:")
+    typer.echo(f"{len(place.manifest().local)} brokers serve {run_file}. For the models:")
     typer.echo(f"export GRIDLINK_RUN={shlex.quote(str(place.path))}")
