@@ -1,6 +1,6 @@
 # One dataset from many ranks, with no gatherer
 
-A day of the Halvard ocean is about 170 MB, and a 0.1° ocean's is 2 GB, so the archiver needs several
+A day of the full demo's 0.25° ocean is about 170 MB, and a 0.1° ocean's is 2 GB, so the archiver needs several
 ranks. Users want one file a day that xarray and CDO open as it is. A rank may be killed anywhere.
 
 ## Options

@@ -6,7 +6,7 @@ TCP took 39 (blocks), 19 (fat) and 1.2 (small), and the bare-sockets floor 28.5 
 
 ## The baseline
 
-Commit `719f2f8` is the first that runs the whole Halvard job with every value checked. Later versions
+Commit `719f2f8` is the first that runs the whole of `gridlink demo --full` with every value checked. Later versions
 are compared with it.
 
 | At `719f2f8` | |
@@ -19,7 +19,7 @@ are compared with it.
 
 ## The wrong guess
 
-The design expected passes over memory to decide the figure. At 896 ranks they do not. A profile gave
+We expected passes over memory to decide the figure. At 896 ranks they do not. A profile gave
 the kernels and copies 15% of a broker's time, and the interpreter 55%. With 28 processes to a core,
 each wakes to cold caches and a cold TLB: a step's 120 calls in a rank cost 0.7 ms, some ten times their
 warm price. So the thing to count is wake-ups, and the calls in each.
@@ -38,7 +38,7 @@ and a new life may begin on either side of it. While the tail lives, a word in s
 
 ## Direct or bundled
 
-The probe had direct ahead for blocks, 31 to 39. It sent raw cells in its bundles. Finishing cells for
+The bare-sockets floor had direct ahead for blocks, 31 to 39. It sent raw cells in its bundles. Finishing cells for
 a whole shard sends a sixteenth of the bytes, and a packet costs about 50 µs at each end against 100 µs
 for a delivery, so where ranks share cores bundles win (42.0 to 46.8), and where each has its own core
 direct does (9.3 to 24.8 on the small case). Both are kept, and the cost model is told the cores.
@@ -69,6 +69,6 @@ program with the same threads takes 13 ms.
 ## What is left
 
 A rank and its share of two brokers cost about 1.3 ms of processor time a step, where YAC's whole step
-is 1.4. Half of YAC's time would need the whole path from put to get in C, in ranks and brokers, which
-the rule that the system is Python forbids. With few ranks the second copy is itself the gap: a bare
+is 1.4. Half of YAC's time would need the whole path from put to get in C, in ranks and brokers, and
+we keep the system in Python. With few ranks the second copy is itself the gap: a bare
 program needs 3 ms to move the small case's pieces to one other process, and YAC's step takes 1.2.

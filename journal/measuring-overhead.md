@@ -12,7 +12,7 @@ time has to be known by construction.
 The clock starts at a common moment after the first exchange. Ranks finish planning seconds apart, and
 without that start the early ones would have slack that swallows the cost of many steps.
 
-Filling and checking one step of Halvard takes about 0.46 core-seconds, or 14 ms on 32 cores: a third of
+Filling and checking one step of `gridlink demo --full` takes about 0.46 core-seconds, or 14 ms on 32 cores: a third of
 the 2% target. Done straight after the get it would take cores from ranks that are still exchanging, so
 it is done in the middle of the sleep.
 
@@ -20,3 +20,7 @@ A wrong guess: that the longest round trip of a step is about that step's overhe
 loaded host had a p50 of 270 ms with 167 ms of overhead a step, since a different rank is unlucky each
 time. The failover benchmark first subtracted the usual exchange from each step and got negative
 stalls. It now reports the longest exchange as it is.
+
+The default demo first kept the full grids and dealt them over fewer ranks. On two cores that took
+5.8 GB in all and showed 58% overhead, since the checks outlasted the step. It now shrinks the grids
+with the ranks: 1.1 GB and 12%, in single runs on a busy host.

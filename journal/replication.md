@@ -22,7 +22,7 @@ to the ranks, so "nothing is visible before it is saved" needs no code.
 
 ## Seeding before serving
 
-The starting design let a newcomer take puts once it had the metadata, with the bulk behind. Working
+The first plan let a newcomer take puts once it had the metadata, with the bulk behind. Working
 through it showed a window: the old holder is dropped on a wrong suspicion, the source then crashes,
 and the newcomer has acknowledged puts but not the backlog. Recovering from that means merging three
 partial states, whose running means have been folded to different steps. So an epoch becomes active
@@ -31,7 +31,7 @@ consumer checkpoints that is a few steps, tens of milliseconds.
 
 ## Folding apart
 
-The design had a piece kept until *both* holders had folded it. If each keeps it until it has folded
+The first plan had a piece kept until *both* holders had folded it. If each keeps it until it has folded
 it itself, each ledger is enough alone and no message is needed. That guess had a cost that the
 simulator found: a blob that rots on one disk may not exist on the other, which has folded it already.
 Repair by digest then failed, and one bad disk lost a mean. A holder that cannot repair a blob now asks

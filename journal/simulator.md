@@ -2,7 +2,7 @@
 
 ## The problem
 
-Most of the failure design is about moments a millisecond wide, in which two things go wrong at
+Most of the handling of failures is about moments a millisecond wide, in which two things go wrong at
 once. Real processes reach a few of them a minute, and never the same one twice. We wanted
 thousands a minute, each repeatable from a number, in the code that ships.
 
@@ -41,7 +41,7 @@ messages of eight seeds between two processes with different hash seeds.
 
 ## Taking the rules out
 
-`test_rules.py` has 14 scripts for the design's 11 rules. Each passes, and each ends in the breach
+`test_rules.py` has 14 scripts for the 11 rules on which the protocol's safety rests. Each passes, and each ends in the breach
 that it names when its rule is patched out. Random seeds alone found 8 of the 13 mutations within
 150 seeds, so the scripts are not redundant. The five that they missed are a differing replay sent
 directly, a repeat acknowledged by the head, a withdrawn mark kept, a disk trusted whatever its

@@ -1,4 +1,4 @@
-"""Each rule of the failure design: the sequence that it closes, and the breach without it."""
+"""Each rule of the protocol: the sequence that it closes, and the breach without it."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
