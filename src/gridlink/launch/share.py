@@ -22,6 +22,8 @@ log = logging.getLogger(__name__)
 
 SPARE = "spare"
 _LOOK_SECONDS = 1.0
+_STANDBY_SECONDS = 0.1
+"""Short enough to hear that the run is stopping, before its brokers are gone."""
 
 
 def parse_share(text: str) -> tuple[int, int]:
@@ -45,7 +47,7 @@ def stand_by(run: RunSpec, folder: RunFolder, station: Station) -> Station | Non
         vacancy = control.standby(folder, me, START_TIMEOUT + run.lost)
         with suppress(Timeout):
             while not vacancy:
-                time.sleep(_LOOK_SECONDS / 2)
+                time.sleep(_STANDBY_SECONDS)
                 vacancy = control.standby(folder, me, run.lost)
     except RunStopped:
         return None
