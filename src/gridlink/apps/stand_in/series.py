@@ -122,7 +122,7 @@ class Series:
     def __init__(
         self, records: list[Record], cells: NDArray[Any], origin: int, between: Between, cycle: int
     ) -> None:
-        self._records, self._origin, self._between, self._cycle = records, origin, between, cycle
+        self._origin, self._between, self._cycle = origin, between, cycle
         self._marks = [record.time if between == "linear" else record.begin for record in records]
         self._read = lru_cache(2)(lambda n: records[n].field.read(records[n].number, cells))
         self.variable = records[0].field.variable
