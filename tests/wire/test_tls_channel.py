@@ -113,7 +113,7 @@ def test_a_changed_bit_ends_the_connection(ends, key):
     record = bytearray(callee.sock.recv(1000))
     record[20] ^= 1
     caller.sock.send(record)
-    with pytest.raises(Refused, match="BAD_RECORD_MAC|RECORD_LAYER_FAILURE"):  # by OpenSSL version
+    with pytest.raises(Refused, match=r"BAD_RECORD_MAC|RECORD_LAYER_FAILURE"):  # by OpenSSL version
         deliver(caller, callee, 1)
 
 
