@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from gridlink.client.direct import Sender
-from gridlink.client.frame import Finisher
+from gridlink.client.finisher import Finisher
 from gridlink.config.spec import ComponentSpec, FieldSpec, ReadField
 from gridlink.plan import planner
 from gridlink.plan.codec import decode, encode

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridlink.client.frame import Finisher
+from gridlink.client.finisher import Finisher
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
 from gridlink.grids.grid import Grid

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
-from gridlink.client.frame import Finisher
+from gridlink.client.finisher import Finisher
 from gridlink.config.spec import FieldSpec
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.packing import Packer, Tray

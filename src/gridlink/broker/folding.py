@@ -28,11 +28,11 @@ class Folding:
         self._busy: set[tuple[str, int]] = set()
         self._started = holding.env.now()
         self._alarm = holding.alarm(self._start)
-        for component, rank, member in self._ledger.everyone():
+        for _, rank, member in self._ledger.everyone():
             for stream in member.streams.values():
-                self.notice(component, rank, stream)
+                self.notice(rank, stream)
 
-    def notice(self, component: str, rank: int, stream: Stream) -> None:
+    def notice(self, rank: int, stream: Stream) -> None:
         """A piece was added to the stream."""
         for key, feed in stream.feeds.items():
             if feed.unfolded and _batch(coupling := self._ledger.couplings[key], feed):

@@ -145,7 +145,7 @@ class Head:
             failure = Failure("DataLost", text, session.component, session.rank, stream.next)
             return session.fail(put.ticket, failure)
         self._order(put, session, body, self._durable or self._meter.used > self._meter.budget)
-        self._folding.notice(session.component, session.rank, stream)
+        self._folding.notice(session.rank, stream)
 
     def _ask(self, peer: Peer, ask: m.Ask, _: None) -> None:
         session, _member = self._caller(peer)

@@ -140,7 +140,7 @@ class Tail:
         if member := self._ledger.member(entry.component, entry.rank):
             stream = member.streams[put.output]
             self.outlets.saved(entry.component, entry.rank, put, stream)
-            self._folding.notice(entry.component, entry.rank, stream)
+            self._folding.notice(entry.rank, stream)
 
     def _when_safe(self, entry: m.Entry, answer: Callable[[], None]) -> None:
         """A broker that is over its memory budget slows puts to the pace of its disk."""

@@ -1,32 +1,20 @@
-"""What a get returns, and the last step in making it."""
+"""What a get returns."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import partial
+from collections.abc import Callable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.sheets import Field as Field
-from gridlink.client.sheets import Sheets, handed_over
-from gridlink.config.coupling import Coupling
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
-from gridlink.plan.pieces import field_shape
-from gridlink.plan.registration import Registration
-from gridlink.plan.schedule import Finish, Part
-from gridlink.plan.strands import Strand, planes_of, strands
-from gridlink.regrid import _apply, blocks
-from gridlink.regrid.blocks import Buffer
-from gridlink.regrid.recipe import Pick, Program, Recipe
 
 if TYPE_CHECKING:
     import xarray
 
 Out = Mapping[str, NDArray[Any]]
-_Masks = tuple[bytes, bytes] | None
-"""From the kernel: a list of planes and the counts of their masks, unless all were valid."""
+"""The caller's own arrays, for a get to fill."""
 
 
 class Budget(NamedTuple):
@@ -97,196 +85,3 @@ class Frame(Mapping[str, Field]):
         from gridlink.client.conversions import to_xarray
 
         return to_xarray(self, self._specs)
-
-
-class _StrandFinisher:
-    """Makes one strand's fields."""
-
-    def __init__(
-        self, strand: Strand, finish: Finish, cells: tuple[int, ...], order: Iterable[str]
-    ) -> None:
-        self.strand, self._finish, self._cells = strand, finish, cells
-        self.sheets = Sheets(strand.fields, cells, order)
-        self.planes: dict[str, slice] = {}
-        planes = 0
-        for name, spec in strand.fields.items():
-            self.planes[name] = slice(planes, planes := planes + planes_of(spec))
-        self._programs: dict[tuple[int, ...], Program] = {}
-        self._summing = None
-        if finish.stages is not None:
-            picks = [Pick(k, 8, width) for k, width in enumerate(strand.widths)]
-            self._summing = finish.recipe.compile(
-                [len(finish.stages.sources)], picks, strand.arithmetic
-            )
-
-    def program(self, sizes: tuple[int, ...]) -> Program:
-        """What is first done to an inbox that comes in blocks of these sizes."""
-        if sizes not in self._programs:
-            strand, recipe, widths = self.strand, self._finish.recipe, self.strand.widths
-            if self._summing is not None or strand.budget:
-                widths = [8] * len(widths)
-            if self._summing is not None:
-                recipe = Recipe.moving(np.arange(self._finish.size))
-            picks = [p._replace(width_out=w) for p, w in zip(strand.passing, widths, strict=True)]
-            self._programs[sizes] = recipe.compile(sizes, picks, strand.arithmetic)
-        return self._programs[sizes]
-
-    def totals(self, sizes: tuple[int, ...], inbox: list[Buffer]) -> Floats:
-        """For a budget: each plane's sum."""
-        rows = blocks.read(_apply.combine(self.program(sizes), inbox)).values
-        return np.asarray(rows.sum(axis=1))
-
-    def fill(
-        self, sizes: tuple[int, ...], inbox: list[Buffer], out: Out, fields: dict[str, Field]
-    ) -> _Masks:
-        """Adds the strand's fields to `fields`, and returns their masks as the kernel gave them."""
-        program = self.program(sizes)
-        if self._summing is not None and self._finish.stages is not None:
-            entries = self._finish.stages.apply(blocks.read(_apply.combine(program, inbox)))
-            program, inbox = self._summing, [blocks.write(entries)]
-        sheet = self.sheets.take()
-        given = [out[name] for name in self.planes if name in out] if out else []
-        in_place = len(given) == len(self.planes) and all(array.flags.carray for array in given)
-        masks = _apply.finish(program, inbox, given if in_place else sheet.memory, sheet.flags)
-        fields.update(sheet.fields)
-        for name in self.planes if given else ():
-            if name in out:
-                fields[name] = handed_over(fields[name], out[name], copy=not in_place)
-        return masks
-
-    def fraction(self, masks: _Masks, name: str) -> Floats:
-        cover, steps = self._finish.cover, self.strand.arithmetic.steps
-        spec = self.strand.fields[name]
-        if masks is None:
-            fraction = np.tile(cover, planes_of(spec))
-        else:
-            numbers = blocks.mask_numbers(masks[0])[self.planes[name]]
-            counts = np.frombuffer(masks[1]).reshape(-1 if masks[1] else 0, len(cover))
-            fraction = cover * (blocks.counts_of(numbers, counts, steps) / steps)
-        return fraction.reshape(field_shape(spec, self._cells))
-
-
-class Finisher:
-    """Makes one input's frames at one rank. It keeps no reference to the buffers it is given."""
-
-    def __init__(self, coupling: Coupling, part: Part, registration: Registration) -> None:
-        self._coupling = coupling
-        self._areas = part.areas
-        self._cells = registration.grids[coupling.input.grid].places.shape
-        self._finishers = [
-            _StrandFinisher(strand, finish, self._cells, coupling.input.fields)
-            for strand, finish in zip(strands(coupling), part.finishes, strict=True)
-        ]
-        self._delivered: list[tuple[int, ...]] = [(finish.size,) for finish in part.finishes]
-        self._in_lanes = [
-            tuple(len(lane.routes[k].recipe) for lane in part.lanes.values())
-            for k in range(len(part.finishes))
-        ]
-        self._strand_of = {
-            name: k
-            for k, each in enumerate(self._finishers)
-            for name in each.planes
-            if not each.strand.budget
-        }
-        self._specs = {
-            name: self._finishers[k].strand.fields[name] for name, k in self._strand_of.items()
-        }
-        self._forms = {
-            name: (field_shape(spec, self._cells), np.dtype(spec.dtype))
-            for name, spec in self._specs.items()
-        }
-        self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
-        self._lag, self._span = coupling.input.lag, coupling.span
-        self._by_holders = self._by_lanes = None
-        first, *others = self._finishers
-        if not others and part.finishes[0].stages is None:
-            self._by_holders = first.program(self._delivered[0])
-            self._by_lanes = first.program(self._in_lanes[0]) if part.lanes else None
-        self._sheets, self._fraction = first.sheets, first.fraction
-
-    def finish(self, t: int, delivery: Buffer, out: Out | None = None) -> Frame:
-        if out is None and self._by_holders:
-            return self._plain_frame(t, self._by_holders, [delivery])
-        inboxes = [[block] for block in blocks.split(delivery, len(self._finishers))]
-        return self._frame(t, self._delivered, inboxes, out)
-
-    def finish_packets(self, t: int, packets: list[Buffer], out: Out | None = None) -> Frame:
-        """`packets` are in the order of the part's lanes."""
-        if out is None and self._by_lanes:
-            return self._plain_frame(t, self._by_lanes, packets)
-        count = len(self._finishers)
-        parts = [blocks.split(packet, count) for packet in packets]
-        return self._frame(t, self._in_lanes, [[p[k] for p in parts] for k in range(count)], out)
-
-    def _plain_frame(self, t: int, program: Program, inbox: list[Buffer]) -> Frame:
-        """The short way for most inputs, which are one strand of weighted sums."""
-        sheet, last = self._sheets.take(), t - self._lag
-        fraction = partial(self._fraction, _apply.finish(program, inbox, sheet.memory, sheet.flags))
-        return Frame(t, (last - self._span, last), sheet.fields, fraction, None, self._specs)
-
-    def check(self, out: Out) -> None:
-        """Raises UsageError unless `out` holds arrays that can be filled with their fields."""
-        if not isinstance(out, Mapping):
-            raise UsageError(f"out must map field names to arrays, not be {type(out).__name__}.")
-        for name, array in out.items():
-            if name not in self._forms:
-                raise UsageError(f'out has "{name}", but the fields are {list(self._no_fields)}.')
-            shape, dtype = self._forms[name]
-            if not (
-                isinstance(array, np.ndarray)
-                and array.shape == shape
-                and array.dtype == dtype
-                and array.flags.writeable
-            ):
-                found = f"{getattr(array, 'dtype', type(array).__name__)} {np.shape(array)}"
-                raise UsageError(
-                    f'out["{name}"] must be a writable {dtype} array of shape {shape}, '
-                    f"but is {found}."
-                )
-
-    def _frame(
-        self, t: int, sizes: list[tuple[int, ...]], inboxes: list[list[Buffer]], out: Out | None
-    ) -> Frame:
-        if out is not None:
-            self.check(out)
-        fields, budgets = self._no_fields.copy(), {}
-        masks: list[_Masks] = []
-        finishers, strand_of = self._finishers, self._strand_of
-
-        def fraction(name: str) -> Floats:
-            return finishers[strand_of[name]].fraction(masks[strand_of[name]], name)
-
-        for finisher, size, inbox in zip(finishers, sizes, inboxes, strict=True):
-            if not finisher.strand.budget:
-                masks.append(finisher.fill(size, inbox, out or {}, fields))
-                continue
-            sent = finisher.totals(size, inbox)
-            k = strand_of[next(iter(finisher.planes))]
-            received = self._received(finishers[k], masks[k], fields)
-            for name, planes in finisher.planes.items():
-                if self._specs[name].levels:
-                    budgets[name] = Budget(sent[planes], received[name])
-                else:
-                    budgets[name] = Budget(float(sent[planes.start]), float(received[name][0]))
-        return Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)
-
-    @np.errstate(invalid="ignore")
-    def _received(
-        self, finisher: _StrandFinisher, masks: _Masks, fields: dict[str, Field]
-    ) -> dict[str, Floats]:
-        """For a budget: each plane's integral over the cells that this rank owns."""
-        assert self._areas is not None
-        by_cell = self._coupling.input.normalize == "cell"
-        numbers = None if masks is None else blocks.mask_numbers(masks[0])
-        received, last = {}, None
-        for name, planes in finisher.planes.items():
-            shape = planes.stop - planes.start, len(self._areas)
-            kind = shape if numbers is None else numbers[planes].tobytes()
-            if kind != last:  # Neighbouring fields are mostly valid in the same cells.
-                fraction = 1 if by_cell else finisher.fraction(masks, name).reshape(shape)
-                area = self._areas * fraction
-                counted = (area != 0) & ~fields[name].mask.reshape(shape)
-                amounts, last = np.zeros(shape), kind
-            values = np.asarray(fields[name]).reshape(shape)
-            received[name] = np.multiply(values, area, out=amounts, where=counted).sum(axis=1)
-        return received

@@ -1,14 +1,12 @@
 """One input of one rank: the order of its reads, and the path that each takes."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import Any
-
-from numpy.typing import NDArray
 
 from gridlink.client.direct import Receiver
-from gridlink.client.frame import Finisher, Frame
+from gridlink.client.finisher import Finisher
+from gridlink.client.frame import Frame, Out
 from gridlink.client.session import Call, Session
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
@@ -17,8 +15,6 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import Part
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
-
-Out = Mapping[str, NDArray[Any]]
 
 TRUST = 0.5
 """How long a rank waits for what is to come unbidden, before it asks the holders for it."""

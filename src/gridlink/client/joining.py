@@ -11,8 +11,8 @@ from numpy.typing import ArrayLike
 
 from gridlink.client.direct import Sender, callee
 from gridlink.client.environment import RECORD, REPLAY, Directory, RunPlace, find_folder, find_rank
-from gridlink.client.frame import Frame
-from gridlink.client.inflow import Inflow, Out
+from gridlink.client.frame import Frame, Out
+from gridlink.client.inflow import Inflow
 from gridlink.client.link import Link
 from gridlink.client.outflow import Outflow
 from gridlink.client.port import Port

@@ -11,8 +11,8 @@ from weakref import WeakSet
 from numpy.typing import ArrayLike
 
 from gridlink.client import conversions
-from gridlink.client.frame import Frame
-from gridlink.client.inflow import Inflow, Out
+from gridlink.client.frame import Frame, Out
+from gridlink.client.inflow import Inflow
 from gridlink.client.keeper import Keeper
 from gridlink.client.outflow import Outflow
 from gridlink.client.session import Call, Session

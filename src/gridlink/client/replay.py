@@ -13,8 +13,7 @@ import numpy as np
 
 from gridlink.client.conversions import as_arrays, model_time
 from gridlink.client.environment import REPLAY_FROM, find_rank
-from gridlink.client.frame import Frame
-from gridlink.client.inflow import Out
+from gridlink.client.frame import Frame, Out
 from gridlink.client.link import Link, Receipt
 from gridlink.client.playback import Playback
 from gridlink.client.recording import Track, read_label, write_label

@@ -5,7 +5,6 @@ filling them.
 """
 
 import math
-import sys
 from collections.abc import Iterable, Mapping
 from itertools import groupby
 from typing import Any, NamedTuple
@@ -17,6 +16,7 @@ from gridlink.config.spec import FieldSpec
 from gridlink.plan.pieces import field_shape
 from gridlink.regrid._apply import fingerprint
 from gridlink.regrid.blocks import BYTE, Buffer
+from gridlink.wire.reuse import is_unused
 
 Field = np.ma.MaskedArray[Any, np.dtype[Any]]
 
@@ -50,7 +50,7 @@ def handed_over(field: Field, array: NDArray[Any], copy: bool) -> Field:
 class Sheet:
     """One strand's fields for one frame. Their values lie first in `memory`, then their flags."""
 
-    __slots__ = ("_unused", "fields", "flags", "made", "memory")
+    __slots__ = ("fields", "flags", "made", "memory")
 
     def __init__(self, values_size: int, flags_size: int) -> None:
         self.memory: list[Buffer] = [np.empty(values_size + flags_size, BYTE)]
@@ -58,12 +58,11 @@ class Sheet:
         self.fields: dict[str, Field] = {}
         self.made = 0
         """The fingerprint of the fields when they were new."""
-        self._unused = sys.getrefcount(self.memory[0])
 
     def clear(self) -> bool:
         """Lets go of the fields. True if nothing then refers to their memory."""
         self.fields, self.made = {}, 0
-        return sys.getrefcount(self.memory[0]) <= self._unused
+        return is_unused(self.memory, 0, own_views=1)
 
 
 class _Run(NamedTuple):

@@ -30,12 +30,12 @@ _VACANT = 0.1
 
 class Coordinator:
     def __init__(self, env: Env, spec: RunSpec, card: Card, records: Records) -> None:
-        self._env, self._records = env, records
+        self._records = records
         self.view = View(spec)
         self.view.apply(records.committed)
         self._brokers = Membership(records)
         self._roster = Roster(self.view, records, self._brokers, self._publish)
-        self._surveyor = Surveyor(env, self.view, self._brokers, self._roster, card.name)
+        self._surveyor = Surveyor(self.view, self._brokers, self._roster, card.name)
         self._ready: dict[str, dict[int, m.Ready]] = {}
         self._broken: dict[str, m.Broken] = {}
         self._deferred: list[tuple[Broker, m.Request]] = []

@@ -1,7 +1,8 @@
 """The run's status, from a survey."""
 
-from gridlink.cluster.causes import Findings, call_text
+from gridlink.cluster.causes import call_text
 from gridlink.cluster.membership import Membership, natural_order
+from gridlink.cluster.roots import Findings
 from gridlink.cluster.roster import Roster
 from gridlink.cluster.view import View
 from gridlink.config.coupling import Coupling

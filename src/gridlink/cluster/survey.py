@@ -3,13 +3,13 @@
 from collections import Counter
 from collections.abc import Callable, Iterable
 
-from gridlink.cluster.causes import GRAVITY, Findings, Inquest, Memory, Rank, Root
+from gridlink.cluster.causes import GRAVITY, Inquest, Memory
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.overview import overview
+from gridlink.cluster.roots import Findings, Rank, Root
 from gridlink.cluster.roster import Roster
 from gridlink.cluster.view import View
 from gridlink.wire import messages as m
-from gridlink.wire.env import Env
 from gridlink.wire.report import RankReport, merge_holdups
 from gridlink.wire.status import Cause, Status
 
@@ -22,10 +22,8 @@ _PATIENT = 60.0
 
 
 class Surveyor:
-    def __init__(
-        self, env: Env, view: View, brokers: Membership, roster: Roster, name: str
-    ) -> None:
-        self._env, self._view, self._brokers, self._roster = env, view, brokers, roster
+    def __init__(self, view: View, brokers: Membership, roster: Roster, name: str) -> None:
+        self._view, self._brokers, self._roster = view, brokers, roster
         self._name = name
         self._round = 0
         self._asked: set[Broker] | None = None

@@ -4,10 +4,9 @@ import os
 import weakref
 
 import numpy as np
-from numpy.typing import NDArray
 from xxhash import xxh3_128_digest
 
-Buffer = NDArray[np.uint8]
+from gridlink.regrid.blocks import Buffer as Buffer
 
 
 class SharedFile:

@@ -8,9 +8,7 @@ import hmac
 import os
 import socket
 import struct
-import sys
 from collections import deque
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,6 +18,7 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from gridlink.wire.body import Body, Buffer, SharedFile
 from gridlink.wire.messages import PROTOCOL, AnyMessage, Hello, Message
+from gridlink.wire.reuse import is_unused
 
 MAX_HELLO = 1 << 10
 MAX_MESSAGE = 64 << 20
@@ -245,7 +244,7 @@ class Channel:
     def _memory(self, size: int) -> Buffer:
         spares = self._spares
         for at in range(len(spares)):
-            if sys.getrefcount(spares[at]) <= _UNUSED and len(spares[at]) == size:
+            if len(spares[at]) == size and is_unused(spares, at):
                 return spares[at]
         try:
             memory = np.empty(size, np.uint8)
@@ -269,10 +268,3 @@ class Channel:
             raise Refused("a body does not match its digest")
         self._partial = None
         return [(message, body)]
-
-
-def _references(held: Sequence[object]) -> int:
-    return sys.getrefcount(held[0])
-
-
-_UNUSED = _references([object()])

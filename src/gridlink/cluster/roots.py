@@ -1,0 +1,105 @@
+"""What lies at the end of a chain of waits: its state in words, its error, and when that is due."""
+
+from dataclasses import dataclass, field
+from math import inf
+
+from gridlink.cluster.roster import Roster
+from gridlink.cluster.view import View
+from gridlink.config.coupling import Coupling
+from gridlink.wire.report import Failure, Holdup, RankReport
+from gridlink.wire.status import CauseKind
+
+Rank = tuple[str, int]
+
+
+@dataclass(eq=False)
+class Root:
+    kind: CauseKind
+    component: str
+    rank: int
+    time: int
+    state: str
+    """Completes "…, which"."""
+    failure: Failure | None = None
+    left: float = inf
+    """Seconds until those who wait raise `failure`."""
+    idle: float = 0.0
+    waiters: list[Rank] = field(default_factory=list)
+
+    @property
+    def due(self) -> bool:
+        return self.left <= 0
+
+
+@dataclass
+class Findings:
+    """All that one survey shows."""
+
+    ranks: dict[Rank, RankReport]
+    holdups: list[Holdup]
+    unserved: dict[str, float]
+    """For how long each shard has been without two working holders."""
+
+
+class Judge:
+    def __init__(self, view: View, roster: Roster, findings: Findings) -> None:
+        self._view, self._roster = view, roster
+        self._ranks, self._unserved = findings.ranks, findings.unserved
+
+    def rank(self, key: Rank, coupling: Coupling, puts: bool, time: int) -> Root:
+        """A rank that waits for nobody, and holds up a put or a get."""
+        spec, report = self._view.spec, self._ranks.get(key)
+        shard = self._roster.ranks(key[0]).shards[key[1]]
+        if shard in self._unserved and (report is None or not report.away):
+            return self.unreachable(key, shard, time)
+        if report is None or not report.joined:
+            return _failing("absent", key, time, "has not joined", "PeerStalled", inf)
+        where = f"process {report.pid} on {report.host}"
+        if report.closed:
+            return Root("closed", *key, time, "has closed")
+        if report.away != 0:
+            return self._departed(key, report, time, where)
+        if report.reason:
+            where += f": {report.reason}"
+        if not puts:
+            time = report.outputs.get(coupling.input.output, time)
+            state = f'is alive ({where}) but has not put "{coupling.input.output}" at t={time}'
+            left = spec.stalled - report.idle
+            root = _failing("computing", key, time, state, "PeerStalled", left)
+            root.idle = report.idle
+            return root
+        unread, count = report.inputs.get(coupling.name, 0), coupling.input.max_behind
+        state = f'is {count} read{"s" * (count > 1)} of "{coupling.name}" behind, at t={unread}'
+        if coupling.held_from(unread) > time:
+            state = "is two intervals overdue with its checkpoint"
+        return Root("behind", *key, unread, f"{state} ({where})")
+
+    def unreachable(self, key: Rank, shard: str, time: int) -> Root:
+        if why := self._view.placements[shard].lost:
+            return _failing("brokers", key, time, f"has lost its steps: {why}", "DataLost", 0)
+        left = self._view.spec.lost - self._unserved.get(shard, -inf)
+        names = " and ".join(holder.name for holder in self._view.placements[shard].holders)
+        state = f"cannot be reached through its brokers ({names or 'there are fewer than two'})"
+        return _failing("brokers", key, time, state, "PeerLost", left)
+
+    def _departed(self, key: Rank, report: RankReport, time: int, where: str) -> Root:
+        left = self._view.spec.lost - (report.idle if report.away is None else report.away)
+        parting = report.parting
+        if parting and parting.component is not None and not self._recovered(parting, key):
+            state = f"left because of {parting.kind}: {parting.text.rstrip('.')}"
+            return Root("lost", *key, time, state, parting, 0)
+        how = f"left on {parting.kind}: {parting.text.rstrip('.')}" if parting else "is gone"
+        return _failing("lost", key, time, f"has no process ({where} {how})", "PeerLost", left)
+
+    def _recovered(self, cause: Failure, key: Rank) -> bool:
+        """Whether the rank on whose account another left has since come back."""
+        report = self._ranks.get((cause.component or "", cause.rank or 0))
+        back = bool(report and report.away == 0 and report.idle < (self._ranks[key].away or 0))
+        return back and cause.kind in ("PeerLost", "PeerStalled", "EndOfStream")
+
+
+def _failing(kind: CauseKind, key: Rank, time: int, state: str, error: str, left: float) -> Root:
+    text = f"it waits for {key[0]} rank {key[1]}, which {state}."
+    if error == "PeerStalled":
+        text += " If it is only slow, raise timeouts.stalled."
+    return Root(kind, *key, time, state, Failure(error, text, *key, time), left)
