@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from gridlink import ConfigError
+from gridlink import ConfigError, UsageError
 from gridlink.client.initial import initial_frame
 from gridlink.config.coupling import couplings
 from gridlink.config.runfile import parse
@@ -78,3 +78,26 @@ def test_levels_come_first_wherever_the_file_has_them(tmp_path):
 def test_a_file_that_does_not_fit_is_refused(data, message, tmp_path):
     with pytest.raises(ConfigError, match=message):
         first_frame(data, tmp_path)
+
+
+@pytest.fixture
+def run_with_a_gap(start_run, tmp_path):
+    dataset(np.where(VALUES == 2, np.nan, VALUES)).to_netcdf(tmp_path / "first.nc")
+    return start_run(RUN.format(file=tmp_path / "first.nc", levels=0))
+
+
+def test_an_early_read_fills_and_checks_out_as_any_other_does(run_with_a_gap):
+    with run_with_a_gap.join("b", grid=grid_of(4), cells=[7, 2, 5]) as b:
+        with pytest.raises(UsageError, match="float64 array"):
+            b.get("in", 0, out={"y": np.zeros(3, int)})
+        mine = np.ma.zeros(3)
+        frame = b.get("in", 0, out={"y": mine})
+    assert mine.tolist() == frame["y"].tolist() == [7, None, 5]
+    assert np.shares_memory(mine, frame["y"])
+
+
+def test_the_array_of_cells_may_be_reused_after_join(run_with_a_gap):
+    cells = np.array([7, 2, 5])
+    with run_with_a_gap.join("b", grid=grid_of(4), cells=cells) as b:
+        cells[:] = 0
+        assert b.get("in", 0)["y"].tolist() == [7, None, 5]

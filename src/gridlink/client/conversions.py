@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.errors import UsageError
@@ -101,11 +101,7 @@ def as_arrays(fields: object) -> Mapping[str, ArrayLike]:
     }
 
 
-def to_xarray(
-    frame: "Frame",
-    specs: Mapping[str, FieldSpec] | None = None,
-    cells: NDArray[Any] | None = None,
-) -> "xarray.Dataset":
+def to_xarray(frame: "Frame", specs: Mapping[str, FieldSpec] | None) -> "xarray.Dataset":
     """A frame as a Dataset: NaN where missing, and each field's fraction as a coordinate."""
     import xarray
 
@@ -113,8 +109,6 @@ def to_xarray(
     for name in frame:
         spec, values = (specs or {}).get(name, FieldSpec()), frame[name]
         dims = _cell_dims(values.ndim - bool(spec.levels))
-        if cells is not None:
-            dataset.coords["cell_index"] = dims, cells
         if spec.levels:
             dims = (f"level_{spec.levels}", *dims)
         labels = {key: getattr(spec, key) for key in ("units", "standard_name", "long_name")}

@@ -1,15 +1,14 @@
 """The last step of a get: from a delivery, or from packets, to a frame."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from functools import partial
 from typing import Any
 
 import numpy as np
 
-from gridlink.client.frame import Budget, Frame, Out
+from gridlink.client.frame import Budget, Frame, Out, check_out
 from gridlink.client.sheets import Field, Sheets, handed_over
 from gridlink.config.coupling import Coupling
-from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import Registration
@@ -150,23 +149,7 @@ class Finisher:
 
     def check(self, out: Out) -> None:
         """Raises UsageError unless `out` holds arrays that can be filled with their fields."""
-        if not isinstance(out, Mapping):
-            raise UsageError(f"out must map field names to arrays, not be {type(out).__name__}.")
-        for name, array in out.items():
-            if name not in self._forms:
-                raise UsageError(f'out has "{name}", but the fields are {list(self._no_fields)}.')
-            shape, dtype = self._forms[name]
-            if not (
-                isinstance(array, np.ndarray)
-                and array.shape == shape
-                and array.dtype == dtype
-                and array.flags.writeable
-            ):
-                found = f"{getattr(array, 'dtype', type(array).__name__)} {np.shape(array)}"
-                raise UsageError(
-                    f'out["{name}"] must be a writable {dtype} array of shape {shape}, '
-                    f"but is {found}."
-                )
+        check_out(out, self._forms)
 
     def _frame(
         self, t: int, sizes: list[tuple[int, ...]], inboxes: list[list[Buffer]], out: Out | None

@@ -3,9 +3,11 @@
 from collections.abc import Callable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.sheets import Field as Field
+from gridlink.client.sheets import handed_over
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
@@ -85,3 +87,32 @@ class Frame(Mapping[str, Field]):
         from gridlink.client.conversions import to_xarray
 
         return to_xarray(self, self._specs)
+
+
+def check_out(out: Out, forms: Mapping[str, tuple[tuple[int, ...], np.dtype[Any]]]) -> None:
+    """Raises UsageError unless each array has the shape and dtype of its field."""
+    if not isinstance(out, Mapping):
+        raise UsageError(f"out must map field names to arrays, not be {type(out).__name__}.")
+    for name, array in out.items():
+        if name not in forms:
+            raise UsageError(f'out has "{name}", but the fields are {list(forms)}.')
+        shape, dtype = forms[name]
+        if not (
+            isinstance(array, np.ndarray)
+            and array.shape == shape
+            and array.dtype == dtype
+            and array.flags.writeable
+        ):
+            found = f"{getattr(array, 'dtype', type(array).__name__)} {np.shape(array)}"
+            raise UsageError(
+                f'out["{name}"] must be a writable {dtype} array of shape {shape}, but is {found}.'
+            )
+
+
+def copy_out(frame: Frame, out: Out | None) -> Frame:
+    """Moves a finished frame's fields into the caller's arrays, as if they had been made there."""
+    if out is not None:
+        check_out(out, {name: (field.shape, field.dtype) for name, field in frame.items()})
+        for name, array in out.items():
+            frame._fields[name] = handed_over(frame[name], array, copy=True)
+    return frame

@@ -3,6 +3,7 @@
 import os
 import socket
 from collections.abc import Callable, Mapping
+from copy import deepcopy
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,7 @@ from numpy.typing import ArrayLike
 
 from gridlink.client.direct import Sender, callee
 from gridlink.client.environment import RECORD, REPLAY, Directory, RunPlace, find_folder, find_rank
-from gridlink.client.frame import Frame, Out
+from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.inflow import Inflow
 from gridlink.client.link import Link
 from gridlink.client.outflow import Outflow
@@ -143,7 +144,7 @@ def enter(
         if coupling.consumer == component
     }
     starting = {use.grid for use in spec.inputs.values() if use.initial}
-    kept = {name: (grids[name], rank_cells.get(name)) for name in starting}
+    kept = {name: (grids[name], deepcopy(rank_cells.get(name))) for name in starting}
     initial = partial(_initial, inputs, kept)
     return make_link(directory.folder, run, spec, registration, session, outputs, inputs, initial)
 
@@ -180,7 +181,4 @@ def _initial(
 
     coupling = inputs[name].coupling
     grid, cells = grids[coupling.input.grid]
-    frame = initial_frame(coupling, grid, cells, time)
-    for field, array in (out or {}).items():
-        array[...] = frame[field].data
-    return frame
+    return copy_out(initial_frame(coupling, grid, cells, time), out)

@@ -13,7 +13,7 @@ import numpy as np
 
 from gridlink.client.conversions import as_arrays, model_time
 from gridlink.client.environment import REPLAY_FROM, find_rank
-from gridlink.client.frame import Frame, Out
+from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.link import Link, Receipt
 from gridlink.client.playback import Playback
 from gridlink.client.recording import Track, read_label, write_label
@@ -116,10 +116,7 @@ class ReplayLink(Link):
         self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
     ) -> Frame:
         with self._step("get", input, t, self._inputs, "input") as (playback, time):
-            frame: Frame = playback.frame(time)
-            for name, array in (out or {}).items():
-                array[...] = frame[name] if np.ma.isMaskedArray(array) else frame[name].data
-        return frame
+            return copy_out(playback.frame(time), out)
 
     def checkpoint(self, t: Any) -> None:
         self._restart_time = max(self._restart_time, model_time(self.run, t))
