@@ -146,3 +146,16 @@ def test_ranks_get_their_number_and_one_thread_but_a_launcher_runs_once(start_ru
 )
 def test_a_launcher_counts_only_where_the_shell_would_run_it(command, expected):
     assert has_launcher(command) == expected
+
+
+def test_a_stopped_run_goes_on_with_other_rank_counts(start_run):
+    run = start_run(coupled(checkpoints=True, ranks=3), up=False)
+    (run.path / "hold-ocean-6").touch()
+    first = supervise(run)
+    wait_until(lambda: all((run.path / f"ocean.{rank}.held").exists() for rank in range(3)))
+    first.signal(signal.SIGTERM)
+    first.wait()
+    (run.path / "hold-ocean-6").unlink()
+    run.file.write_text(coupled(checkpoints=True, ranks=4))
+    assert "All components finished" in supervise(run).result()
+    assert reads(run, "ocean", 3) == reads(run, "atmosphere", 3) == list(range(4, 12))

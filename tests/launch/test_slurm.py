@@ -76,6 +76,22 @@ def test_a_job_stops_near_its_limit_and_the_next_resumes_on_other_nodes(start_ru
     assert reads(run, "ocean") == [*range(6), *range(4, 12)]
 
 
+def test_the_next_job_may_have_other_rank_counts(start_run, submit):
+    run = start_run(coupled(checkpoints=True, ranks=2), up=False)
+    (run.path / "hold-ocean-6").touch()
+    steer = """
+        until [ -e ocean.1.held ] && grep -qx 5 atmosphere.1.reads; do sleep 0.1; done
+        sed -i 's/ranks = 2/ranks = 5/' run.toml
+        scontrol update jobid=1 timelimit=3:00
+        until [ -e run/stopped ]; do sleep 0.1; done
+        rm hold-ocean-6
+    """
+    submit(run, steer=steer).result()
+    assert "All components finished" in (run.path / "slurm-2.out").read_text()
+    assert reads(run, "atmosphere", 4) == list(range(4, 12))
+    assert not run.folder.inheritance_dir.exists()
+
+
 def test_a_task_of_an_array_runs_whatever_filters_the_user_has_set(start_run, submit, monkeypatch):
     run = start_run(coupled(), up=False)
     monkeypatch.setenv("SBATCH_ARRAY_INX", "3")

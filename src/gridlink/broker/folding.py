@@ -8,7 +8,7 @@ from gridlink.broker.holding import Holding
 from gridlink.broker.ledger import Feed, Stream
 from gridlink.broker.storage import Unreadable
 from gridlink.config.coupling import Coupling
-from gridlink.plan.pieces import fold
+from gridlink.plan.recut import fold_grafting
 from gridlink.wire.body import Body, Buffer
 
 log = logging.getLogger(__name__)
@@ -55,16 +55,20 @@ class Folding:
         if not times:
             return
         total, pieces = feed.total, [feed.unfolded[time] for time in times]
+        grafts = {time: feed.grafts[time] for time in times if time in feed.grafts}
         meter = self._holding.context.meter
 
         def job(buffers: list[Buffer]) -> Body:
-            return Body(fold(coupling, buffers[-1] if total else None, buffers[: len(times)]))
+            puts = dict(zip(times, buffers, strict=False))
+            ahead = dict(zip(grafts, buffers[len(times) :], strict=False))
+            return Body(fold_grafting(coupling, buffers[-1] if total else None, puts, ahead))
 
         def finish(result: Blob) -> None:
             self._busy.discard(name)
             if times[0] in feed.unfolded:  # or else it was released meanwhile
                 for time in times:
                     del feed.unfolded[time]
+                    feed.grafts.pop(time, None)
                 feed.total, feed.through = result, times[-1]
                 read = coupling.read_of(times[-1])
                 assert read is not None
@@ -81,7 +85,7 @@ class Folding:
             finish(Blob(meter, bytes(16), 0))  # No holder has this blob: its read is DataLost.
 
         self._busy.add(name)
-        blobs = [*pieces, total] if total else pieces
+        blobs = [*pieces, *grafts.values(), *([total] if total else [])]
         self._holding.compute("compute", blobs, job, lambda b: finish(Blob.of(meter, b)), failed)
 
 

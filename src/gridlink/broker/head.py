@@ -7,6 +7,7 @@ itself, and by the time that the tail hears of it, it is on both brokers.
 from gridlink.broker.blob import Blob
 from gridlink.broker.flow import Flow
 from gridlink.broker.folding import Folding
+from gridlink.broker.heritage import registration_in
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.ledger import Member
 from gridlink.broker.sessions import FENCED, Session
@@ -111,12 +112,16 @@ class Head:
         if session is None:
             return
         member = self._ledger.member(session.component, session.rank)
+        heir = join.inherits
+        registration = registration_in(body) if heir else body
+        if member:  # It has taken its share already.
+            join.inherits, body = False, registration
         if member and member.life > session.attachment[0]:
             session.fail(0, FENCED)
         elif member and member.registration.digest != body.digest:
             session.fail(join.ticket, _CHANGED)
         else:
-            self._order(join, session, body, self._durable)
+            self._order(join, session, body, self._durable or heir)
             self.flow.stir()
 
     def _want(self, peer: Peer, want: m.Want, _: None) -> None:
@@ -192,5 +197,5 @@ _FORGOTTEN = Failure(
 _CHANGED = Failure(
     "ConfigError",
     "its grid or cells differ from those that this rank first joined with. Join with the same "
-    "ones, or start the run in a new folder.",
+    "ones. To change the cells, stop the run, and give `gridlink up` or `run` --redecompose.",
 )

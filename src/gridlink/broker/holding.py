@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 from gridlink.broker.blob import Blob
 from gridlink.broker.context import Context
+from gridlink.broker.heritage import join_as_heir
 from gridlink.broker.ledger import Ledger, freeze
 from gridlink.broker.sessions import Sessions
 from gridlink.broker.storage import Storage, Unreadable
@@ -70,7 +71,11 @@ class Holding:
             return outcome
         if isinstance(write, m.Join):
             assert blob is not None
-            ledger.join(entry, write, self.view.specs[entry.component], blob)
+            spec = self.view.specs[entry.component]
+            if write.inherits:
+                join_as_heir(ledger, self.context.meter, entry, write, spec, blob)
+            else:
+                ledger.join(entry, write, spec, blob)
         elif isinstance(write, m.Call):
             member = ledger.members[entry.component][entry.rank]
             if isinstance(write, m.Ask):

@@ -14,6 +14,7 @@ from gridlink.broker.blob import Blob
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire import messages as m
+from gridlink.wire.inheritance import UNCHECKED
 from gridlink.wire.records import DiskState
 
 DIGESTS = 2048
@@ -33,6 +34,8 @@ class Feed(Struct):
     total: Blob | None = None
     through: int = 0
     """The last put in `total`."""
+    grafts: dict[int, Blob] = {}
+    """By the time of the put: rows that an earlier decomposition had folded that far."""
 
 
 class Stream(Struct):
@@ -46,7 +49,7 @@ class Stream(Struct):
 
     def compare(self, time: int, digest: bytes) -> m.Outcome:
         start = len(self.digests) - (self.next - time) // self.period * _DIGEST
-        if start < 0:
+        if start < 0 or self.digests[start : start + _DIGEST] == UNCHECKED:
             return "forgotten"
         return "same" if self.digests[start : start + _DIGEST] == digest[:_DIGEST] else "differs"
 
@@ -170,6 +173,7 @@ class Ledger(Struct):
         if feed.unfolded or feed.total:
             start = coupling.window(feed.floor)[0]
             feed.unfolded = {time: blob for time, blob in feed.unfolded.items() if time >= start}
+            feed.grafts = {time: blob for time, blob in feed.grafts.items() if time >= start}
             if feed.through < start:
                 feed.total = None
 

@@ -99,6 +99,9 @@ class Tail:
 
     def _changed(self, entry: m.Entry, session: Session | None) -> None:
         write = entry.write
+        if isinstance(write, m.Join) and write.inherits:
+            for output, stream in self._ledger.members[entry.component][entry.rank].streams.items():
+                self.outlets.frontier[entry.component, entry.rank, output] = stream.next
         if isinstance(write, m.Join | m.Close):
             self._sessions.drop_segments(entry, inclusive=isinstance(write, m.Close))
         if not isinstance(write, m.Checkpoint):

@@ -17,6 +17,9 @@ SimulateMachines = Annotated[
     bool,
     typer.Option("--simulate-machines", help="Treat each broker as a machine of its own."),
 ]
+Redecompose = Annotated[
+    bool, typer.Option("--redecompose", help="Resume a stopped run whose ranks have other cells.")
+]
 Restarts = Annotated[int, typer.Option(min=0, help="How often one rank may be restarted.")]
 Quiet = Annotated[
     bool, typer.Option("--quiet", help="Leave the components' output in the folder's logs only.")

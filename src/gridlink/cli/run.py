@@ -3,7 +3,14 @@ from typing import Annotated
 
 import typer
 
-from gridlink.cli.options import BrokerCount, Quiet, Restarts, RunFile, SimulateMachines
+from gridlink.cli.options import (
+    BrokerCount,
+    Quiet,
+    Redecompose,
+    Restarts,
+    RunFile,
+    SimulateMachines,
+)
 
 SLURM = "Inside a Slurm allocation"
 
@@ -20,6 +27,7 @@ def command(
     ] = None,
     brokers: BrokerCount = None,
     simulate_machines: SimulateMachines = False,
+    redecompose: Redecompose = False,
     restarts: Restarts = 5,
     quiet: Quiet = False,
     stop_before: Annotated[
@@ -67,9 +75,9 @@ def command(
     place = RunFolder(folder)
     site: Site
     if slurm.in_allocation() and not (local or brokers or simulate_machines):
-        site = slurm.Allocation(run, place, margin, port)
+        site = slurm.Allocation(run, place, margin, port, redecompose)
     else:
-        site = ThisMachine(run, place, brokers, simulate_machines)
+        site = ThisMachine(run, place, brokers, simulate_machines, redecompose)
     typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
     with recording(place):
         status = supervisor.run(

@@ -1,6 +1,6 @@
 import typer
 
-from gridlink.cli.options import BrokerCount, Folder, RunFile, SimulateMachines
+from gridlink.cli.options import BrokerCount, Folder, Redecompose, RunFile, SimulateMachines
 
 
 def command(
@@ -8,6 +8,7 @@ def command(
     folder: Folder,
     brokers: BrokerCount = None,
     simulate_machines: SimulateMachines = False,
+    redecompose: Redecompose = False,
 ) -> None:
     """Start a run's brokers in the background, or those that are missing, and resume its data."""
     import shlex
@@ -17,6 +18,6 @@ def command(
     from gridlink.wire.folder import RunFolder
 
     run, place = load(run_file), RunFolder(folder)
-    up(run, place, brokers, simulate_machines)
+    up(run, place, brokers, simulate_machines, redecompose)
     typer.echo(f"{len(place.manifest().local)} brokers serve {run_file}. For the models:")
     typer.echo(f"export GRIDLINK_RUN={shlex.quote(str(place.path))}")

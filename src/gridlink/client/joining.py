@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from gridlink.client.direct import Sender, callee
 from gridlink.client.environment import RECORD, REPLAY, Directory, RunPlace, find_folder, find_rank
 from gridlink.client.frame import Frame, Out, copy_out
+from gridlink.client.heir import inherit
 from gridlink.client.inflow import Inflow
 from gridlink.client.link import Link
 from gridlink.client.outflow import Outflow
@@ -65,7 +66,9 @@ def join(
         )
     rank = find_rank(component, spec.ranks, rank)
     directory = Directory.of_rank(folder, manifest, component, rank)
-    return enter(Port(folder, manifest.run), directory, component, spec, rank, grid, cells, halo)
+    port, place = Port(folder, manifest.run), folder.inheritance_dir / component
+    bequest = place if place.exists() else None
+    return enter(port, directory, component, spec, rank, grid, cells, halo, bequest=bequest)
 
 
 def attach(
@@ -104,6 +107,7 @@ def enter(
     cells: Cells,
     halo: Cells,
     guest: bool = False,
+    bequest: Path | None = None,
 ) -> Link:
     run = directory.manifest.run
     try:
@@ -120,13 +124,14 @@ def enter(
             raise STOPPED.error()
         if guest:
             component = session.request(m.Admit(0, component, spec), patience).component
+        heritage = inherit(bequest, run, component, registration) if bequest else None
         session.claim(component, rank, patience)
         sender, address = Sender(rank), ""
         if writers:
             name = callee(component, rank, session.life)
             address = port.listen(session.local_host(), name, sender.receive)
-        join = m.Join("", 0, 0, socket.gethostname(), os.getpid(), address)
-        call = session.submit(join, Body.of(codec.encode(registration)))
+        join = m.Join("", 0, 0, socket.gethostname(), os.getpid(), address, heritage is not None)
+        call = session.submit(join, heritage or Body.of(codec.encode(registration)))
         joined = session.wait(call, patience=patience).reply
     except BaseException as error:
         port.close()

@@ -154,7 +154,7 @@ class Placer:
         return state.stamp >= placement.floor and all(
             state.checkpoints.get(name, 0) >= record.checkpoint
             for name, record in self._view.components.items()
-            if placement.shard in record.shards
+            if placement.shard in record.shards and record.checkpoint > record.inherited
         )
 
     def _any_two(self, old: Placement) -> list[Holder]:

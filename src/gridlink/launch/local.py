@@ -16,6 +16,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, Timeout
 from gridlink.launch import claims
 from gridlink.launch.logs import tail
+from gridlink.launch.redecompose import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
 from gridlink.wire.folder import Card, Manifest, RunFolder, write_whole
 
@@ -28,13 +29,18 @@ ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 
 def up(
-    run: RunSpec, folder: RunFolder, brokers: int | None = None, simulate_machines: bool = False
+    run: RunSpec,
+    folder: RunFolder,
+    brokers: int | None = None,
+    simulate_machines: bool = False,
+    redecompose: bool = False,
 ) -> None:
     """Start the brokers that are missing, and return when all serve.
 
     `brokers` is 3 by default, or as many as the folder had.
     """
     with claims.turn(folder) as turn:
+        carry_over(run, folder, redecompose)
         manifest = local_manifest(run, folder, brokers, simulate_machines)
         folder.create(manifest)
         folder.stopped_file.unlink(missing_ok=True)
@@ -83,6 +89,7 @@ def down(folder: RunFolder) -> None:
                 log.warning("%s Stopping this machine's brokers one by one.", error)
         write_whole(folder.stopped_file, b"")
         _end(processes.values(), relatives)
+        drop_taken(folder)
     if unsaved:
         raise NotSaved(f"{unsaved} The next job has to start from the last checkpoints.")
 

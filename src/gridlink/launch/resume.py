@@ -13,6 +13,10 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
     """The run that the folder holds, if any, with those settings of `run` that may change."""
     if not folder.manifest_file.exists():
         return run
+    if folder.handover_dir.exists():
+        raise ConfigError(
+            f"A change of decomposition was interrupted in {folder.path}. `gridlink up` ends it."
+        )
     saved = folder.manifest().run
     commands = {name: spec.command for name, spec in run.components.items()}
     same_brokers = replace(
@@ -33,7 +37,8 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
     if changes := differences(updated, run):
         raise ConfigError(
             f"{folder.path} holds a different run: {'; '.join(changes[:5])}. Only timeouts, "
-            "storage, network and commands may change when a run is resumed. "
+            "storage, network and commands may change when a run is resumed, and rank counts if "
+            "`up` or `run` resumes it. "
             "Use a new --dir for a new run."
         )
     if (changes := differences(same_brokers, updated)) and claims.running(folder):

@@ -61,9 +61,10 @@ class ThisMachine(Site):
         folder: RunFolder,
         brokers: int | None = None,
         simulate_machines: bool = False,
+        redecompose: bool = False,
     ) -> None:
         super().__init__(run, folder)
-        self._options = brokers, simulate_machines
+        self._options = brokers, simulate_machines, redecompose
         self._deaths: list[Deaths] = []
 
     def start(self) -> None:

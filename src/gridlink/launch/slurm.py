@@ -19,6 +19,7 @@ from gridlink.launch import claims, local
 from gridlink.launch.blame import RunFailed
 from gridlink.launch.keeper import Keeper
 from gridlink.launch.logs import open_log, tail
+from gridlink.launch.redecompose import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
 from gridlink.launch.sites import Site
 from gridlink.launch.station import LOOPBACK, Station, address_facing, split_address
@@ -44,9 +45,15 @@ def in_allocation() -> bool:
 
 class Allocation(Site):
     def __init__(
-        self, run: RunSpec, folder: RunFolder, stop_before: float | None = None, port: int = 0
+        self,
+        run: RunSpec,
+        folder: RunFolder,
+        stop_before: float | None = None,
+        port: int = 0,
+        redecompose: bool = False,
     ) -> None:
         super().__init__(run, folder)
+        self._redecompose = redecompose
         job = os.environ["SLURM_JOB_ID"]
         self._nodes = _ask("scontrol", "show", "hostnames", os.environ["SLURM_JOB_NODELIST"])
         self._port = port or 20000 + int(job) % 10000  # below the kernel's ephemeral ports
@@ -113,6 +120,8 @@ class Allocation(Site):
         try:
             local.down(self.folder)
             self._srun.wait(local.STOP_TIMEOUT)
+            with claims.turn(self.folder):
+                drop_taken(self.folder)
         except subprocess.TimeoutExpired:
             log.warning("Cancelling the brokers' step, which did not end by itself.")
         finally:
@@ -130,6 +139,7 @@ class Allocation(Site):
         folder = self.folder
         if running := claims.running(folder):
             raise ConfigError(f"Broker {running[0]} still runs in {folder.path}. Stop it first.")
+        carry_over(self.run, folder, self._redecompose)
         had = local.brokers_before(folder)
         host = LOOPBACK
         if len(self._nodes) == 1:

@@ -24,14 +24,14 @@ def field_shape(field: FieldSpec, cells: tuple[int, ...]) -> tuple[int, ...]:
     return (field.levels, *cells) if field.levels else cells
 
 
-def _widths(output: OutputSpec) -> list[int]:
+def plane_widths(output: OutputSpec) -> list[int]:
     fields = (output.fields[name] for name in piece_order(output))
     return [width_of(field) for field in fields for _ in range(planes_of(field))]
 
 
 def piece_size(output: OutputSpec, registration: Registration) -> int:
     """With every cell valid."""
-    return blocks.size_of(_widths(output), len(registration.grids[output.grid].piece_places))
+    return blocks.size_of(plane_widths(output), len(registration.grids[output.grid].piece_places))
 
 
 class PieceWriter:
@@ -39,7 +39,7 @@ class PieceWriter:
 
     def __init__(self, output: OutputSpec, registration: Registration) -> None:
         share = registration.grids[output.grid]
-        widths = _widths(output)
+        widths = plane_widths(output)
         self.capacity = blocks.size_of(widths, len(share.piece_places), mask_width=1)
         self._cells = share.places.shape
         self._names = piece_order(output)

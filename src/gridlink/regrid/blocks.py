@@ -86,3 +86,43 @@ def counts_of(numbers: NDArray[np.uint32], masks: NDArray[Any], steps: int) -> F
     counts = np.full((len(numbers), masks.shape[1]), float(steps))
     counts[numbers > 0] = masks[numbers[numbers > 0] - 1]
     return counts
+
+
+class Column(NamedTuple):
+    """One plane of any block."""
+
+    values: NDArray[Any]
+    counts: NDArray[Any] | None
+
+
+def columns(block: Buffer) -> list[Column]:
+    """Views of a block's planes, whatever their widths. Raises ValueError if it is cut short."""
+    _, _, planes, rows, _, masks, mask_width = _HEADER.unpack_from(block.data)
+    described = np.frombuffer(block.data, np.uint32, 2 * planes, _HEADER.size).reshape(-1, 2)
+    widths = [*described[:, 0].tolist(), *[mask_width] * masks]
+    arrays, at = [], _HEADER.size + described.nbytes
+    for width in widths:
+        arrays.append(np.frombuffer(block.data, BYTE if width == 1 else f"f{width}", rows, at))
+        at += padded(rows * width)
+    counts = [None, *arrays[planes:]]
+    return [Column(arrays[k], counts[mask]) for k, mask in enumerate(described[:, 1])]
+
+
+def assemble(planes: Sequence[Column], steps: int, mask_width: int) -> Buffer:
+    """The reverse of `columns`. Equal masks are shared, and numbered as the kernels do."""
+    masks: dict[bytes, int] = {}
+    described = [
+        (
+            values.itemsize,
+            0 if counts is None else masks.setdefault(counts.tobytes(), len(masks) + 1),
+        )
+        for values, counts in planes
+    ]
+    parts = [
+        np.array(described, np.uint32).tobytes(),
+        *(p.values.tobytes() for p in planes),
+        *masks,
+    ]
+    body = b"".join(part.ljust(padded(len(part)), b"\0") for part in parts)
+    shape = len(planes), len(planes[0].values), steps, len(masks), mask_width
+    return np.frombuffer(_HEADER.pack(_HEADER.size + len(body), _MAGIC, *shape) + body, BYTE)

@@ -61,6 +61,9 @@ class RunFolder:
         self.store_file = self.path / "cluster.sqlite"
         self.stopped_file = self.path / "stopped"
         """Exists from `down` to the next `up`."""
+        self.inheritance_dir = self.path / "inheritance"
+        self.handover_dir = self.path / "handover"
+        """Exists while a change of decomposition is decided, but not yet in place."""
 
     def create(self, manifest: Manifest, token: str | None = None) -> None:
         """Write the manifest, any TLS key, and the token unless the folder has one."""

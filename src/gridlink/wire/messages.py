@@ -64,11 +64,12 @@ class Attach(Call):
 
 
 class Join(Call):
-    """The body is the rank's registration."""
+    """The body is the rank's registration, or a heritage that holds it."""
 
     host: str
     pid: int
     address: str
+    inherits: bool = False
 
 
 class Want(Call):

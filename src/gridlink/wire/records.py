@@ -98,6 +98,8 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     fault: str = ""
     """What is wrong with a suspect registration."""
     checkpoint: int = 0
+    inherited: int = 0
+    """The checkpoint at which its decomposition last changed. No shard was needed to keep that."""
     restarts: int = 0
     """When it rises, every machine with a share of its ranks starts them again."""
     detached: bool = False

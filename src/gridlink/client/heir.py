@@ -1,0 +1,137 @@
+"""Cuts a rank's heritage from those of the ranks that had its cells in the last decomposition."""
+
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.spec import OutputSpec, RunSpec
+from gridlink.errors import ConfigError
+from gridlink.plan import codec
+from gridlink.plan.recut import Cut, Parts, cut_piece, cut_total
+from gridlink.plan.registration import Registration, Share, grid_label
+from gridlink.wire.body import Body
+from gridlink.wire.inheritance import (
+    BEQUEST,
+    UNCHECKED,
+    Bequest,
+    Heritage,
+    KeptFeed,
+    KeptStream,
+    buffer,
+    load,
+)
+
+_Sources = list[tuple[KeptStream, Cut]]
+_SHORT = len(UNCHECKED)
+
+
+class _Forebear(NamedTuple):
+    streams: dict[str, KeptStream]
+    grids: dict[str, Share]
+
+
+def inherit(place: Path, run: RunSpec, component: str, registration: Registration) -> Body:
+    """The body of a `Join`, from the component's folder of the inheritance."""
+    bequest = load(place / BEQUEST, Bequest)
+    known: dict[int, _Forebear] = {}
+
+    def forebear(rank: int) -> _Forebear:
+        if rank not in known:
+            old = load(place / str(rank), Heritage)
+            known[rank] = _Forebear(old.streams, codec.decode(old.registration, Registration).grids)
+        return known[rank]
+
+    for grid, share in registration.grids.items():
+        _check_grid(bequest, grid, share, forebear)
+    streams = {}
+    for name, output in run.components[component].outputs.items():
+        index = registration.grids[output.grid].piece_index
+        sources, digests = [], None
+        for rank in np.unique(bequest.owners_of(output.grid)[index]).tolist():
+            old = forebear(rank)
+            old_index = old.grids[output.grid].piece_index
+            _, *rows = np.intersect1d(old_index, index, assume_unique=True, return_indices=True)
+            sources.append((old.streams[name], Cut(*rows)))
+            if np.array_equal(old_index, index):
+                digests = old.streams[name].digests
+        wanted, wired = bequest.streams[name], couplings(run.components)
+        feeds = {
+            key: _cut_feed(wired[key], feed, len(index), sources)
+            for key, feed in wanted.feeds.items()
+        }
+        stream = streams[name] = KeptStream(wanted.next, b"", feeds)
+        stream.digests = _digests(output, wired, stream, sources) if digests is None else digests
+    heritage = Heritage(memoryview(codec.encode(registration)), bequest.standing, streams)
+    return Body.of(msgspec.msgpack.encode(heritage))
+
+
+def _check_grid(
+    bequest: Bequest, grid: str, share: Share, forebear: Callable[[int], _Forebear]
+) -> None:
+    changed = ConfigError(
+        f"{grid_label(grid)} or its mask differs from the one that the run had before its "
+        "decomposition changed. Join with the same one, or start the run in a new folder."
+    )
+    if share.digest != bequest.digests[grid]:
+        raise changed
+    cells = share.cells
+    owners = bequest.owners_of(grid)[cells.index]
+    if len(strange := cells.index[cells.mask & (owners < 0)]):
+        raise ConfigError(
+            f"cell {strange[0]} of {grid_label(grid)} belonged to no rank before the decomposition "
+            "changed, so no steps were kept for it. Leave it out, or start the run in a new folder."
+        )
+    if share.partial:  # Its digest is of the shape alone.
+        for rank in np.unique(owners[owners >= 0]).tolist():
+            own, old = cells.take(owners == rank), forebear(rank).grids[grid].cells
+            if codec.encode(own) != codec.encode(old.take(np.searchsorted(old.index, own.index))):
+                raise changed
+
+
+def _cut_feed(coupling: Coupling, wanted: KeptFeed, rows: int, sources: _Sources) -> KeptFeed:
+    """An old rank lacks a read only if no consumer needs its cells."""
+
+    def parts(kept: Callable[[KeptFeed], dict[int, memoryview]], time: int) -> Parts:
+        found = ((kept(stream.feeds[coupling.key]).get(time), cut) for stream, cut in sources)
+        return [(buffer(block), cut) for block, cut in found if block is not None]
+
+    feed = KeptFeed(wanted.floor)
+    for read in wanted.reads:
+        found = parts(lambda old: old.reads, read)
+        if coupling.reduced:
+            feed.reads[read] = cut_total(coupling, coupling.window(read)[1], rows, found).data
+        else:
+            feed.reads[read] = cut_piece(coupling.output, rows, found).data
+    for time in wanted.totals:
+        feed.totals[time] = cut_total(coupling, time, rows, parts(lambda f: f.totals, time)).data
+    for time in wanted.grafts:
+        if found := parts(lambda old: old.grafts, time):
+            feed.grafts[time] = cut_total(coupling, time, rows, found, graft=True).data
+    return feed
+
+
+def _digests(
+    output: OutputSpec, wired: Mapping[str, Coupling], stream: KeptStream, sources: _Sources
+) -> bytes:
+    """A replay can be compared where a piece was cut wholly from pieces that were really put."""
+
+    def was_put(old: KeptStream, key: str, read: int, age: int) -> bool:
+        piece, start = old.feeds[key].reads.get(read), len(old.digests) - age * _SHORT
+        saved = old.digests[start : start + _SHORT] if start >= 0 else b""
+        return piece is not None and _digest(piece) == saved
+
+    by_age = {}
+    for key, feed in stream.feeds.items():
+        for read, piece in () if wired[key].reduced else feed.reads.items():
+            age = (stream.next - wired[key].window(read)[1]) // output.every
+            if age not in by_age and all(was_put(old, key, read, age) for old, _ in sources):
+                by_age[age] = _digest(piece)
+    return b"".join(by_age.get(age, UNCHECKED) for age in range(max(by_age, default=0), 0, -1))
+
+
+def _digest(piece: memoryview) -> bytes:
+    return Body(buffer(piece)).digest[:_SHORT]

@@ -1,0 +1,212 @@
+"""Brings one component's old ranks to a common step, and writes what they leave to the new ones.
+
+Ranks that were killed have stopped at different steps. The run goes on from the first step that
+any of them lacks, since the component will restart from a checkpoint no later than that.
+"""
+
+import math
+import shutil
+import zlib
+from pathlib import Path
+
+import numpy as np
+
+from gridlink.broker.ledger import Cursor, Feed, Member
+from gridlink.config.coupling import Coupling
+from gridlink.errors import ConfigError
+from gridlink.launch.remains import Remains
+from gridlink.plan import codec
+from gridlink.plan.footprint import footprint, is_sound
+from gridlink.plan.recut import as_graft, fold_grafting
+from gridlink.plan.registration import Registration, Share
+from gridlink.plan.schedule import Intake
+from gridlink.wire.folder import sync_folder
+from gridlink.wire.inheritance import (
+    BEQUEST,
+    UNCHECKED,
+    Bequest,
+    Heritage,
+    KeptFeed,
+    KeptStream,
+    Standing,
+    load,
+    save,
+)
+
+_EMPTY = memoryview(b"")
+
+
+def bequeath(remains: Remains, component: str, earlier: Path, place: Path) -> int:
+    """Fill `place`, and give the checkpoint that goes with it. Raises `ConfigError`.
+
+    If the component's ranks never all joined with sound cells, nothing was exchanged with them,
+    and the bequest that they were to take, in `earlier`, stands.
+    """
+    spec, members = remains.view.specs[component], remains.members(component)
+    registrations = {
+        rank: codec.decode(remains.read(member.registration), Registration)
+        for rank, member in members.items()
+    }
+    everyone = len(members) == spec.ranks
+    if everyone and is_sound(spec, [footprint(spec, registrations)]):
+        return _write(remains, component, registrations, place)
+    if remains.view.components[component].registration == "sealed":
+        raise ConfigError(
+            f"a crash has made the brokers forget some ranks of {component}. First let them join "
+            "again as they were."
+        )
+    standing = load(earlier / BEQUEST, Bequest) if earlier.exists() else None
+    if not everyone:
+        for name in spec.outputs:
+            start = standing.streams[name].next if standing else 0
+            _frontier(remains, component, name, [start, *_nexts(members, name)])
+    if standing is None:
+        return 0
+    shutil.copytree(earlier, place, copy_function=lambda old, new: Path(new).hardlink_to(old))
+    sync_folder(place)
+    return standing.standing.checkpoint
+
+
+def _write(
+    remains: Remains, component: str, registrations: dict[int, Registration], place: Path
+) -> int:
+    view, members = remains.view, remains.members(component)
+    standing = _standing(list(members.values()), view.components[component].checkpoint)
+    wanted = {
+        name: KeptStream(_frontier(remains, component, name, _nexts(members, name)), b"", {})
+        for name in view.specs[component].outputs
+    }
+    for coupling in _fed(remains, component):
+        wanted[coupling.input.output].feeds[coupling.key] = KeptFeed(_floor(remains, coupling))
+    place.mkdir()
+    for rank, member in members.items():
+        streams = {}
+        for name, common in wanted.items():
+            stream = member.streams[name]
+            dropped = (stream.next - common.next) // stream.period * len(UNCHECKED)
+            digests = bytes(stream.digests[: -dropped or None])
+            streams[name] = KeptStream(common.next, digests, {})
+            for key, union in common.feeds.items():
+                coupling = view.couplings[key]
+                kept = _keep(remains, coupling, stream.feeds[key], union.floor, common.next)
+                streams[name].feeds[key] = kept
+                union.reads |= dict.fromkeys(kept.reads, _EMPTY)
+                union.totals |= dict.fromkeys(kept.totals, _EMPTY)
+                union.grafts |= dict.fromkeys(kept.grafts, _EMPTY)
+                if kept.grafts:
+                    union.totals[common.next - stream.period] = _EMPTY
+        save(place / str(rank), Heritage(remains.read(member.registration).data, standing, streams))
+    grids = registrations[0].grids
+    owners = {
+        grid: _owners({rank: each.grids[grid] for rank, each in registrations.items()})
+        for grid in grids
+    }
+    digests_of = {grid: share.digest for grid, share in grids.items()}
+    save(place / BEQUEST, Bequest(standing, wanted, digests_of, owners))
+    return standing.checkpoint
+
+
+def _fed(remains: Remains, component: str) -> list[Coupling]:
+    """Guests do not outlive a job."""
+    view = remains.view
+    couplings = (c for c in view.couplings.values() if c.consumer in view.spec.components)
+    return [coupling for coupling in couplings if coupling.producer == component]
+
+
+def _nexts(members: dict[int, Member], output: str) -> list[int]:
+    return [member.streams[output].next for member in members.values()]
+
+
+def _frontier(remains: Remains, component: str, output: str, nexts: list[int]) -> int:
+    is_read = any(coupling.input.output == output for coupling in _fed(remains, component))
+    if min(nexts) < max(nexts) and is_read and not remains.view.specs[component].checkpoint_every:
+        raise ConfigError(
+            f'some ranks of {component} stopped before their put of "{output}" at t={min(nexts)}, '
+            f"and others before t={max(nexts)}. It takes no checkpoints, so first run it as it "
+            "was until all its ranks are at one step."
+        )
+    return min(nexts)
+
+
+def _floor(remains: Remains, coupling: Coupling) -> int:
+    """The first read that is whole. A rank that no consumer needs keeps nothing, nor need it."""
+    producers, needed = remains.members(coupling.producer), set[int]()
+    for ledger in remains.ledgers.values():
+        if blob := ledger.intakes.get(coupling.key):
+            for table in codec.decode(remains.read(blob), Intake).tables.values():
+                needed.update(*table.needs.values())
+        elif coupling.consumer in ledger.members:
+            needed.update(producers)
+    streams = (producers[rank].streams[coupling.input.output] for rank in needed or producers)
+    floors = [stream.feeds[coupling.key].floor for stream in streams]
+    consumers = remains.members(coupling.consumer).values()
+    start = min((member.cursors[coupling.name].unread for member in consumers), default=max(floors))
+    if coupling.checkpoint_every:
+        checkpoint = remains.view.components[coupling.consumer].checkpoint
+        start = max(coupling.first, coupling.round_up(checkpoint))
+    if needed and min(floors) <= start < max(floors):
+        raise ConfigError(
+            f'some ranks of {coupling.consumer} have yet to get "{coupling.name}" at t={start}, '
+            "which is no longer kept for the cells of the others. First run it as it was until "
+            "all its ranks are at one read."
+        )
+    return max(floors)
+
+
+def _keep(remains: Remains, coupling: Coupling, feed: Feed, floor: int, end: int) -> KeptFeed:
+    """One rank's reads from `floor`, with all its puts before `end` folded in."""
+    kept, last_put = KeptFeed(floor), end - coupling.output.every
+    totals = {coupling.window(read)[1]: blob for read, blob in feed.reads.items()}
+    if feed.total:
+        totals[feed.through] = feed.total
+    by_read = {coupling.read_of(through): through for through in totals}
+    for read in range(max(floor, feed.floor), coupling.first_from(end), coupling.input.every):
+        first, last = coupling.window(read)
+        stop, step = min(last, last_put), coupling.output.every
+        through = by_read.get(read, first - step)
+        block = remains.read(totals[through]) if read in by_read else None
+        grafts = {t: remains.read(b) for t, b in feed.grafts.items() if through < t <= last}
+        if through < stop:
+            times = range(through + step, stop + 1, step)
+            pieces = {time: remains.read(feed.unfolded[time]) for time in times}
+            block = fold_grafting(coupling, block, pieces, grafts)
+        assert block is not None
+        if stop == last:
+            kept.reads[read] = block.data
+            continue
+        kept.grafts = {time: graft.data for time, graft in grafts.items() if time > stop}
+        if through > stop:
+            kept.grafts[through] = as_graft(coupling, through, block).data
+        else:
+            kept.totals[stop] = block.data
+    return kept
+
+
+def _standing(members: list[Member], checkpoint: int) -> Standing:
+    def reach(cursor: Cursor) -> int:
+        return max(cursor.reach, cursor.unread, cursor.advance and cursor.advance + cursor.every)
+
+    cursors = {}
+    for name in set.intersection(*(set(member.cursors) for member in members)):
+        each = [member.cursors[name] for member in members]
+        cursors[name] = (
+            min(c.kept for c in each),
+            min(c.unread for c in each),
+            min(map(reach, each)),
+        )
+    return Standing(
+        cursors,
+        checkpoint,
+        min((member.time for member in members if member.time is not None), default=None),
+        any(member.has_closed for member in members),
+        any(member.recovered for member in members),
+    )
+
+
+def _owners(shares: dict[int, Share]) -> bytes:
+    owners = np.full(math.prod(shares[0].cells.shape), -1, np.int32)
+    for rank, share in shares.items():
+        owners[share.cells.index] = rank
+    for rank, share in shares.items():
+        owners[share.piece_index] = rank
+    return zlib.compress(owners.data, 1)

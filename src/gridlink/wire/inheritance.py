@@ -1,0 +1,98 @@
+"""What the ranks of an old decomposition leave to those of the next.
+
+The run folder has a *bequest* for each component, and the *heritage* of each of its old ranks. A
+new rank cuts its own heritage from those, and sends it with its `Join`.
+"""
+
+import zlib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from gridlink.errors import DataLost
+from gridlink.grids.arrays import Ints
+from gridlink.wire.body import Body, Buffer
+from gridlink.wire.folder import write_whole
+from gridlink.wire.messages import Time
+
+T = TypeVar("T")
+
+BEQUEST = "bequest"
+"""The file's name. Those of the heritages are the old ranks' numbers."""
+UNCHECKED = bytes(8)
+"""Stands for the digest of a step that cannot be compared with its replay."""
+_DIGEST = 16
+
+
+class KeptFeed(Struct):
+    floor: Time
+    reads: dict[Time, memoryview] = {}
+    totals: dict[Time, memoryview] = {}
+    """The part-filled total, if there is one, by its last put."""
+    grafts: dict[Time, memoryview] = {}
+
+
+class KeptStream(Struct):
+    next: Time
+    digests: bytes
+    feeds: dict[str, KeptFeed]
+
+
+class Standing(Struct):
+    """Where all of a component's ranks go on from."""
+
+    cursors: dict[str, tuple[Time, Time, Time]]
+    """For each input: `kept`, `unread` and `reach`."""
+    checkpoint: Time
+    time: Time | None
+    has_closed: bool
+    recovered: bool
+
+
+class Heritage(Struct):
+    registration: memoryview
+    standing: Standing
+    streams: dict[str, KeptStream]
+
+
+class Bequest(Struct):
+    standing: Standing
+    streams: dict[str, KeptStream]
+    """What every new rank has to cut, with the bytes left empty."""
+    digests: dict[str, str]
+    """Of each grid."""
+    owners: dict[str, bytes]
+    """For each cell of each grid, the rank that put it, or else one that had it, or -1."""
+
+    def owners_of(self, grid: str) -> Ints:
+        return np.frombuffer(zlib.decompress(self.owners[grid]), np.int32)
+
+
+def buffer(view: memoryview) -> Buffer:
+    return np.frombuffer(view, np.uint8)
+
+
+def decode(body: Buffer) -> Heritage:
+    """It holds views of the body."""
+    return msgspec.msgpack.decode(body.data, type=Heritage)
+
+
+def save(path: Path, content: Heritage | Bequest) -> None:
+    encoded = msgspec.msgpack.encode(content)
+    write_whole(path, Body.of(encoded).digest + encoded)
+
+
+def load(path: Path, kind: type[T]) -> T:
+    try:
+        stored = np.memmap(path, np.uint8, "r")
+        if Body(stored[_DIGEST:]).digest != stored[:_DIGEST].tobytes():
+            raise ValueError("it is damaged")
+        return msgspec.msgpack.decode(stored[_DIGEST:].data, type=kind)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise DataLost(
+            f"cannot read {path}, which has steps of the last decomposition: {error}. "
+            "Restore it from a copy."
+        ) from None
