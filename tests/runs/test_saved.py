@@ -220,6 +220,19 @@ def test_an_added_broker_takes_over_from_one_that_is_drained_under_load(story):
     exchange(ocean, air, t, t + 10)
 
 
+def test_the_first_brokers_follow_an_added_seed_that_becomes_the_coordinator(story):
+    run = story(pair(), brokers=2)
+    run.brokers = 3
+    run.up()
+    for name in ("b0", "b1"):
+        run.pause_broker(name)
+    wait_until(lambda: run.status().brokers[2].coordinator)
+    for name in ("b0", "b1"):
+        run.resume_broker(name)
+    wait_until(lambda: all(broker.state == "up" for broker in run.status().brokers), timeout=30)
+    exchange(run.link("ocean"), run.link("air"), 0)
+
+
 def test_on_one_machine_too_the_exchange_survives_a_broker(story):
     run = story(pair(), simulate_machines=False)
     ocean, air = run.link("ocean"), run.link("air")

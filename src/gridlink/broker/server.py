@@ -166,6 +166,8 @@ class Server:
         return connection
 
     def seeds(self) -> list[str]:
+        if not self._manifest.seeds and len(self._manifest.local) < 3:  # `up` may add a third.
+            self._manifest = self._folder.manifest()
         return self._folder.seeds(self._manifest)
 
     def exit(self) -> None:
