@@ -36,14 +36,14 @@ CONF
 
 {
     echo "127.0.0.1 localhost"
-    echo "10.77.0.100 login"
-    for n in 1 2 3 4; do echo "10.77.0.$n node$n"; done
+    echo "10.2.0.100 login"
+    for n in 1 2 3 4; do echo "10.2.0.$n node$n"; done
 } >/run/hosts
 mount --bind /run/hosts /etc/hosts
 hostname login
 ip link set lo up
 ip link add switch type bridge
-ip address add 10.77.0.100/24 dev switch
+ip address add 10.2.0.100/24 dev switch
 ip link set switch up
 
 (umask 077 && head -c 128 /dev/urandom >/run/munge.key)
@@ -55,7 +55,7 @@ for n in 1 2 3 4; do
     ip netns add node$n
     ip link add port$n type veth peer name eth0 netns node$n
     ip link set port$n master switch up
-    ip -n node$n address add 10.77.0.$n/24 dev eth0
+    ip -n node$n address add 10.2.0.$n/24 dev eth0
     ip -n node$n link set eth0 up
     ip -n node$n link set lo up
     nsenter --net=/run/netns/node$n unshare --uts --pid --fork --mount-proc bash -c \
