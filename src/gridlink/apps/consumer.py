@@ -138,6 +138,7 @@ def _frames(link: Link, patient: bool) -> Iterator[tuple[str, int, Frame]]:
         }
         interval, marked = link.spec.checkpoint_every, link.restart_time
         pacer = Pacer(link.folder)
+        first: dict[str, Frame] = {}
 
         def turn(name: str) -> tuple[int, bool]:
             """The producers' order, so that a lagged input never waits behind a later put."""
@@ -148,24 +149,23 @@ def _frames(link: Link, patient: bool) -> Iterator[tuple[str, int, Frame]]:
                 link.checkpoint(marked := reached)
             name = min(due, key=turn)
             t = due[name]
-            due[name] += inputs[name].input.every
             try:
-                yield name, t, _get_paced(link, name, t, patient, pacer)
+                if link.has_sources(name) is None and name not in first:
+                    # Only a get tells. An input without sources then lets the others go first.
+                    first[name] = _get(link, name, t, patient)
+                    continue
+                if not link.has_sources(name):
+                    pacer.await_put(inputs[name], t)
+                yield name, t, first.pop(name) if name in first else _get(link, name, t, patient)
             except EndOfStream:
                 del due[name]
+                continue
             except StepReleased:
                 if t >= unread[name]:
                     raise
+            due[name] += inputs[name].input.every
     except RunStopped:
         return
-
-
-def _get_paced(link: Link, name: str, t: int, patient: bool, pacer: Pacer) -> Frame:
-    """Only the first get tells whether the input has sources. Later ones wait before they read."""
-    first = _get(link, name, t, patient) if link.has_sources(name) is None else None
-    if not link.has_sources(name):
-        pacer.await_put(link.couplings[name], t)
-    return _get(link, name, t, patient) if first is None else first
 
 
 def _get(link: Link, name: str, t: int, patient: bool) -> Frame:
