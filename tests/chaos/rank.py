@@ -156,7 +156,7 @@ class Rank:
         """Uneven work. Now and then a pure consumer falls far enough behind to hold the others."""
         steps = self._chance.uniform(0.2, 1.2)
         if not self._component.produces:
-            steps = 8 if self._chance.random() < 0.01 else steps / 4
+            steps = 8 if self._workload.naps and self._chance.random() < 0.01 else steps / 4
         time.sleep(steps * self._workload.step_seconds)
 
 

@@ -73,6 +73,8 @@ class Workload:
     memory: str = "2GiB"
     durability: str = "auto"
     tls: bool = False
+    naps: bool = True
+    """Whether pure consumers sometimes hold the others up, which would pass for a slow failover."""
 
     @property
     def ranks(self):
