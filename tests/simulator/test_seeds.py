@@ -44,3 +44,9 @@ def test_random_faults_alone_find_a_missing_rule(mutation, monkeypatch):
     with pytest.raises(Breach):
         for seed in range(200):
             simulate(seed)
+
+
+def test_a_registration_with_no_sound_copy_is_data_lost():
+    """One holder's disk rots unseen, and the other holder is then destroyed."""
+    with pytest.raises(Breach, match=r"DataLost: .* schedule are damaged"):
+        simulate(105312)

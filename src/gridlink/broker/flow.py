@@ -14,7 +14,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 from gridlink.wire.records import Stamp
-from gridlink.wire.report import Failure, Holdup
+from gridlink.wire.report import Holdup
 
 _AHEAD = 16
 """The most steps of credit given at once, so that a consumer that attaches is soon heeded."""
@@ -206,8 +206,8 @@ class Flow:
         waiting = session.waiting
         if waiting is None:
             return False
-        if fault := self._view.components[session.component].fault:
-            session.fail(waiting.ticket, Failure("ConfigError", fault, session.component))
+        if failure := self._view.failure(session.component):
+            session.fail(waiting.ticket, failure)
             return False
         stream = self._stream(session, waiting.name)
         limit, open_limit = self._limits[session.component, session.rank, waiting.name]

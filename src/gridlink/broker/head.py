@@ -103,9 +103,9 @@ class Head:
         return session, member
 
     def _faulty(self, session: Session, ticket: int, component: str) -> bool:
-        if fault := self._view.components[component].fault:
-            session.fail(ticket, Failure("ConfigError", fault, component))
-        return bool(fault)
+        if failure := self._view.failure(component):
+            session.fail(ticket, failure)
+        return failure is not None
 
     def _join(self, peer: Peer, join: m.Join, body: Body) -> None:
         session = self.holding.sessions.by_peer.get(peer)

@@ -64,8 +64,8 @@ class Inlet:
         if coupling.key not in view.couplings:
             return
         for component in (coupling.consumer, coupling.producer):
-            if fault := view.components[component].fault:
-                return self._fail_all(Failure("ConfigError", fault, component))
+            if failure := view.failure(component):
+                return self._fail_all(failure)
         if self._intake:
             self._renew()
         elif self._loading or self._given_up or not view.sealed(coupling):

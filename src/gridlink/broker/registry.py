@@ -97,7 +97,8 @@ class Registry:
         self._changed()
 
     def _blame(self, component: str, failure: Failure) -> None:
-        self._holding.context.tell(m.Fault(component, failure.text), f"fault/{component}")
+        fault = m.Fault(component, failure.text, failure.kind)
+        self._holding.context.tell(fault, f"fault/{component}")
 
     def _audit(self, component: str, answers: dict[str, Buffer]) -> None:
         """Sums have shown that something is wrong. Finding the cell takes all the registrations."""

@@ -92,8 +92,8 @@ def grid(folder: RunFolder, component: str, grid_name: str = "", timeout: float 
         view = _view(folder, max(10, folder.manifest().run.lost))
         if component not in view.components:
             raise ConfigError(f"The run has no component {component}.")
-        if fault := view.components[component].fault:
-            raise ConfigError(fault)
+        if failure := view.failure(component):
+            raise failure.error()
         with suppress(Timeout):
             if bodies := _inspect(folder, view, component, "registrations", component, 10):
                 ranks = [r for body in bodies for r in unpack_registrations(body.data).values()]

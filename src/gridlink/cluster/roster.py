@@ -164,7 +164,9 @@ class Roster:
 
     def fault(self, fault: m.Fault) -> None:
         if not self._view.components[fault.component].fault:
-            self._change(fault.component, registration="suspect", fault=fault.text)
+            self._change(
+                fault.component, registration="suspect", fault=fault.text, fault_kind=fault.kind
+            )
 
     def _shortage(self, component: str) -> str:
         """A disk that fills could hold the very put that leads to the checkpoint that frees it."""

@@ -12,6 +12,7 @@ from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, may_need
 from gridlink.wire.body import Body
 from gridlink.wire.records import ComponentRecord, Placement, RunRecord
+from gridlink.wire.report import Failure
 
 PUBLIC = ("run", "placement/", "component/", "footprint/")
 """The keys that every broker follows."""
@@ -41,6 +42,11 @@ class View:
                 self.set(key, codec.decode(Body.of(value).data, Footprint))
             elif kind in _KINDS and (name or kind == "run"):
                 self.set(key, msgspec.msgpack.decode(value, type=_KINDS[kind]))
+
+    def failure(self, component: str) -> Failure | None:
+        """Why the component's registration cannot be used."""
+        record = self.components[component]
+        return Failure(record.fault_kind, record.fault, component) if record.fault else None
 
     def set(self, key: str, record: Any) -> None:
         kind, _, name = key.partition("/")

@@ -541,6 +541,7 @@ class Sketch(Message):
 class Fault(Message):
     component: str
     text: str
+    kind: str = "ConfigError"
 
 
 class Survey(Message):

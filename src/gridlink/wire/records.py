@@ -97,6 +97,7 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     registration: Literal["open", "suspect", "sealed"] = "open"
     fault: str = ""
     """What is wrong with a suspect registration."""
+    fault_kind: str = "ConfigError"
     checkpoint: int = 0
     inherited: int = 0
     """The checkpoint at which its decomposition last changed. No shard was needed to keep that."""
