@@ -26,12 +26,15 @@ def report(history, breaches):
 
 
 def _print_failovers(history, calls):
-    """Ranks' work is uneven, so a failover shows more sharply in the longest put than in a step."""
+    """Ranks' work is uneven, so a failover shows more sharply in the longest put than in a step.
+
+    Puts that begin once two copies are back can only be waiting for consumers.
+    """
     puts = np.array([(c.began, c.ended) for c in calls if c.call == "put" and c.returned]).T
     ends, gaps = _steps(history)
     kinds = {}
     for fault in (fault for fault in history.faults if fault.settled):
-        during = puts[:, (fault.began < puts[1]) & (puts[1] < fault.settled)]
+        during = puts[:, (fault.began < puts[1]) & (puts[0] < fault.copied)]
         began, ended = during[:, (during[1] - during[0]).argmax()]
         step = gaps[(fault.began < ends) & (ends < fault.settled)].max()
         row = ended - began, ended - fault.began, step, fault.copied - fault.began
