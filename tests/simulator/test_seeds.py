@@ -25,6 +25,11 @@ def test_random_faults_break_no_promise(first):
             raise
 
 
+@pytest.mark.parametrize("seed", [111207, 112651])
+def test_next_time_that_waits_for_a_shard_is_no_deadlock(seed):
+    assert simulate(seed).faults
+
+
 def test_a_seed_sends_the_same_messages_at_the_same_times_in_any_process():
     def histories(hash_seed):
         return subprocess.run(

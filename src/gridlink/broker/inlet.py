@@ -155,6 +155,9 @@ class Inlet:
         self._given_up = False
         self.review()
 
+    def is_sounding(self, rank: int) -> bool:
+        return self._intake is not None and self._soundings.missing(rank) is not None
+
     def awaited(self, session: Session) -> tuple[list[str], bool]:
         """The shards that a waiting rank has not heard from, and whether there is a plan."""
         if self._intake is None:

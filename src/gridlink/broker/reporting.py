@@ -56,6 +56,7 @@ def _wait(replica: Replica, session: Session, now: float, holdups: list[Holdup])
     elif isinstance(role, Tail):
         key = f"{session.component}.{waiting.name}"
         wait.shards, planned = role.inlets[key].awaited(session)
+        wait.sounding = role.inlets[key].is_sounding(session.rank)
         if not planned:
             holdups.append(Holdup(key, "get", waiting.time, [session.rank], []))
     return wait

@@ -92,6 +92,7 @@ class Inquest:
             for rank in holdup.waiters
             if (wait := self._waits.get((component, rank)))
             and (wait.call, wait.name, wait.time) == call
+            and not wait.sounding
         ]
         if not waiters:
             return

@@ -33,6 +33,8 @@ class Wait(Struct, array_like=True):
     seconds: float
     shards: list[str] = []
     """The shards that have not answered for it."""
+    sounding: bool = False
+    """It only asks those shards what they keep, and so waits for no rank."""
 
 
 class RankReport(Struct, array_like=True):
