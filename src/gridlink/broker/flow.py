@@ -123,8 +123,7 @@ class Flow:
             for rank, places in follower.serves.items():
                 if place in places and self._ledger.member(coupling.producer, rank):
                     oldest = max(oldest, self._ledger.feed(coupling, rank).floor)
-        route = sound.origin, sound.origin_epoch, sound.shard, sound.epoch, sound.coupling
-        peer.send(m.Sounded(*route, sound.rank, sound.ticket, oldest))
+        peer.send(m.Sounded(*sound.way_back(), sound.rank, sound.ticket, oldest))
 
     def _unheard(self, coupling: Coupling) -> list[str] | None:
         """The consumer shards whose needs are not known; None if even they are not."""

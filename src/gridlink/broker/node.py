@@ -19,7 +19,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer
 from gridlink.wire.folder import Card
-from gridlink.wire.records import DiskState, Holder
+from gridlink.wire.records import DiskState
 from gridlink.wire.report import Failure, Health
 
 TICK = 0.1
@@ -33,8 +33,7 @@ class Node:
         """Only a seed has a store."""
         self._env, self._card, self._disk = env, card, disk
         self.view = View(spec)
-        me = Holder(card.name, card.life, card.address, card.machine)
-        self._context = Context(env, self.view, me, card.cores)
+        self._context = Context(env, self.view, card.holder, card.cores)
         self._waiting = self._halting = False
         self.replicas: dict[str, Replica] = {}
         for shard, files in disk.files().items():

@@ -134,7 +134,7 @@ class Outlet:
         self._needs = {rank: frozenset(needed) for rank, needed in table.needs.items()}
         self._producers = frozenset().union(*self._needs.values())
         self._packer = Packer(coupling, table)
-        self._route = offer.origin, offer.origin_epoch, offer.shard, offer.epoch, offer.coupling
+        self._route = offer.way_back()
         self.pulls: dict[int, Pulled] = {}
 
     def arrived(self, rank: int, time: int) -> None:

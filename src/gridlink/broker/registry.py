@@ -118,7 +118,7 @@ class Registry:
         component = coupling.producer if coupling else consult.coupling
         if not self.whole(component):
             return self._early.append((peer, consult, body))
-        route = consult.origin, consult.origin_epoch, consult.shard, consult.epoch, consult.coupling
+        route = consult.way_back()
 
         def answer(ranks: Ranks) -> Body:
             if coupling is None or body is None:

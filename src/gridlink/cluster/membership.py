@@ -85,8 +85,7 @@ class Membership:
             self.by_peer.pop(earlier.peer, None)
             if earlier.peer is not peer:
                 earlier.peer.close()
-        holder = Holder(card.name, card.life, card.address, card.machine)
-        broker = Broker(holder, peer, enlist.disks, enlist.health, self.ticks)
+        broker = Broker(card.holder, peer, enlist.disks, enlist.health, self.ticks)
         self.by_peer[peer] = self.by_name[card.name] = broker
         self.changed = True
         return broker

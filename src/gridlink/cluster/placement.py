@@ -203,10 +203,7 @@ class Placer:
     def _next(self, old: Placement, source: Holder, partner: Holder, start: Start) -> Placement:
         tail, head = (partner, source) if partner.name == old.shard else (source, partner)
         names = (h.name for h in old.complete if h.name not in (source.name, partner.name))
-        known = self._brokers.known
-        spares = (
-            Holder(c.name, c.life, c.address, c.machine) for c in (known[n].card for n in names)
-        )
+        spares = (self._brokers.known[name].card.holder for name in names)
         new = replace(
             old,
             spare=next(spares, None),

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
+from gridlink.wire.records import Holder
 
 FORMAT = 1
 
@@ -41,6 +42,10 @@ class Card(Struct, frozen=True, kw_only=True):
     """Whether it may be the coordinator."""
     share: str = ""
     """The part of the ranks that its machine runs, if `gridlink broker` started them."""
+
+    @property
+    def holder(self) -> Holder:
+        return Holder(self.name, self.life, self.address, self.machine)
 
 
 def local_address(life: int) -> str:

@@ -309,6 +309,10 @@ class FromShard(ToShard):
     origin_epoch: int
     coupling: str
 
+    def way_back(self) -> tuple[str, int, str, int, str]:
+        """The first fields of an answer."""
+        return self.origin, self.origin_epoch, self.shard, self.epoch, self.coupling
+
 
 class Consult(FromShard):
     """The body is a planning query. With none, it asks for the registrations of a component."""
