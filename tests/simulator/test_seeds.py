@@ -51,7 +51,7 @@ def test_random_faults_alone_find_a_missing_rule(mutation, monkeypatch):
             simulate(seed)
 
 
-def test_a_registration_with_no_sound_copy_is_data_lost():
-    """One holder's disk rots unseen, and the other holder is then destroyed."""
-    with pytest.raises(Breach, match=r"DataLost: .* schedule are damaged"):
-        simulate(105312)
+@pytest.mark.parametrize("seed", [105312, 113523])
+def test_a_sound_copy_in_memory_outlives_a_rotten_one_on_disk(seed):
+    """One holder's disk rots unseen, and the other holder is then lost."""
+    simulate(seed)

@@ -11,7 +11,7 @@ from gridlink.broker.blob import Blob
 from gridlink.broker.context import Context
 from gridlink.broker.holding import Handlers, send_blobs
 from gridlink.broker.ledger import Ledger, freeze, thaw
-from gridlink.broker.storage import SPILL_AT, Storage, Unreadable
+from gridlink.broker.storage import SPILL_AT, Storage, succeeds
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
@@ -112,7 +112,7 @@ class Newcomer:
         ]
 
         def unreadable() -> list[Blob]:
-            return [blob for blob, read in doubtful if not _succeeds(read)]
+            return [blob for blob, read in doubtful if not succeeds(read)]
 
         def checked(lacking: list[Blob]) -> None:
             self._lacking = lacking
@@ -161,11 +161,3 @@ class Newcomer:
             self._storage.spill(received, self._next_window)
         else:
             self._next_window()
-
-
-def _succeeds(read: Callable[[], object]) -> bool:
-    try:
-        read()
-    except Unreadable:
-        return False
-    return True

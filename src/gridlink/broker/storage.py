@@ -30,6 +30,14 @@ class Unreadable(Exception):
         self.digest = digest
 
 
+def succeeds(read: Callable[[], object]) -> bool:
+    try:
+        read()
+    except Unreadable:
+        return False
+    return True
+
+
 class Storage:
     def __init__(
         self, env: Env, disk: vault.Disk, meter: Meter, shard: str, files: dict[int, int]
@@ -43,7 +51,7 @@ class Storage:
         self._ledger: Ledger | None = None
         self._loose: list[Blob] = []
         self._waiting: list[Callable[[], None]] = []
-        self._busy = self._erased = False
+        self._busy = self._erased = self._checking = False
         self._alarm = Alarm(env, self._write)
 
     @property
@@ -88,14 +96,35 @@ class Storage:
 
     def spill_from(self, ledger: Ledger) -> None:
         """Free the memory of the ledger's blobs, writing out those that are not on disk yet."""
-        if self.busy:
+        if self.busy or self._checking:
             return
-        blobs = [blob for blob in freeze(ledger)[1] if blob.data is not None]
-        for blob in blobs:
-            if blob.place:
-                blob.evict()
-        if any(blob.place is None for blob in blobs):
+        blobs = freeze(ledger)[1]
+        self._evict_checked(blobs)
+        if any(blob.data is not None and blob.place is None for blob in blobs):
             self.save(ledger)
+
+    def _evict_checked(self, blobs: list[Blob]) -> None:
+        """A copy on disk may have rotted since it was written. Then the one in memory stays."""
+        copies = {
+            blob.place: (blob.data, self._disk_reader(blob))
+            for blob in blobs
+            if blob.data is not None and blob.place
+        }
+
+        def rotten() -> dict[Place | None, Buffer]:
+            return {place: data for place, (data, read) in copies.items() if not succeeds(read)}
+
+        def checked(sound_copies: dict[Place | None, Buffer]) -> None:
+            self._checking = False
+            for blob in blobs:
+                if blob.place in sound_copies:
+                    blob.fill(sound_copies[blob.place])
+                elif blob.place in copies:
+                    blob.evict()
+
+        if copies:
+            self._checking = True
+            self._env.work("disk", rotten, checked, lambda e: log.error("spilling: %s", e))
 
     def shed(self, ledger: Ledger) -> None:
         """Give back the files of a backlog that has been read, which no later write may do."""
@@ -107,11 +136,13 @@ class Storage:
 
     def reader(self, blob: Blob) -> Callable[[], Buffer]:
         """A job for any thread that gives the blob's bytes, or raises `Unreadable`."""
-        data, place, digest, size = blob.data, blob.place, blob.digest, blob.size
+        data = blob.data
+        return self._disk_reader(blob) if data is None else lambda: data
+
+    def _disk_reader(self, blob: Blob) -> Callable[[], Buffer]:
+        place, digest, size = blob.place, blob.digest, blob.size
 
         def read() -> Buffer:
-            if data is not None:
-                return data
             if place is not None:
                 try:
                     body = Body(self._disk.read(self._shard, place.file, place.offset, size))
@@ -170,7 +201,7 @@ class Storage:
                 self._remove([old for old in self._files if old not in needed])
             if self._meter.used > SPILL_AT * self._meter.budget:
                 for blob in blobs:
-                    if blob.place:
+                    if blob.place and blob.place.file == number:
                         blob.evict()
             for then in waiting:
                 then()
