@@ -88,6 +88,35 @@ def test_dates_may_be_in_an_auxiliary_coordinate(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("since", "hours"),
+    [
+        ("2030-1-1 6", 6),
+        ("2030-01-01T06Z", 6),
+        ("2030-01-01  06:00:00", 6),
+        ("2030-01-01_06:30:00.0 UTC", 6.5),
+        ("2030-1-1 0:0:0 -6", 6),
+        ("2030-1-1 6:0:0 5:30", 0.5),
+        ("2030-1-1 6:0:0 530", 0.5),
+        ("2030-01-01T06:00:00+0100", 5),
+    ],
+)
+def test_every_form_of_reference_time_counts_in_full(since, hours, tmp_path):
+    files = saved([daily([0], [0], since=since)], tmp_path)
+    (record,) = find_records(parse(RUN), files, "sst", FieldSpec(), GridCheck(grid_of(4)))
+    assert record.time == hours * HOUR
+
+
+def test_a_file_with_no_calendar_serves_only_where_the_runs_gives_the_same_dates(tmp_path):
+    run, check = parse('run.calendar = "noleap"' + RUN), GridCheck(grid_of(4))
+    near, far = daily([0, 8], [0, 1]), daily([0, 8], [10958, 10959], since="2000-01-01")
+    del near.time.attrs["calendar"], far.time.attrs["calendar"]
+    files = saved([near, far], tmp_path)
+    assert find_records(run, files[:1], "sst", FieldSpec(), check)[1].time == 24 * HOUR
+    with pytest.raises(ConfigError, match=r"names no calendar.* 2030-01-01 .* 2030-01-09"):
+        find_records(run, files[1:], "sst", FieldSpec(), check)
+
+
+@pytest.mark.parametrize(
     ("datasets", "options", "message"),
     [
         ([daily([0, 1], [1, 2])], {}, "covers 2030-01-02 00:00 to"),
@@ -97,6 +126,7 @@ def test_dates_may_be_in_an_auxiliary_coordinate(tmp_path):
         ([daily([0, 1], [0, 1], calendar="360_day")], {}, "calendar is 360_day"),
         ([daily([0, 1], [0, 1], units="degC")], {}, "does not convert units"),
         ([daily([0, 1], [0, 1], since="the flood")], {}, "as dates"),
+        ([daily([0, 1], [0, 1], since="2030-01-01 00:00 EST")], {}, "as dates"),
         ([daily([0, 1], [0, 1]).rename(sst="SST1")], {}, 'No file has a variable "sst"'),
         ([daily([0, 1], [0, 1])], {"variables": {"sts": "sst"}}, 'has no "sts"'),
         ([daily([0, 1], [0, 1])], {"cycle": 24 * HOUR}, "do not fit"),

@@ -165,6 +165,8 @@ LAND = {
     "default fill": ("lat lon", stored(9.969209968386869e36, "f4")),
     "packed": ("lat lon", stored(-32768, "i2"), {"_FillValue": -32768, "scale_factor": 0.1}),
     "valid range": ("lat lon", stored(-99, "f4"), {"valid_min": -2.0}),
+    "single missing_value": ("lat lon", stored(1e20, "f8"), {"missing_value": np.float32(1e20)}),
+    "widened data": ("lat lon", stored(1e20, "f4").astype("f8"), {"missing_value": 1e20}),
     "transposed": ("lon lat", SST.T),
     "time and depth": ("time z lat lon", [[SST, SST * np.nan]] * 2),
     "surface last": ("z lat lon", [SST * np.nan, SST]),
@@ -178,6 +180,47 @@ def test_missing_data_is_the_mask(read, kind):
     assert (read(variables).mask == SEA).all()
     assert (read(variables, mask="field").mask == SEA).all()
     assert read(variables, mask=False).mask.all()
+
+
+UNSIGNED = {"_Unsigned": "true"}
+
+
+@pytest.mark.parametrize(
+    ("dtype", "sea", "land", "attributes"),
+    [
+        ("u1", 200, 251, UNSIGNED | {"valid_range": np.int8([0, -6])}),
+        ("u1", 200, 251, UNSIGNED | {"valid_range": np.int16([0, 250])}),
+        ("u1", 200, 3, UNSIGNED | {"valid_min": np.int8(-100)}),
+        ("u1", 20, 251, UNSIGNED | {"valid_range": np.int16([-1, 100])}),
+        ("u1", 200, 255, UNSIGNED | {"_FillValue": np.int8(-1)}),
+        ("u1", 200, 255, UNSIGNED | {"missing_value": np.int16(255)}),
+        ("u2", 32769, 65535, UNSIGNED),  # The first has the bits of a signed short's default fill.
+        ("u1", 200, 251, {"valid_min": np.int16(0), "valid_max": np.int16(250)}),
+        ("u2", 40000, 65531, {"valid_range": np.int16([0, -6])}),
+    ],
+)
+def test_unsigned_values_in_a_signed_type(read, dtype, sea, land, attributes):
+    bits = np.where(SEA, sea, land).astype(dtype).view(dtype.replace("u", "i"))
+    variables = axes() | {"field": ("lat lon", bits, attributes)}
+    assert (read(variables).mask == SEA).all()
+    assert (read(variables, mask="field", mask_keep=sea).mask == SEA).all()
+
+
+@pytest.mark.parametrize("packing", [{"scale_factor": 40.0}, {"add_offset": 273.0}])
+def test_a_valid_range_in_unpacked_units_masks_nothing(read, packing):
+    attributes = packing | {"_FillValue": np.int16(-1), "valid_range": [200.0, 350.0]}
+    assert (read(axes() | {"sst": ("lat lon", stored(-1, "i2"), attributes)}).mask == SEA).all()
+
+
+@pytest.mark.parametrize(
+    ("spanned", "kept"),
+    [("lat lon", SEA), ("lon lat", SEA.T), ("z lat lon", [SEA & SEA[::-1], SEA])],
+)
+def test_gathered_data_exists_at_the_listed_points(read, refused, spanned, kept):
+    points = np.flatnonzero(kept)
+    variables = axes() | {"z": ("z", [0.0, 1.0]), "soil": ("point", np.ones(points.size))}
+    assert (read(variables | {"point": ("point", points, {"compress": spanned})}).mask == SEA).all()
+    assert "from 0" in refused(variables | {"point": ("point", points + 1, {"compress": spanned})})
 
 
 def test_variables_that_disagree_about_the_mask_need_an_option(read, refused):

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from gridlink.errors import ConfigError
+from gridlink.grids.files.netcdf import open_file
 from gridlink.grids.grid import Grid
 from tests.grids.gridfiles import SEA, axes, refusal, write
 
@@ -29,6 +30,36 @@ def test_a_file_cut_anywhere_is_refused(tmp_path, form, unlimited):
     for length in (*range(8, len(whole), len(whole) // 12), len(whole) - 1):
         (cut := tmp_path / f"{length}.nc").write_bytes(whole[:length])
         assert "damaged or cut short" in refusal(cut)
+
+
+def streamed(path, form):
+    """The file's bytes as a writer leaves them that cannot go back to count the records."""
+    whole, width = path.read_bytes(), 8 if form.endswith("DATA") else 4
+    return whole[:4] + b"\xff" * width + whole[4 + width :]
+
+
+@pytest.mark.parametrize("form", FORMS[:3])
+@pytest.mark.parametrize("others", [{}, {"flag": ("time", np.ones(2, "i1"))}])
+def test_a_streamed_file_has_the_records_that_its_length_holds(tmp_path, form, others):
+    content = streamed(write(tmp_path / "g.nc", axes() | others | SST, form, ("time",)), form)
+    content = content[: content.rindex(np.array(280.0, ">f8").tobytes()) + 8]  # no padding
+    (path := tmp_path / "streamed.nc").write_bytes(content)
+    with open_file(path) as file:
+        np.testing.assert_array_equal(file.numbers("sst"), SST["sst"][1])
+    assert (Grid.from_file(path).mask == SEA).all()
+    assert path.read_bytes() == content
+    for lost in (4, 100, 700, 1200):
+        path.write_bytes(content[:-lost])
+        assert "cut short" in refusal(path)
+
+
+@pytest.mark.parametrize("form", FORMS[:3])
+@pytest.mark.parametrize("history", [10, 4000, 20000])
+def test_a_streamed_file_may_be_little_but_its_header(tmp_path, form, history):
+    path = write(tmp_path / "g.nc", axes(), form, history="x" * history)
+    content = streamed(path, form)
+    path.write_bytes(content[: content.rindex(np.array(75.0, ">f8").tobytes()) + 8])
+    assert Grid.from_file(path).size == 72
 
 
 def test_a_lone_record_variable_is_not_padded(tmp_path):

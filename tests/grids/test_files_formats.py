@@ -210,3 +210,12 @@ def test_oasis_mask_1_is_masked(tmp_path):
     write(tmp_path / "grids.nc", grids | {"air.lon": grids["sea.lon"]})
     assert '"sea", "air". Choose with grid' in refusal(tmp_path)
     assert_is_the_grid(Grid.from_file(tmp_path / "grids.nc", grid="sea"), (3, 4), SEA)
+
+
+@pytest.mark.parametrize("radius", [1, 6371.0, 6371e3, 6371e5, 180 / np.pi])
+def test_oasis_areas_may_be_in_any_usual_unit(tmp_path, radius):
+    lon, lat = np.meshgrid(np.arange(2.0, 360, 4), np.arange(-88.0, 90, 4))
+    write(tmp_path / "grids.nc", {"air.lon": ("y x", lon), "air.lat": ("y x", lat)})
+    own = 1.01 * Grid.from_file(tmp_path, mask=False).area
+    write(tmp_path / "areas.nc", {"air.srf": ("y x", own * radius**2)})
+    np.testing.assert_allclose(Grid.from_file(tmp_path, mask=False).cells().model_area, own.ravel())

@@ -1,7 +1,9 @@
 """One field's records across files, and its value at any model time."""
 
+import re
 from bisect import bisect_right
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import pairwise
@@ -21,6 +23,12 @@ from gridlink.grids.files.coordinates import bounds_of
 from gridlink.grids.files.netcdf import File, open_file
 
 Between = Literal["linear", "hold"]
+
+_TIME_UNITS = re.compile(
+    r"(\w+) since ([-+]?\d+-\d+-\d+)"
+    r"(?:[t_ ](\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)? ?(?:z|utc|gmt)?"
+    r"(?: ?([-+ ])(\d\d?)(?::(\d\d?)|(\d\d))?)?"
+)
 
 
 @dataclass(frozen=True)
@@ -83,7 +91,7 @@ def _time_coordinate(file: File, field: StoredField) -> str:
         if (
             name in file
             and file.dimensions(name) == (axis,)
-            and " since " in file.text(name, "units")
+            and " since " in file.text(name, "units").lower()
         ):
             return name
     raise file.error(f'"{axis}" needs a coordinate with units like "days since 2030-01-01".')
@@ -96,15 +104,40 @@ def _times(run: RunSpec, file: File, name: str) -> list[list[int]]:
     ends = np.sort(file.numbers(bounds)) if bounds else np.stack([stamps, stamps], axis=-1)
     if ends.shape != (stamps.size, 2) or np.isnan(stamps).any() or np.isnan(ends).any():
         raise file.error(f'"{name}" must have a value, and any bounds two, for each record.')
-    calendar = file.text(name, "calendar").lower() or run.calendar
+    stated = file.text(name, "calendar").lower()
+    calendar = stated or run.calendar
     try:
-        dates = cftime.num2date(np.column_stack([stamps, ends]), file.text(name, "units"), calendar)
+        times, units = np.column_stack([stamps, ends]), _in_full(file.text(name, "units"))
+        dates = cftime.num2date(times, units, calendar)
         if run.start:
             _check_calendar(run, file, calendar, dates.min())
+        if run.start and not stated:
+            with suppress(ValueError):  # Its reference date is not one of the standard calendar.
+                _check_default(file, name, dates, cftime.num2date(times, units, "standard"))
         seconds = cftime.date2num(dates, time_units(run), calendar)
     except (ValueError, OverflowError) as error:
         raise file.error(f'cannot read "{name}" as dates: {error}') from None
     return list(np.rint(seconds).astype(int).tolist())
+
+
+def _in_full(units: str) -> str:
+    """cftime silently drops an hour with no minutes, and a time zone with no sign."""
+    match = _TIME_UNITS.fullmatch(" ".join(units.lower().split()))
+    if not match:
+        raise ValueError(f'"{units}" is not like "days since 2030-01-01 06:00:00 +01:00".')
+    unit, date, hour, minute, second, sign, hours, minutes, packed = match.groups("")
+    zone = f"{sign.strip() or '+'}{hours:0>2}:{minutes or packed:0>2}"
+    return f"{unit} since {date} {hour:0>2}:{minute:0>2}:{second.rstrip('.'):0>2} {zone}"
+
+
+def _check_default(file: File, name: str, ours: Any, standard: Any) -> None:
+    """CF takes no calendar for the standard one, but the file's writer may have meant the run's."""
+    for one, other in zip(ours.flat, standard.flat, strict=True):
+        if str(one) != str(other):
+            raise file.error(
+                f'"{name}" names no calendar, so one of its dates is {other} by CF\'s default but '
+                f"{one} in the run's. Give it a calendar attribute."
+            )
 
 
 def _check_calendar(run: RunSpec, file: File, calendar: str, earliest: Any) -> None:

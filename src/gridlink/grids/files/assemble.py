@@ -5,26 +5,23 @@ from typing import Any
 import numpy as np
 
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline
-from gridlink.grids.files.units import all_on_sphere, on_sphere
+from gridlink.grids.files.units import EARTH_RADIUS, all_on_sphere, on_sphere
 from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import MAX_CORNERS
+
+_OTHER_UNITS = (1e6, 1e-4, (np.pi / 180 * EARTH_RADIUS) ** 2)
+"""A square kilometre, centimetre and degree, in square metres."""
 
 
 def assemble(file: File, options: Options, outline: Outline, angle: Floats | None) -> Grid:
     mask = np.ones(outline.size, bool) if outline.mask is None else outline.mask.ravel()
     if not mask.any():
         raise file.error("every cell is masked. Check the mask options, or give mask = false.")
-    area = None if outline.area is None else np.nan_to_num(outline.area.ravel())
-    if options.own_area and area is not None and not ((area > 0) & (area < 13))[mask].all():
-        area = None  # writers that do not know the areas leave them zero
-    extras: dict[str, Any] = {
-        "model_area": area,
-        "angle": None if angle is None else angle.ravel(),
-    }
+    extras: dict[str, Any] = {"angle": None if angle is None else angle.ravel()}
     if outline.corners is not None:
         lon, lat = (c.reshape(*outline.shape, -1) for c in _corners(file, outline, mask))
         make, extras["centres"] = Grid.polygons, _centres(outline.centres, mask)
@@ -33,10 +30,28 @@ def assemble(file: File, options: Options, outline: Outline, angle: Floats | Non
         lon, lat = outline.edges
         make = Grid.rectilinear  # type: ignore[assignment]
         extras["centres"] = outline.centres[0][0], outline.centres[1][:, 0].clip(-90, 90)
-    try:
-        return make(lon, lat, mask, **extras)
-    except ConfigError as error:
-        raise file.error(str(error)) from None
+
+    def with_area(area: Floats | None) -> Grid:
+        if options.own_area and area is not None and not ((area > 0) & (area < 13))[mask].all():
+            area = None  # writers that do not know the areas leave them zero
+        try:
+            return make(lon, lat, mask, model_area=area, **extras)
+        except ConfigError as error:
+            raise file.error(str(error)) from None
+
+    if outline.area is None:
+        return with_area(None)
+    area = np.nan_to_num(outline.area.ravel())
+    grid = with_area(area)
+    unit = _true_unit(grid, area, np.flatnonzero(mask))
+    return grid if unit == 1 else with_area(area * unit)
+
+
+def _true_unit(grid: Grid, area: Floats, cells: Ints) -> float:
+    """OASIS allows areas in any unit and records none, so the cells' own sizes must say."""
+    sample = grid.cells(cells[:: cells.size // 100 + 1])
+    ratio = np.median(sample.area() / area[sample.index])
+    return next((unit for unit in _OTHER_UNITS if 0.8 < ratio / unit < 1.25), 1)
 
 
 def _corners(file: File, outline: Outline, mask: Bools) -> LonLat:

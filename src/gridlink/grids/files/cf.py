@@ -13,7 +13,7 @@ from gridlink.grids.files.coordinates import (
     is_rotated,
     space_dimensions,
 )
-from gridlink.grids.files.masks import implied_mask, is_marked_area, measures
+from gridlink.grids.files.masks import gathered_mask, implied_mask, is_marked_area, measures
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline, quadrilaterals
@@ -39,7 +39,11 @@ def read(file: File, options: Options) -> Outline:
         outline = _from_cells(file, options, survey, grid)
     outline.dimensions = grid.dimensions
     if options.own_mask:
-        outline.mask = implied_mask(file, grid.variables, grid.dimensions)
+        outline.mask = (
+            implied_mask(file, grid.variables, grid.dimensions)
+            if grid.variables
+            else gathered_mask(file, grid.dimensions)
+        )
     if options.own_area:
         outline.area = own_area(file, options, grid.variables, grid.dimensions)
     return outline

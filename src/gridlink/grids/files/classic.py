@@ -2,15 +2,23 @@
 
 The netCDF library reads zeros past the end of such a file and trusts the counts in its header, so a
 half-copied grid would load with its cells at 0°N 0°E. This walks the header first.
+
+A streaming writer leaves the number of records to follow from the length. The format allows that,
+but the library takes its mark for four thousand million records.
 """
 
 import math
+import mmap
 from typing import BinaryIO
 
 _ITEM_BYTES = {1: 1, 2: 1, 3: 2, 4: 4, 5: 4, 6: 8, 7: 1, 8: 2, 9: 4, 10: 8, 11: 8}
 _MAX_NAME = 256
 _MAX_RANK = 1024
 _MAX_ENTRIES = 100_000
+_READ_AHEAD = 1 << 16
+"""The library reads a header in blocks, and in memory it fails on one that passes the end."""
+
+Image = mmap.mmap | bytearray
 
 
 class _Header:
@@ -57,10 +65,38 @@ def _padded(length: int) -> int:
     return length + -length % 4
 
 
-def needed_length(stream: BinaryIO, version: int) -> int:
-    """Where the data ends, for a stream just past its magic number. ValueError if malformed."""
+def check(stream: BinaryIO, version: int, length: int) -> Image | None:
+    """Raises ValueError if a file, read just past its magic number, is malformed or cut short.
+
+    For a streamed file, returns a private image of it with the number of records filled in.
+    """
     header = _Header(stream, version)
     records = header.integer(header.count_bytes)
+    streamed = records == 256**header.count_bytes - 1
+    end, in_record = _extents(header)
+    if in_record:
+        alone = len(in_record) == 1  # a lone record variable is not padded
+        stride = sum(size if alone else _padded(size) for _, size in in_record)
+        first_end = max(start + size for start, size in in_record)
+        if streamed:  # A record that has begun must be whole.
+            begin = min(start for start, _ in in_record)
+            records = max(0, (length - first_end) // stride + 1)
+            records += length > _padded(begin + records * stride)
+        if records:
+            end = max(end, first_end + (records - 1) * stride)
+    if end > length:
+        raise ValueError(f"it has {length:,} of {end:,} bytes")
+    if not streamed:
+        return None
+    image: Image = mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY)
+    if length < stream.tell() + _READ_AHEAD:
+        image = bytearray(image) + bytes(_READ_AHEAD)
+    image[4 : 4 + header.count_bytes] = (records if in_record else 0).to_bytes(header.count_bytes)
+    return image
+
+
+def _extents(header: _Header) -> tuple[int, list[tuple[int, int]]]:
+    """Where the fixed variables end, and the start and size of each one in the first record."""
     lengths = []
     for _ in header.entries():
         header.skip_name()
@@ -81,9 +117,4 @@ def needed_length(stream: BinaryIO, version: int) -> int:
             in_record.append((start, length))
         else:
             end = max(end, start + length)
-
-    if in_record and records:
-        alone = len(in_record) == 1  # a lone record variable is not padded
-        stride = sum(length if alone else _padded(length) for _, length in in_record)
-        end = max(end, *(start + (records - 1) * stride + length for start, length in in_record))
-    return end
+    return end, in_record

@@ -1,12 +1,13 @@
 """Masks that come from a variable: the one that the options name, or the data's missing values."""
 
 import itertools
+import math
 import re
 
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.files.netcdf import File
+from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.values import arranged
 
@@ -69,6 +70,26 @@ def implied_mask(file: File, variables: list[str], dimensions: tuple[str, ...]) 
                 "mask = false."
             )
     return None
+
+
+def gathered_mask(file: File, dimensions: tuple[str, ...]) -> Bools | None:
+    """The cells that have a place in data that is compressed by gathering, on any level."""
+    lists = {name: file.text(name, "compress").split() for name in file.names}
+    lists = {name: spanned for name, spanned in lists.items() if set(dimensions) <= set(spanned)}
+    if not lists:
+        return None
+    if len(lists) > 1:
+        raise file.error(
+            f"the mask is unclear: {listing(lists)} each list cells. Give mask = false, or a mask."
+        )
+    ((name, spanned),) = lists.items()
+    sizes, points = [file.length(dimension) or 0 for dimension in spanned], file.integers(name)
+    if points.min() < 0 or not int(points.max()) < math.prod(sizes) < 2**62:
+        raise file.error(f'"{name}" must list points of {" × ".join(spanned)}, counted from 0.')
+    places = dict(zip(spanned, np.unravel_index(points, sizes), strict=True))
+    mask = np.zeros([sizes[spanned.index(dimension)] for dimension in dimensions], bool)
+    mask[tuple(places[dimension] for dimension in dimensions)] = True
+    return mask
 
 
 def is_marked_area(file: File, name: str) -> bool:

@@ -6,6 +6,7 @@ import re
 import threading
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -15,8 +16,9 @@ from numpy.typing import NDArray
 
 from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files import classic, hdf5
+from gridlink.grids.files.missing import as_numbers, is_marked, is_out_of_range, with_its_sign
 
 MAX_CELLS = 50_000_000
 MAX_VALUES = 300_000_000
@@ -64,6 +66,11 @@ class File:
     def sizes(self, name: str) -> dict[str, int]:
         return dict(zip(self.dimensions(name), self.shape(name), strict=True))
 
+    def length(self, dimension: str) -> int | None:
+        with _reading(self.path):
+            found = self._dataset.dimensions.get(dimension)
+            return None if found is None else len(found)
+
     def dtype(self, name: str) -> np.dtype[Any]:
         """The stored type; `object` for strings and user-defined types."""
         datatype = self._variable(name).datatype
@@ -75,7 +82,7 @@ class File:
     def is_time(self, dimension: str) -> bool:
         if re.match(r"(valid_)?time|t$|record$", dimension, re.IGNORECASE):
             return True
-        return dimension in self and " since " in self.text(dimension, "units")
+        return dimension in self and " since " in self.text(dimension, "units").lower()
 
     def attribute(self, name: str | None, key: str) -> Any:
         """An attribute of a variable, or with None of the file. None if there is none."""
@@ -97,7 +104,7 @@ class File:
         value = self.attribute(name, key)
         if value is None:
             return default
-        numbers = _as_numbers(value)
+        numbers = as_numbers(value)
         if numbers.size != 1 or not np.isfinite(numbers[0]):
             raise self.error(f'the attribute "{name or ""}:{key}" is not a number.')
         return float(numbers[0])
@@ -111,16 +118,11 @@ class File:
         """
         if not self.is_numeric(name):
             raise self.error(f'"{name}" does not hold numbers.')
-        stored = self._read(name, at or {}, MAX_VALUES)
-        fill = self.attribute(name, "_FillValue")
-        if fill is None and stored.itemsize > 1:
-            fill = netCDF4.default_fillvals[stored.dtype.str[1:]]
-        marks = np.append(_as_numbers(fill), _as_numbers(self.attribute(name, "missing_value")))
-        missing = _is_marked(stored, marks)
-        if stored.dtype.kind == "i" and self.text(name, "_Unsigned").lower() == "true":
-            stored = stored.view(stored.dtype.str.replace("i", "u"))
-        elif valid_range:
-            missing = missing | self._out_of_range(name, stored)
+        attribute = partial(self.attribute, name)
+        stored = with_its_sign(self._read(name, at or {}, MAX_VALUES), attribute)
+        missing = is_marked(stored, attribute)
+        if valid_range:
+            missing = missing | is_out_of_range(stored, attribute)
 
         values = stored.astype(np.float64, copy=False)
         scale, offset = self.number(name, "scale_factor", 1), self.number(name, "add_offset", 0)
@@ -167,39 +169,6 @@ class File:
             index = tuple(at.get(dimension, slice(None)) for dimension in dimensions)
             return np.asarray(self._variables[name][index or ...])
 
-    def _out_of_range(self, name: str, stored: NDArray[Any]) -> Bools:
-        ends = _as_numbers(self.attribute(name, "valid_range"))
-        if ends.size != 2:
-            ends = np.array(
-                [self.number(name, "valid_min", -np.inf), self.number(name, "valid_max", np.inf)]
-            )
-        packed = self.attribute(name, "scale_factor") is not None
-        if packed and stored.dtype.kind != "f":
-            # Some archives state the range of a packed variable in unpacked units.
-            given = (self.attribute(name, k) for k in ("valid_range", "valid_min", "valid_max"))
-            if any(np.asarray(end).dtype.kind == "f" for end in given):
-                return np.zeros(stored.shape, bool)
-        if stored.dtype.kind == "f":
-            ends = ends.astype(stored.dtype)
-        return np.asarray((stored < ends[0]) | (stored > ends[1]))
-
-
-def _is_marked(stored: NDArray[Any], marks: Floats) -> Bools:
-    """Which values are marks or not finite; one False if their extremes show that none is."""
-    if stored.dtype.kind == "f":
-        marks = marks.astype(stored.dtype)
-    low, high = stored.min(), stored.max()
-    if np.isfinite([low, high]).all() and not ((low <= marks) & (marks <= high)).any():
-        return np.array(False)
-    return np.asarray(~np.isfinite(stored) | np.isin(stored, marks))
-
-
-def _as_numbers(value: Any) -> Floats:
-    try:
-        return np.ravel(np.asarray([] if value is None else value, np.float64))
-    except (TypeError, ValueError):
-        return np.empty(0)
-
 
 @contextmanager
 def _reading(path: Path) -> Iterator[None]:
@@ -212,7 +181,8 @@ def _reading(path: Path) -> Iterator[None]:
         ) from error
 
 
-def _check_format(path: Path) -> None:
+def _check_format(path: Path) -> classic.Image | None:
+    """Returns what to open in place of the file, if the library would misread that."""
     try:
         if not path.is_file():
             problem = "this is not a regular file" if path.exists() else "there is no such file"
@@ -222,12 +192,11 @@ def _check_format(path: Path) -> None:
             magic = stream.read(4)
             if magic in (b"CDF\1", b"CDF\2", b"CDF\5"):
                 with _reading(path):
-                    if (needed := classic.needed_length(stream, magic[3])) > length:
-                        raise ValueError(f"it has {length:,} of {needed:,} bytes")
-                return
+                    return classic.check(stream, magic[3], length)
             if hdf5.is_hdf5(stream):
                 with _reading(path):
-                    return hdf5.check_heaps(stream, length)
+                    hdf5.check_heaps(stream, length)
+                return None
     except OSError as error:
         raise ConfigError(f"{path}: cannot be read: {error.strerror}.") from error
     known = {
@@ -245,10 +214,11 @@ def _check_format(path: Path) -> None:
 def open_file(path: str | os.PathLike[str]) -> Iterator[File]:
     """Open a local netCDF file. Other threads' files wait until it is closed."""
     path = Path(path)
-    _check_format(path)
+    image: Any = _check_format(path)
     with _LIBRARY, np.errstate(all="ignore"):
         with _reading(path):
-            dataset = netCDF4.Dataset(path.resolve())  # absolute, so never taken for a URL
+            # The path is absolute, so it is never taken for a URL.
+            dataset = netCDF4.Dataset(path.resolve(), memory=image)
         try:
             yield File(path, dataset)
         except MemoryError as error:

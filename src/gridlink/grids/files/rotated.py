@@ -14,7 +14,7 @@ def find_mapping(file: File, variables: list[str]) -> str:
     mappings = [
         name
         for name in file.names
-        if file.text(name, "grid_mapping_name") == "rotated_latitude_longitude"
+        if file.text(name, "grid_mapping_name").lower() == "rotated_latitude_longitude"
     ]
     named = {word.rstrip(":") for v in variables for word in file.text(v, "grid_mapping").split()}
     mappings = [name for name in mappings if name in named] or mappings

@@ -1,0 +1,82 @@
+"""Which stored values stand for no value, by the attribute conventions of netCDF and CF."""
+
+from collections.abc import Callable
+from typing import Any
+
+import netCDF4
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.grids.arrays import Bools, Floats
+
+Attribute = Callable[[str], Any]
+"""One variable's attributes by name, with None for those that it lacks."""
+
+
+def as_numbers(value: Any) -> Floats:
+    try:
+        return np.ravel(np.asarray([] if value is None else value, np.float64))
+    except (TypeError, ValueError):
+        return np.empty(0)
+
+
+def with_its_sign(stored: NDArray[Any], attribute: Attribute) -> NDArray[Any]:
+    """netCDF-3 has no unsigned types, so `_Unsigned` or the valid range says when one is meant."""
+    if stored.dtype.kind != "i":
+        return stored
+    half = 2.0 ** (8 * stored.itemsize - 1)
+    low, high = _range(stored, attribute)
+    if (said := attribute("_Unsigned")) is not None:
+        unsigned = str(said).strip().lower() == "true"
+    else:
+        unsigned = low >= 0 and (half <= high < 2 * half or -half <= high < 0)
+    return stored.view(stored.dtype.str.replace("i", "u")) if unsigned else stored
+
+
+def is_marked(stored: NDArray[Any], attribute: Attribute) -> Bools:
+    """Which values are marks or not finite; one False if their extremes show that none is."""
+    fill = attribute("_FillValue")
+    if fill is None and stored.itemsize > 1:
+        fill = netCDF4.default_fillvals[stored.dtype.str[1:]]
+    marks = _like(stored, np.append(as_numbers(fill), as_numbers(attribute("missing_value"))))
+    if stored.dtype.kind == "f":
+        # Tools that change a variable's precision leave either it or its marks rounded to 32 bits.
+        single = marks.astype(np.float32)
+        marks = np.concatenate([marks, single, single.astype(str).astype(stored.dtype)])
+    low, high = stored.min(), stored.max()
+    if np.isfinite([low, high]).all() and not ((low <= marks) & (marks <= high)).any():
+        return np.array(False)
+    return np.asarray(~np.isfinite(stored) | np.isin(stored, marks))
+
+
+def is_out_of_range(stored: NDArray[Any], attribute: Attribute) -> Bools:
+    ends = _range(stored, attribute)
+    low, high = _like(stored, ends)
+    if low > high and stored.dtype.kind == "u":  # Only the lower end was negative, as in -1 to 100.
+        low = ends[0]
+    return np.asarray((stored < low) | (stored > high))
+
+
+def _range(stored: NDArray[Any], attribute: Attribute) -> Floats:
+    """The valid range of the stored values, infinite at an end that is not stated."""
+    ends = np.array([-np.inf, np.inf])
+    given = [attribute(key) for key in ("valid_range", "valid_min", "valid_max")]
+    packed = any(attribute(key) is not None for key in ("scale_factor", "add_offset"))
+    if packed and stored.dtype.kind != "f" and any(np.asarray(g).dtype.kind == "f" for g in given):
+        return ends  # Some archives state the range of a packed variable in unpacked units.
+    both, *each = map(as_numbers, given)
+    if both.size == 2:
+        return both
+    for end, stated in enumerate(each):
+        if stated.size == 1:
+            ends[end] = stated[0]
+    return ends
+
+
+def _like(stored: NDArray[Any], numbers: Floats) -> NDArray[Any]:
+    """Attributes' numbers as the variable would hold them."""
+    if stored.dtype.kind == "f":
+        return numbers.astype(stored.dtype)
+    half = 2.0 ** (8 * stored.itemsize - 1)
+    wraps = (stored.dtype.kind == "u") & (-half <= numbers) & (numbers < 0)
+    return np.where(wraps, numbers + 2 * half, numbers)
