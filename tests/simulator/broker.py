@@ -38,9 +38,8 @@ class Broker(Process):
         self._writes = {}
         life = self._random.getrandbits(62)
         port = name if world.scenario.fixed_ports else self.pid
-        self.card = Card(
-            name=name, life=life, address=f"{machine}:{port}", machine=machine, host=machine
-        )
+        where = {"address": f"{machine}:{port}", "machine": machine, "host": machine}
+        self.card = Card(name=name, life=life, seed=store is not None, **where)
         for address in (self.card.address, local_address(life)):
             world.network.listeners[address] = self, "", partial(Peer, self)
         self.node = Node(self, world.scenario.run, self.card, disk, store)

@@ -7,6 +7,7 @@ from greenlet import getcurrent
 from gridlink.config.spec import RunSpec
 from tests.simulator.clock import Breach, until
 from tests.simulator.scenario import Scenario, component
+from tests.simulator.world import World
 
 OCEAN, AIR, ARCHIVE = ("ocean", 0), ("air", 0), ("archive", 0)
 HOME = "b3"
@@ -24,6 +25,17 @@ def one_way(ocean=None, air=None, run=None, **settings):
     homes = {OCEAN: HOME, AIR: "b4", ("air", 1): "b1", ARCHIVE: "b2", ("guest", 0): "b1"}
     spec = RunSpec(components=components, **{"stalled": 70.0} | (run or {}))
     return Scenario(spec, homes, **{"brokers": 5, "steps": 14} | settings)
+
+
+def play(scenario, story):
+    """The referee checks every call on the way, and `finish` that none is missing."""
+
+    def script(world):
+        world.start()
+        story(world)
+        world.finish()
+
+    return World(scenario, seed=0).play(script)
 
 
 def expect(condition, seconds=20):
@@ -67,3 +79,8 @@ def holding(world, kind, wanted=lambda end, message: True):
 
 def head(world):
     return world.placements()[HOME].head.name
+
+
+def rot_everything(world, name):
+    disk, world.rotted = world.disks[name], True
+    disk.content = {file: bytes(len(content)) for file, content in disk.content.items()}

@@ -21,22 +21,13 @@ from tests.simulator.scripting import (
     head,
     holding,
     one_way,
+    play,
+    rot_everything,
 )
 from tests.simulator.world import STORE, World
 
 CHECKPOINTING = one_way(ocean={"checkpoint_every": 4}, air={"checkpoint_every": 4})
 SPILLING = one_way(run={"memory": 100})
-
-
-def play(scenario, story):
-    """The referee checks every call on the way, and `finish` that none is missing."""
-
-    def script(world):
-        world.start()
-        story(world)
-        world.finish()
-
-    return World(scenario, seed=0).play(script)
 
 
 def test_producer_and_its_broker_die_straight_after_the_acknowledgement():
@@ -121,17 +112,12 @@ def test_a_read_fails_when_only_the_way_to_its_producer_is_cut():
     play(one_way(run={"lost": 5.0}), story)
 
 
-def _rot_everything(world, name):
-    disk, world.rotted = world.disks[name], True
-    disk.content = {file: bytes(len(content)) for file, content in disk.content.items()}
-
-
 def test_a_holder_whose_disk_has_rotted_is_left_as_the_only_one_by_a_drain():
     def story(world):
         air = after(world, AIR, "get", 0, pause=True)
         after(world, OCEAN, "put", 4)
         sleep(1)
-        _rot_everything(world, HOME)
+        rot_everything(world, HOME)
         faults.drain(world, head(world))
         air.resume()
 
@@ -142,7 +128,7 @@ def test_a_part_filled_mean_rots_on_one_disk():
     def story(world):
         ocean = after(world, OCEAN, "put", 4, pause=True)
         sleep(1)
-        _rot_everything(world, HOME)
+        rot_everything(world, HOME)
         world.disks[HOME].slowness = 60
         ocean.resume()
 
