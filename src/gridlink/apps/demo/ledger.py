@@ -31,6 +31,7 @@ def _record(steps: int) -> np.dtype[Any]:
             ("overruns", "i8"),  # steps whose filling and checking outlasted the compute time
             ("ended", "f8", each_step),  # the wall clock when the step's last get returned
             ("exchange", "f8", each_step),  # seconds from the step's first call until then
+            ("put", "f8", each_step),  # seconds that its put took
             ("values", "i8", (steps + 1, 2)),  # checked in each input's read, or UNREAD
             ("sent", "f8", each_step),  # the state's integral between ocean and atmosphere
             ("received", "f8", each_step),

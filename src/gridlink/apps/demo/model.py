@@ -69,7 +69,9 @@ class Model:
         began = time.monotonic()
         if between_checkpoints and step and step % between_checkpoints == 0:
             link.checkpoint(t)
+        putting = time.monotonic()
         link.put(OUTPUT, t, fields)
+        self._record["put"][step] = time.monotonic() - putting
         frames = {name: link.get(name, t) for name in self._answers if link.due(name, t)}
         self._record["exchange"][step] = time.monotonic() - began
         self._record["ended"][step] = time.time()
