@@ -12,6 +12,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -57,10 +58,7 @@ class Probe:
         self.slabs = [shared_zeros(len(cells), workload.fields) for cells in self.held]
         self.trays = [shared_zeros(len(cells), workload.fields) for cells in self.needed]
         ranks = len(self.cells)
-        self.listeners = [
-            socket.create_server(("127.0.0.1", 0), backlog=4096)
-            for _ in range(ranks + len(self.members))
-        ]
+        self.listeners: dict[int, socket.socket] = {}
         self.local = [socket.socketpair() for _ in range(ranks)]
         self.barrier = Barrier(ranks)
         self.spans = shared_zeros(ranks, len(self.turns), 2)
@@ -76,12 +74,23 @@ class Probe:
         machines = len(self.members)
         return len(self.cells) + (int(self.machine[rank]) + machines // 2) % machines
 
+    def address(self, process: int) -> tuple[str, int]:
+        found: tuple[str, int] = self.listeners[process].getsockname()
+        return found
+
+    def begin(self, rank: int, turn: int) -> float:
+        self.barrier.wait()
+        return time.monotonic()
+
+    def end(self, turn: int) -> None:
+        self.barrier.wait()
+
     def connect(self, me: int, others: Sequence[int]) -> dict[int, socket.socket]:
         """Of each pair of processes, the one with the lower number dials."""
         links = {}
         for other in others:
             if other > me:
-                links[other] = socket.create_connection(self.listeners[other].getsockname())
+                links[other] = socket.create_connection(self.address(other))
                 links[other].sendall(me.to_bytes(4))
         while len(links) < len(others):
             link, _ = self.listeners[me].accept()
@@ -104,6 +113,13 @@ class Probe:
             sparse.diags_array(1.0 - whole) @ part[:, border],
         ]
         return sparse.vstack(pack), sparse.hstack(finish)
+
+
+def work(probe: Probe, process: int) -> None:
+    if process < len(probe.cells):
+        run_rank(probe, process)
+    else:
+        run_broker(probe, process - len(probe.cells))
 
 
 def run_rank(probe: Probe, rank: int) -> None:
@@ -133,8 +149,7 @@ def run_rank(probe: Probe, rank: int) -> None:
     for turn in probe.turns:
         steps = range(turn, turn + 1)
         fields = np.outer(synthetic.state(patterns, steps), scales)
-        probe.barrier.wait()
-        began = time.monotonic()
+        began = probe.begin(rank, turn)
         slot[:] = fields
         xxhash.xxh3_64_digest(slot.data)
         backup.sendall(slot.data)
@@ -145,7 +160,7 @@ def run_rank(probe: Probe, rank: int) -> None:
             trade(pack @ fields)
         frame = finish @ inbox
         probe.spans[rank, turn] = began, time.monotonic()
-        probe.barrier.wait()
+        probe.end(turn)
         by_name = dict(zip(answer.scales, frame.T, strict=True))
         probe.wrong[rank] += answer.wrong_in(by_name.__getitem__, steps)
 
@@ -244,15 +259,9 @@ def main() -> None:
     workload = Workload.chosen(options)
     workload.require_plain(parser, "delivery")
     probe = Probe(workload)
-    ranks = len(probe.cells)
-
-    def work(process: int) -> None:
-        if process < ranks:
-            run_rank(probe, process)
-        else:
-            run_broker(probe, process - ranks)
-
-    if not fork_ranks(work, range(len(probe.listeners))):
+    for process in range(len(probe.cells) + len(probe.members)):
+        probe.listeners[process] = socket.create_server(("127.0.0.1", 0), backlog=4096)
+    if not fork_ranks(partial(work, probe), probe.listeners):
         sys.exit("FAILED: a process crashed")
     result = Result.of("floor", workload, probe.spans, int(probe.wrong.sum()))
     result.setup_s = None

@@ -1,113 +1,77 @@
-"""The demo across real machines: watch each machine's broker, and sum the run up.
+"""Benchmarks across machines. Run the same command on each host, with its own --machine.
 
-`watch DIR` runs beside `gridlink broker` on each machine, and writes into DIR/results.
-`report DIR` takes a folder into which all machines' results have been copied, finished or not.
+The last host prints the figures, and exits non-zero if any machine failed.
 """
 
 import argparse
 import json
+import resource
+import sys
 import time
-from contextlib import suppress
+import traceback
+from multiprocessing import Process
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import psutil
 
-from gridlink.apps.demo.ledger import Ledger, Records
-from gridlink.apps.demo.scenario import MODELS, Scenario
-from gridlink.apps.demo.summary import exchange_seconds
-from gridlink.wire.folder import RunFolder
+from benchmarks import scale_demo, scale_floor, scale_network
+from benchmarks.scale_meeting import Gatherer, Machine
 
-_SAMPLE_SECONDS = 2.0
+_KINDS: dict[str, Any] = {"demo": scale_demo, "floor": scale_floor, "network": scale_network}
+_LAST_WORDS = 20.0
+"""Seconds for which the gatherer outlasts the machines' patience."""
 
 
-def watch(directory: Path) -> None:
-    """Until the broker ends, note the time, its CPU seconds, its children's, memory and files."""
-    folder, began = RunFolder(directory), time.time()
-    while not (cards := [card for card in folder.cards() if psutil.pid_exists(card.pid)]):
+def gather(options: argparse.Namespace, hosts: list[str], deadline: float) -> None:
+    """A machine that is to be lost is not waited for."""
+    gatherer = Gatherer(hosts[-1])
+    notes, due = gatherer.notes, set(range(len(hosts))) - {getattr(options, "lose", None)}
+    while due - set(notes["left"]) and time.monotonic() < deadline + _LAST_WORDS:
         time.sleep(0.5)
-    broker = psutil.Process(cards[0].pid)
-    file = Ledger(directory).path / f"broker-{cards[0].machine}-{began:.0f}.txt"
-    with suppress(psutil.NoSuchProcess), open(file, "w", buffering=1) as samples:
-        while True:
-            children = broker.children(recursive=True) if cards[0].seed else []
-            store = sum(sum(child.cpu_times()[:2]) for child in children)
-            cpu, resident = sum(broker.cpu_times()[:2]), broker.memory_info().rss >> 20
-            print(
-                f"{time.time():.2f} {cpu:.2f} {store:.2f}", resident, broker.num_fds(), file=samples
-            )
-            time.sleep(_SAMPLE_SECONDS)
+        if time.monotonic() > deadline and not notes["failed"]:
+            gatherer.note("failed", len(hosts) - 1, "The time is up.")
+    faults = [f"{hosts[k]}: {text}" for k, text in notes["failed"].items()]
+    faults += [f"{hosts[k]} did not report" for k in due - set(notes["left"])]
+    try:
+        figures = _KINDS[options.kind].report(options, notes)
+        print(json.dumps({name: np.round(value, 2).tolist() for name, value in figures.items()}))
+    except Exception:
+        faults.append(traceback.format_exc())
+    if faults:
+        sys.exit(f"FAILED, {len(faults)} times:\n" + "\n".join(faults[:3] + faults[3:][-1:]))
 
 
-def report(directory: Path) -> dict[str, Any]:
-    scenario, ledger = Scenario.load(directory), Ledger(directory)
-    models = np.concatenate([ledger.gather(scenario, name) for name in MODELS])
-    resumed = models["resumed"].max()
-    found: dict[str, Any] = {
-        "ranks": len(models),
-        "with_first_frames": int(np.count_nonzero(models["resumed"])),
-        "wrong_values": int(models["wrong"].sum()),
-        "spread_of_starts_s": np.ptp(models["launched"]),
-        "last_start_to_first_frames_s": resumed - models["launched"].max(),
-        "last_join_to_first_frames_s": resumed - models["rejoined"].max(),
-        "steps_done": (done := int(np.count_nonzero(models["ended"], axis=1).min()) - 1),
-    }
-    if done > 0:
-        found |= _steps(scenario, models, done)
-        found |= _brokers(ledger, models["started"].max(), models["ended"][:, done].min())
-    return found
-
-
-def _steps(scenario: Scenario, models: Records, done: int) -> dict[str, Any]:
-    wall = models["ended"][:, done].max() - models["started"].min()
-    exchange = 1e3 * exchange_seconds(scenario, models)[1 : done + 1]
-    finished = models[models["private"] > 0]
-    return {
-        "overhead_percent": 100 * (wall / (done * scenario.step_seconds) - 1),
-        "exchange_p50_p99_ms": np.percentile(exchange, [50, 99]),
-        "exchange_ms": exchange.round().astype(int),
-        "rank_private_mb": _usual_and_most(finished["private"] / 1e6),
-        "rank_growth_mb": _usual_and_most((finished["private"] - finished["private_before"]) / 1e6),
-    }
-
-
-def _brokers(ledger: Ledger, begin: float, end: float) -> dict[str, Any]:
-    """While the models were stepping. The seeds are the brokers with a store beside them."""
-    rows = []
-    for file in sorted(ledger.path.glob("broker-*.txt")):
-        samples = np.loadtxt(file, ndmin=2)
-        if len(samples := samples[(samples[:, 0] > begin) & (samples[:, 0] < end)]) > 1:
-            seconds, cpu, store = samples[-1, :3] - samples[0, :3]
-            rows.append([100 * cpu / seconds, 100 * store / seconds, *samples[:, 3:].max(axis=0)])
-    if not rows:
-        return {}
-    table = np.array(rows)
-    seed = table[:, 1] > 0
-    return {
-        "seeds_cpu_percent": table[seed, 0],
-        "etcd_cpu_percent": table[seed, 1],
-        "seeds_mib": table[seed, 2],
-        "other_brokers_cpu_percent": _usual_and_most(table[~seed, 0]),
-        "other_brokers_mib": _usual_and_most(table[~seed, 2]),
-        "other_brokers_files": _usual_and_most(table[~seed, 3]),
-    }
-
-
-def _usual_and_most(values: Any) -> Any:
-    return np.percentile(values, [50, 100]) if len(values) else []
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.scale", description=__doc__)
+    parser.add_argument("hosts", type=Path, help="a file with a host on each line")
+    parser.add_argument("--machine", type=int, required=True, help="this host's line, from 0")
+    parser.add_argument("--patience", type=float, default=600, help="seconds for everything")
+    kinds = parser.add_subparsers(dest="kind", required=True)
+    for name, kind in _KINDS.items():
+        kind.add_options(kinds.add_parser(name, description=kind.__doc__))
+    return parser.parse_args()
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.scale", description=__doc__)
-    parser.add_argument("action", choices=["watch", "report"])
-    parser.add_argument("directory", type=Path)
-    options = parser.parse_args()
-    if options.action == "watch":
-        watch(options.directory)
-    else:
-        figures = report(options.directory)
-        print(json.dumps({name: np.round(value, 2).tolist() for name, value in figures.items()}))
+    options = parse()
+    hosts, deadline = options.hosts.read_text().split(), time.monotonic() + options.patience
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    gatherer = Process(target=gather, args=[options, hosts, deadline])
+    if gathers := options.machine == len(hosts) - 1:
+        gatherer.start()
+    machine = Machine(hosts, options.machine, deadline)
+    try:
+        _KINDS[options.kind].run(options, machine)
+    except Exception as error:
+        machine.note("failed", f"{type(error).__name__}: {error}")
+        raise
+    finally:
+        machine.note("left", "")
+    if gathers:
+        gatherer.join()
+        sys.exit(gatherer.exitcode)
 
 
 if __name__ == "__main__":

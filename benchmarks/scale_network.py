@@ -1,24 +1,28 @@
-"""What the machines' network allows, over bare sockets. Run it on every machine at once.
+"""What the machines' network allows, over bare sockets.
 
+`ping`: a hundred times, each machine trades a byte with the one half-way round the ring.
 `copy`: each machine sends its bytes to the one half-way round the ring, as a second copy travels.
 `one-hop`: each ocean machine trades a message with each atmosphere machine: a dense schedule.
 `two-hop`: the same bytes go along the rows of a grid of machines, and then down its columns.
 
-Turns begin at common times, so the clocks must agree. Each machine prints its seconds for each
-turn, and a turn lasts as long as its slowest machine.
+Turns begin at common times, and each machine times its own part of a turn.
 """
 
 import argparse
-import json
 import math
-import resource
 import select
 import socket
 import time
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import Any
 
+import numpy as np
+
+from benchmarks.scale_meeting import Machine, sleep_until
+
+_PORT = 7800
 _PATIENCE = 60.0
 
 
@@ -96,13 +100,15 @@ class Shapes:
         me = self._me
         if shape == "two-hop":
             return {*self._row(me), *self._column(me)} - {me}
-        return set(self._opposite if shape == "copy" else self._partners(me))
+        return set(self._partners(me) if shape == "one-hop" else self._opposite)
 
     def prepare(self, shape: str, turn: int) -> Callable[[Mesh], bool]:
         """A function that makes the turn, and says whether the right bytes came."""
         me, pair, partners = self._me, self._pair, self._partners(self._me)
+        to, source = self._opposite
+        if shape == "ping":
+            return lambda mesh: all(mesh.trade({to: b"p"}, {source: 1}) for _ in range(100))
         if shape == "copy":
-            to, source = self._opposite
             piece = bytes([turn % 256]) * self._size
             return lambda mesh: mesh.trade({to: piece}, {source: self._size})[source] == piece
 
@@ -155,40 +161,35 @@ class Shapes:
         return range(first, first + self._rows)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.scale_network", description=__doc__)
+def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("shape", choices=["copy", "one-hop", "two-hop"])
-    add("--hosts", required=True, help="machine K's host, with {} for K")
-    add("--first", type=int, default=0, help="the number in the first machine's host")
-    add("--machine", type=int, required=True, help="K, counting from 0")
-    add("--machines", type=int, required=True)
-    add("--start-at", type=float, required=True, help="the Unix time of the first turn")
+    add("shapes", nargs="+", choices=["ping", "copy", "one-hop", "two-hop"])
     add("--bytes", type=int, default=3_900_000, help="default: an ocean machine's step in Large")
-    add("--turns", type=int, default=12)
+    add("--turns", type=int, default=10)
     add("--seconds", type=float, default=1.0, help="from one turn to the next")
-    add("--port", type=int, default=7800)
-    options = parser.parse_args()
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-
-    shapes = Shapes(options.machine, options.machines, options.bytes)
-    mesh = Mesh(
-        options.machine,
-        shapes.peers(options.shape),
-        lambda machine: options.hosts.format(options.first + machine),
-        options.port,
-    )
-    seconds = []
-    for turn in range(options.turns):
-        make = shapes.prepare(options.shape, turn)
-        time.sleep(max(0, options.start_at + turn * options.seconds - time.time()))
-        began = time.monotonic()
-        if not make(mesh):
-            raise SystemExit(f"FAILED: wrong bytes in turn {turn}")
-        seconds.append(round(time.monotonic() - began, 5))
-    print(json.dumps(seconds))
 
 
-if __name__ == "__main__":
-    main()
+def run(options: argparse.Namespace, machine: Machine) -> None:
+    count = len(machine.hosts)
+    shapes = Shapes(machine.index, count, options.bytes)
+    for place, shape in enumerate(options.shapes):
+        mesh = Mesh(machine.index, shapes.peers(shape), machine.hosts.__getitem__, _PORT + place)
+        start, seconds = machine.meet(f"{shape} connected", count), []
+        for turn in range(options.turns):
+            make = shapes.prepare(shape, turn)
+            sleep_until(start + turn * options.seconds)
+            began = time.monotonic()
+            if not make(mesh):
+                raise RuntimeError(f"Wrong bytes came in turn {turn} of {shape}.")
+            seconds.append(time.monotonic() - began)
+        machine.meet(shape, count, seconds)
+
+
+def report(options: argparse.Namespace, notes: dict[str, dict[int, Any]]) -> dict[str, Any]:
+    """The first two turns warm up."""
+    found = {}
+    for shape in filter(notes.get, options.shapes):
+        ms = 1e3 * np.array(list(notes[shape].values()))[:, 2:]
+        found[f"{shape}_usual_machine_ms"] = np.median(ms)
+        found[f"{shape}_slowest_machine_p50_worst_ms"] = np.percentile(ms.max(axis=0), [50, 100])
+    return found
