@@ -4,6 +4,7 @@ import gc
 from typing import Literal
 
 from gridlink.broker.blob import Meter
+from gridlink.broker.relay import Relay
 from gridlink.cluster.view import View
 from gridlink.wire.env import Alarm, Env, Peer
 from gridlink.wire.messages import Message
@@ -26,6 +27,7 @@ class Context:
         self.sweep = Alarm(env, _collect)
         """An ended epoch's parts refer to each other, and would keep its pieces in memory."""
         self._peers: dict[tuple[int, bool], Peer] = {}
+        self.relay = Relay(env, view, me, self.peer)
 
     def peer(self, holder: Holder, control: bool = False) -> Peer:
         """Two brokers have a connection for control too, so that heartbeats never wait for data."""
@@ -34,9 +36,10 @@ class Context:
             peer = self._peers[holder.life, control] = self.env.dial(holder.address)
         return peer
 
-    def line(self, shard: str, end: Literal["head", "tail"]) -> Line | None:
+    def line(self, shard: str, end: Literal["head", "tail"], relayed: bool = False) -> Line | None:
         placement = self.view.serving(shard)
-        return (self.peer(getattr(placement, end)), placement.epoch) if placement else None
+        reach = self.relay.detour if relayed else self.peer
+        return (reach(getattr(placement, end)), placement.epoch) if placement else None
 
     def forget_closed(self) -> None:
         self._peers = {key: peer for key, peer in self._peers.items() if not peer.closed}

@@ -15,6 +15,7 @@ from gridlink.broker.sounding import Soundings
 from gridlink.broker.subscription import Subscription
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
+from gridlink.plan.delivery import is_relayed
 from gridlink.plan.packing import Tray
 from gridlink.plan.schedule import Intake
 from gridlink.wire import messages as m
@@ -277,10 +278,12 @@ class Inlet:
         self._intake, self._planning = intake, None
         self._registry.canvasses.pop(coupling.key, None)
         self._shards_of = {rank: [] for rank in intake.parts}
+        shards = len(holding.view.components[coupling.consumer].shards)
+        relayed = is_relayed(coupling, intake, shards)
         for shard in holding.view.producers_for(coupling, holding.shard):
             table = intake.tables.get(shard)
             self._subscriptions[shard] = Subscription(
-                holding, coupling, shard, table, intake.direct
+                holding, coupling, shard, table, intake.direct, relayed
             )
             for rank in table.needs if table else ():
                 self._shards_of[rank].append(shard)

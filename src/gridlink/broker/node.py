@@ -51,6 +51,8 @@ class Node:
             if self._halting and isinstance(message, m.Attach):
                 self._turn_away(peer, message.generation)
             replica.receive(peer, message, body)
+        elif isinstance(message, m.Relaying):
+            self._context.relay.receive(peer, message, body)
         elif isinstance(message, m.Ping):
             peer.send(m.Pong(self._card.life))
         elif self.candidate and self.candidate.receive(peer, message):
@@ -72,6 +74,8 @@ class Node:
             self._obey(message, body)
 
     def closed(self, peer: Peer) -> None:
+        if detour := self._context.relay.closed(peer):
+            self.closed(detour)
         self._watchers.pop(peer, None)
         self._watch.closed(peer)
         for replica in self.replicas.values():
@@ -109,6 +113,7 @@ class Node:
         view, me = self.view, self._context.me
         checkpoints = {name: record.checkpoint for name, record in view.components.items()}
         view.apply(records)
+        self._context.relay.review()
         if "run" in records:
             for session in self._sessions():
                 self._turn_away(session.peer, session.generation)

@@ -14,11 +14,17 @@ from gridlink.wire.body import Body
 
 class Subscription:
     def __init__(
-        self, holding: Holding, coupling: Coupling, shard: str, table: Table | None, direct: bool
+        self,
+        holding: Holding,
+        coupling: Coupling,
+        shard: str,
+        table: Table | None,
+        direct: bool,
+        relayed: bool,
     ) -> None:
         """Without a table, the shard is only told that nothing of it is needed."""
         self._holding, self._coupling, self.shard = holding, coupling, shard
-        self._table, self._direct = table, direct
+        self._table, self._direct, self._relayed = table, direct, relayed
         self.needs = table.needs if table else {}
         self._origin = holding.shard, holding.epoch, coupling.key
         self._head: Line | None = None
@@ -27,7 +33,7 @@ class Subscription:
 
     def renew_head(self, members: Mapping[int, Member], unread: Mapping[int, int]) -> bool:
         """True if the head is a new one, which knows of no earlier request."""
-        line = self._holding.context.line(self.shard, "head")
+        line = self._holding.context.line(self.shard, "head", self._relayed)
         if line is None or line == self._head:
             return False
         self._head, self._reported = line, None
@@ -37,7 +43,9 @@ class Subscription:
 
     def renew_tail(self) -> bool:
         """True if the tail is a new one, which knows of no earlier pull."""
-        line = self._holding.context.line(self.shard, "tail") if self._table else None
+        line = (
+            self._holding.context.line(self.shard, "tail", self._relayed) if self._table else None
+        )
         if line is None or self._table is None or line == self._tail:
             return False
         self._tail = line

@@ -46,7 +46,7 @@ def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSp
         vectors=_vectors(table, fields, output),
         budget=table.flag("budget"),
         initial=table.file("initial"),
-        delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
+        delivery=table.choice("delivery", ("auto", "direct", "bundled", "relayed"), "auto"),
     )
     _refuse_clashes(table, spec)
     return spec

@@ -69,7 +69,7 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     budget: bool = False
     initial: str = ""
     """The absolute path of a file that answers reads before the first window."""
-    delivery: Literal["auto", "direct", "bundled"] = "auto"
+    delivery: Literal["auto", "direct", "bundled", "relayed"] = "auto"
 
 
 class GridSource(Struct, frozen=True, kw_only=True):

@@ -7,6 +7,7 @@ cores. Bundles cost two more hops, and all of a shard's bytes pass through one b
 from typing import NamedTuple
 
 from gridlink.config.coupling import Coupling
+from gridlink.plan.schedule import Intake
 
 MOST_LANES = 32
 
@@ -33,7 +34,7 @@ class Traffic(NamedTuple):
 
 
 def may_be_direct(coupling: Coupling) -> bool:
-    return not coupling.reduced and coupling.input.delivery != "bundled"
+    return not coupling.reduced and coupling.input.delivery in ("auto", "direct")
 
 
 def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
@@ -45,3 +46,8 @@ def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
     turns = max(1, traffic.ranks / max(cores, 1))
     direct = LANE * (traffic.lanes_in + traffic.lanes_out) * turns
     return direct < HOPS + DELIVERY * traffic.ranks + BYTE * traffic.bytes
+
+
+def is_relayed(coupling: Coupling, intake: Intake, shards: int) -> bool:
+    """Whether bundles go by two hops. `shards` is how many the consumer has."""
+    return coupling.input.delivery == "relayed"

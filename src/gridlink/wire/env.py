@@ -14,10 +14,12 @@ Pool = Literal["compute", "plan", "disk", "store"]
 class Peer(Protocol):
     """A connection. Messages arrive in order until it closes, which both ends come to know."""
 
-    closed: bool
     segment: Segment | None
     silent_for: float
     """How long the other end had been silent when the connection closed."""
+
+    @property
+    def closed(self) -> bool: ...
 
     def send(self, message: Message, body: Body | None = None) -> None: ...
 

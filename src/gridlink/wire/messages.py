@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.folder import Card
-from gridlink.wire.records import DiskState, Placement
+from gridlink.wire.records import DiskState, Holder, Placement
 from gridlink.wire.report import Failure, Health, Holdup, RankReport
 from gridlink.wire.status import Status, Timing
 
@@ -381,6 +381,40 @@ class Inspect(Call):
 
     what: Literal["registrations", "intake"]
     name: str
+
+
+# The two-hop exchange.
+
+
+class Relaying(Message):
+    pass
+
+
+class Divert(Relaying):
+    """Opens a detour beside this connection."""
+
+    key: int
+    caller: Holder
+
+
+class Numbered(Relaying):
+    """A message of that detour, by one hop."""
+
+    number: int
+    text: bytes
+
+
+class Freight(Relaying):
+    """The body is parcels, to be gathered on this topic. With none, they are the receiver's own."""
+
+    ticket: int
+    topic: str
+
+
+class Receipt(Relaying):
+    ticket: int
+    arrived: bool
+    """Whether every parcel of the freight is with the broker that it is for."""
 
 
 # Requests for the coordinator, which any broker relays.
