@@ -5,16 +5,17 @@ import logging
 import sys
 import time
 from collections import Counter
+from functools import partial
 from multiprocessing import Pool
 
 from tests.simulator.clock import Breach
 from tests.simulator.nemesis import simulate
 
 
-def outcome(seed):
+def outcome(relayed, seed):
     """The seed, what went wrong if anything did, and counts of what happened."""
     try:
-        world = simulate(seed)
+        world = simulate(seed, relayed=relayed)
     except Breach as breach:
         return seed, str(breach), Counter()
     counts = Counter(world.faults)
@@ -29,16 +30,17 @@ def main():
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--trace", action="store_true", help="print all of the first seed")
+    parser.add_argument("--relayed", action="store_true", help="bundles go by two hops")
     options = parser.parse_args()
     if options.trace:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="LOG %(message)s")
-        simulate(options.first, print)
+        simulate(options.first, print, options.relayed)
         return 0
     logging.disable()
     began, failed, totals = time.monotonic(), 0, Counter()
     with Pool(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)
-        for seed, breach, counts in pool.imap_unordered(outcome, seeds):
+        for seed, breach, counts in pool.imap_unordered(partial(outcome, options.relayed), seeds):
             totals += counts
             if breach:
                 failed += 1

@@ -7,7 +7,7 @@ from tests.simulator import faults
 from tests.simulator.broker import Broker
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
-from tests.simulator.scenario import drawn
+from tests.simulator.scenario import drawn, with_relays
 from tests.simulator.world import STORE, World
 
 _MOMENTS = [
@@ -18,18 +18,22 @@ _MOMENTS = [
     (m.Checkpoint, m.Mark, m.Marked, m.Checkpointed, m.Close),
     (m.Claim, m.Join, m.Sketch, m.Consult, m.Planned, m.Follow, m.Offer),
 ]
+_RELAYED_MOMENTS = [(m.Freight, m.Receipt), (m.Divert, m.Numbered, m.Freight)]
 
 
-def simulate(seed, trace=None):
+def simulate(seed, trace=None, relayed=False):
     """Raises on any breach, and returns the world."""
     scenario = drawn(Random(f"scenario {seed}"))
+    if relayed:
+        scenario = with_relays(scenario, Random(f"relays {seed}"))
     if trace:
         trace(str(scenario))
-    return World(scenario, seed, trace).play(lambda world: Nemesis(world).run())
+    return World(scenario, seed, trace).play(lambda world: Nemesis(world, relayed).run())
 
 
 class Nemesis:
-    def __init__(self, world):
+    def __init__(self, world, relayed=False):
+        self._moments = _MOMENTS + _RELAYED_MOMENTS * relayed
         self._world, self._random = world, world.random
         self._reckless = self._random.random() < 0.1
         """It may destroy the second holder of a shard too."""
@@ -55,7 +59,7 @@ class Nemesis:
         """Returns the end of a connection, whose two processes are the likely victims."""
         random = self._random
         if random.random() < 0.5:
-            kinds = random.choice(_MOMENTS)
+            kinds = random.choice(self._moments)
             kind = random.choice([kinds, random.choice(kinds)])
             end = faults.on_message(self._world, lambda _, sent: isinstance(sent, kind), 2 * gap)
             sleep(random.choice([0, 0, 0.001, 0.01]))
