@@ -6,12 +6,14 @@ from gridlink.client.finisher import Finisher
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
 from gridlink.grids.grid import Grid
-from gridlink.plan import planner
+from gridlink.plan import planner, tiles
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.footprint import footprint, is_sound, may_need
 from gridlink.plan.packing import Packer, Tray
 from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
+from gridlink.plan.schedule import Intake
+from gridlink.plan.splicing import splice
 
 
 def carried(struct):
@@ -75,6 +77,7 @@ class Exchange:
         self.a = Side(producer, source, sources, shards[0], halos)
         self.b = Side(consumer, target, targets, shards[1])
         assert self.a.sound and self.b.sound
+        self.tiles = self.most_sources = 0
         self.intakes = {shard: self._plan(shard) for shard in self.b.shards}
         self.writers = [PieceWriter(coupling.output, each) for each in self.a.ranks.values()]
         self.finishers = {
@@ -90,6 +93,14 @@ class Exchange:
             for name, theirs in self.a.footprints.items()
             if may_need(coupling, theirs, self.b.footprints[shard])
         }
+        cut = tiles.cut(coupling, targets, near, sum(len(self.a.shards[name]) for name in near))
+        self.tiles += len(cut)
+        if len(cut) == 1:
+            return carried(self._plan_tile(coupling, targets, near))
+        whole = splice([self._plan_tile(tiles.bundled(coupling), tile, near) for tile in cut])
+        return decode(encode(whole, compact=True), Intake)
+
+    def _plan_tile(self, coupling, targets, near):
         queries = planner.query(coupling, targets, near)
         if self.everything:
             queries = dict.fromkeys(self.a.shards, planner.Query())
@@ -97,7 +108,8 @@ class Exchange:
             name: carried(planner.excerpt(coupling, carried(query), self.a.shards[name]))
             for name, query in queries.items()
         }
-        return carried(planner.build(coupling, targets, excerpts))
+        self.most_sources = max(self.most_sources, sum(len(e.cells) for e in excerpts.values()))
+        return planner.build(coupling, targets, excerpts)
 
     def piece(self, rank, fields):
         """`fields` cover the whole grid, flat."""

@@ -17,8 +17,9 @@ class Canvass:
         questions: Mapping[str, Body | None],
         done: Callable[[dict[str, Buffer]], None],
         failed: Callable[[Failure], None],
+        tile: int = 0,
     ) -> None:
-        self._holding, self._topic = holding, topic
+        self._holding, self._topic, self._tile = holding, topic, tile
         self.unanswered = dict(questions)
         self._asked: dict[str, Line] = {}
         self._answers: dict[str, Buffer] = {}
@@ -33,12 +34,12 @@ class Canvass:
             line = holding.context.line(shard, "tail")
             if line and line != self._asked.get(shard):
                 self._asked[shard] = peer, epoch = line
-                peer.send(
-                    m.Consult(shard, epoch, holding.shard, holding.epoch, self._topic), question
-                )
+                origin = holding.shard, holding.epoch, self._topic
+                peer.send(m.Consult(shard, epoch, *origin, self._tile), question)
 
     def answer(self, advice: m.Advice, body: Body | None) -> None:
-        if advice.origin not in self.unanswered:
+        """A shard that was asked twice about one tile may answer again during the next."""
+        if advice.origin not in self.unanswered or advice.tile != self._tile:
             return
         if advice.failure:
             self.unanswered.clear()

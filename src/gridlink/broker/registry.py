@@ -124,13 +124,14 @@ class Registry:
             if coupling is None or body is None:
                 return _packed(ranks)
             query = codec.decode(body.data, planner.Query)
-            return Body.of(codec.encode(planner.excerpt(coupling, query, ranks)))
+            excerpt = planner.excerpt(coupling, query, ranks)
+            return Body.of(codec.encode(excerpt, compact=excerpt.cells.rectilinear))
 
         self.compute(
             component,
             answer,
-            lambda excerpt: peer.send(m.Advice(*route, None), excerpt),
-            lambda failure: peer.send(m.Advice(*route, failure)),
+            lambda excerpt: peer.send(m.Advice(*route, None, consult.tile), excerpt),
+            lambda failure: peer.send(m.Advice(*route, failure, consult.tile)),
         )
 
     def _advice(self, _: Peer, advice: m.Advice, body: Body | None) -> None:

@@ -29,7 +29,7 @@ from gridlink.wire.messages import PROTOCOL, Hello, Message
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
-_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
 
 def serve(
@@ -87,6 +87,7 @@ def _tune_process() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     libc = ctypes.CDLL(None)
     libc.mallopt(_M_MMAP_MAX, 0)
+    libc.mallopt(_M_ARENA_MAX, 1)  # or what one thread has freed would serve no other
     libc.mallopt(_M_TRIM_THRESHOLD, 512 << 20)
     gc.set_threshold(20_000)
 

@@ -317,11 +317,14 @@ class FromShard(ToShard):
 class Consult(FromShard):
     """The body is a planning query. With none, it asks for the registrations of a component."""
 
+    tile: int = 0
+
 
 class Advice(FromShard):
     """The body is the answer."""
 
     failure: Failure | None
+    tile: int = 0
 
 
 class Follow(FromShard):

@@ -1,0 +1,89 @@
+"""Joins the intakes of a shard's tiles into the shard's own.
+
+Each table gets its tiles' rows end to end. A raw cell that two tiles need so travels twice.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from gridlink.grids.arrays import Ints, spread, starts_of
+from gridlink.plan.schedule import Finish, Intake, Part, Route, Table
+from gridlink.regrid.recipe import Recipe
+
+
+def splice(tiles: Sequence[Intake]) -> Intake:
+    """The tiles are emptied on the way, so that the schedule is never in memory twice."""
+    shards = sorted({shard for tile in tiles for shard in tile.tables})
+    parts = {}
+    for rank in sorted({rank for tile in tiles for rank in tile.parts}):
+        own = [tile for tile in tiles if rank in tile.parts]
+        strands = zip(*(tile.parts.pop(rank).finishes for tile in own), strict=True)
+        finishes = [
+            _finish(each, np.array([_sizes(tile, shards, rank, k) for tile in own], np.int64))
+            for k, each in enumerate(strands)
+        ]
+        parts[rank] = Part({}, finishes)
+    tables = {
+        shard: _table([tile.tables.pop(shard) for tile in tiles if shard in tile.tables])
+        for shard in shards
+    }
+    uncovered, border = sum(t.uncovered for t in tiles), sum(t.border for t in tiles)
+    return Intake(False, tables, parts, uncovered, border)
+
+
+def _sizes(tile: Intake, shards: list[str], rank: int, strand: int) -> list[int]:
+    """How many rows of the rank's inbox come from each shard."""
+    found = (
+        tile.tables[shard].rows.get(rank) if shard in tile.tables else None for shard in shards
+    )
+    return [len(rows[strand]) if rows else 0 for rows in found]
+
+
+def _finish(finishes: Sequence[Finish], sizes: Ints) -> Finish:
+    """`sizes` is by tile and shard. The whole inbox is in order of shard, and then of tile."""
+    firsts = starts_of(sizes.T.ravel())[:-1].reshape(sizes.T.shape).T
+    recipes = []
+    for finish, counts, first in zip(finishes, sizes, firsts, strict=True):
+        shard, step = spread(counts)
+        recipes.append(finish.recipe.reading((first[shard] + step)[finish.recipe.sources]))
+    cover = np.concatenate([finish.cover for finish in finishes])
+    return Finish(int(sizes.sum()), _chained(recipes), cover)
+
+
+def _table(tables: Sequence[Table]) -> Table:
+    strands = range(len(tables[0].routes))
+    firsts = [starts_of(np.array([len(t.routes[k].recipe) for t in tables])) for k in strands]
+    whole = Table({}, [_route([table.routes[k] for table in tables]) for k in strands], {})
+    for rank in sorted({rank for table in tables for rank in table.needs}):
+        own = {at: table for at, table in enumerate(tables) if rank in table.needs}
+        whole.needs[rank] = sorted({p for table in own.values() for p in table.needs[rank]})
+        whole.rows[rank] = [
+            np.concatenate([table.rows[rank][k] + int(firsts[k][at]) for at, table in own.items()])
+            for k in strands
+        ]
+    return whole
+
+
+def _route(routes: Sequence[Route]) -> Route:
+    size_of = {p: n for route in routes for p, n in zip(route.producers, route.sizes, strict=True)}
+    producers = sorted(size_of)
+    sizes = [size_of[producer] for producer in producers]
+    starts = starts_of(np.array(sizes, np.int64))
+    recipes = []
+    for route in routes:
+        own, sources = starts_of(np.array(route.sizes, np.int64))[:-1], route.recipe.sources
+        shifts = starts[np.searchsorted(producers, route.producers)] - own
+        piece = np.searchsorted(own, sources, "right") - 1
+        recipes.append(route.recipe.reading(sources + shifts[piece]))
+    return Route(producers, sizes, _chained(recipes))
+
+
+def _chained(recipes: Sequence[Recipe]) -> Recipe:
+    starts = starts_of(np.concatenate([np.diff(recipe.starts) for recipe in recipes]))
+    return Recipe(
+        starts.astype(np.int32),
+        np.concatenate([recipe.sources for recipe in recipes]),
+        np.concatenate([recipe.weights for recipe in recipes]),
+        np.concatenate([recipe.moved for recipe in recipes]),
+    )

@@ -1,0 +1,93 @@
+"""Cuts the planning of a shard that reads much of a large grid into tiles, one after another.
+
+A tile is a run of the shard's target cells. It is planned as if it were a shard, so the geometry
+of only one tile's sources is ever in memory. No weight depends on where the cuts are.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec import structs
+
+from gridlink.config.coupling import Coupling
+from gridlink.grids.arrays import Floats, distinct
+from gridlink.grids.cells import Cells
+from gridlink.plan.delivery import MOST_LANES, may_be_direct
+from gridlink.plan.excerpts import target_shares
+from gridlink.plan.footprint import COARSE, Footprint, expand
+from gridlink.plan.registration import Registration, Share
+from gridlink.plan.strands import strands
+
+SOURCES = 150_000
+"""About how many source cells lie under one tile."""
+
+Tile = Mapping[int, Registration]
+
+
+def cut(
+    coupling: Coupling, targets: Tile, producers: Mapping[str, Footprint], producer_ranks: int
+) -> list[Tile]:
+    """The shard's ranks with only some of their cells, in order of rank and position.
+
+    Most shards are one tile, which is `targets` itself.
+    """
+    if not _divisible(coupling, producer_ranks / len(targets)):
+        return [targets]
+    shares, density = target_shares(coupling, targets), _density(coupling, producers)
+    loads = {rank: _load(s.cells, density)[s.places.ravel()] for rank, s in shares.items()}
+    tiles: dict[int, dict[int, Registration]] = {}
+    before = 0.0
+    for rank, load in loads.items():
+        numbers = (before + np.cumsum(load) - load) // SOURCES
+        before += load.sum()
+        ends = np.flatnonzero(numbers[1:] > numbers[:-1]) + 1
+        for begin, end in zip([0, *ends], [*ends, len(load)], strict=True):
+            share = _narrowed(shares[rank], slice(begin, end))
+            number = int(numbers[begin] if len(load) else before // SOURCES)
+            tiles.setdefault(number, {})[rank] = Registration({coupling.input.grid: share})
+    return list(tiles.values()) if before > 2 * SOURCES and len(tiles) > 1 else [targets]
+
+
+def bundled(coupling: Coupling) -> Coupling:
+    """What to plan each of several tiles with, since lanes are chosen for a whole shard."""
+    return structs.replace(coupling, input=structs.replace(coupling.input, delivery="bundled"))
+
+
+def _divisible(coupling: Coupling, producers_a_rank: float) -> bool:
+    """A budget is of the whole grid. A staged strand's schedule is itself its sources' geometry."""
+    if any(strand.budget or strand.staged for strand in strands(coupling)):
+        return False
+    crowded = producers_a_rank > MOST_LANES and coupling.input.delivery != "direct"
+    return crowded or not may_be_direct(coupling)
+
+
+def _density(coupling: Coupling, producers: Mapping[str, Footprint]) -> Floats:
+    """Source cells to the square degree, in each bin of a footprint."""
+    counts = np.zeros((COARSE, 2 * COARSE))
+    for footprint in producers.values():
+        patch = footprint.grids[coupling.output.grid]
+        bins = expand(patch.cover)
+        counts[bins] += patch.owned.count / max(1, int(bins.sum()))
+    return counts / (180 / COARSE) ** 2
+
+
+def _load(cells: Cells, density: Floats) -> Floats:
+    """About how many source cells lie under each of these."""
+    west, east, south, north = cells.boxes()[cells.mask].T
+    row = np.clip(((south + north) / 2 + 90) * (COARSE / 180), 0, COARSE - 1).astype(np.int64)
+    column = np.floor((west + east) / 2 * (COARSE / 180)).astype(np.int64) % (2 * COARSE)
+    load = np.zeros(len(cells))
+    load[cells.mask] = density[row, column] * (east - west) * (north - south)
+    return np.ceil(load)
+
+
+def _narrowed(share: Share, positions: slice) -> Share:
+    places = share.places.ravel()[positions]
+    kept = distinct(places.astype(np.int64))
+    return structs.replace(
+        share,
+        cells=share.cells.take(kept),
+        places=np.searchsorted(kept, places).astype(np.int32),
+        halo=None,
+        repeats=None,
+    )
