@@ -7,7 +7,7 @@ from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
 from gridlink.regrid.mapfile import needed, read_rows
 from gridlink.regrid.weights import weights
-from tests.grids import shapes
+from tests.grids import gridfiles, shapes
 from tests.harness import cli
 
 SOURCE, TARGET = shapes.with_land(shapes.rotated(8)), shapes.regular(6)
@@ -47,7 +47,9 @@ def test_cells_that_the_run_masks_are_left_out_of_a_map(path):
     np.testing.assert_array_equal(found.weights, expected.weights)
 
 
-@pytest.mark.parametrize("normalization", ["destarea", "fracarea", "none", "CDO"])
+@pytest.mark.parametrize(
+    "normalization", ["destarea", "fracarea", "none", "CDO", "destartr", "fracartr", "nonenone"]
+)
 def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normalization):
     scrip = path.with_name("scrip.nc")
     with netCDF4.Dataset(path) as old, netCDF4.Dataset(scrip, "w") as new:
@@ -59,11 +61,11 @@ def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normal
         }
         row = values["row"] - 1
         scale = {
-            "destarea": 1,
-            "fracarea": 1 / values["frac_b"][row],
+            "dest": 1,
+            "frac": 1 / values["frac_b"][row],
             "none": values["area_b"][row],
         }
-        values["S"] = np.outer(values["S"] * scale[new.normalization], [1, 7, 9])
+        values["S"] = np.outer(values["S"] * scale[new.normalization[:4]], [1, 7, 9])
         if normalization == "CDO":
             new.CDO, values["frac_b"] = "Climate Data Operators", np.sign(values["frac_b"])
         for name, data in values.items():
@@ -74,6 +76,37 @@ def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normal
     found, expected = (read_rows(p, SOURCE.cells(), TARGET.cells()) for p in (scrip, path))
     np.testing.assert_array_equal(found.sources, expected.sources)
     np.testing.assert_allclose(found.weights, expected.weights, rtol=1e-14)
+
+
+def bare_map(path, others=(), **attributes):
+    """The least that OASIS asks of a map: some links, and the sizes of the grids."""
+    links = {
+        "src_address": ("num_links", np.flatnonzero(SOURCE.mask)[:2] + 1),
+        "dst_address": ("num_links", [1, 1]),
+        "remap_matrix": ("num_links num_wgts", [[0.25], [1.5]]),
+    }
+    gridfiles.write(path, links | dict(others), **attributes)
+    with netCDF4.Dataset(path, "a") as file:
+        file.createDimension("src_grid_size", SOURCE.size)
+        file.createDimension("dst_grid_size", TARGET.size)
+    return path
+
+
+def test_a_map_may_state_only_the_sizes_of_its_grids(tmp_path):
+    path = bare_map(tmp_path / "map.nc")
+    assert read_rows(path, SOURCE.cells(), TARGET.cells()).weights.tolist() == [0.25, 1.5]
+    with pytest.raises(ConfigError, match="other direction"):
+        read_rows(path, TARGET.cells(), SOURCE.cells())
+
+
+def test_a_locally_conservative_map_of_oasis_is_not_divided_by_areas_again(tmp_path):
+    path = bare_map(
+        tmp_path / "map.nc",
+        {"dst_grid_area": ("cell", TARGET.area.ravel())},
+        map_method="Locally conservative of target nearest neighbors",
+        normalization="no norm",
+    )
+    assert read_rows(path, SOURCE.cells(), TARGET.cells()).weights.tolist() == [0.25, 1.5]
 
 
 @pytest.mark.parametrize(

@@ -22,6 +22,8 @@ _ROUNDING = 1e-9
 """A negative weight that is no larger than this stands for 0."""
 _ABSURD = 1e100
 """Sums of weights this large could overflow."""
+_SPELLINGS = {"fracartr": "fracarea", "nonenone": "none", "no norm": "none"}
+"""OASIS's words for normalizations."""
 _REMAKE = "Make the map again for these grids, with `gridlink weights` for example."
 
 
@@ -30,6 +32,7 @@ class _Side(NamedTuple):
 
     role: str
     address: str
+    size: str
     dims: str
     centres: tuple[str, str]
     corners: tuple[str, str]
@@ -41,12 +44,12 @@ def _side(file: File, role: str) -> _Side:
     p, s, address = ("src", "a", "col") if role == "source" else ("dst", "b", "row")
     if "S" in file:
         places = (f"xc_{s}", f"yc_{s}"), (f"xv_{s}", f"yv_{s}")
-        return _Side(role, address, f"{p}_grid_dims", *places, f"area_{s}", f"frac_{s}")
+        return _Side(role, address, f"n_{s}", f"{p}_grid_dims", *places, f"area_{s}", f"frac_{s}")
     if "remap_matrix" not in file:
         raise file.error('this is not a map file: it has neither "S" nor "remap_matrix".')
     centres, corners = ((f"{p}_grid_{k}_lon", f"{p}_grid_{k}_lat") for k in ("center", "corner"))
-    dims, area, fraction = (f"{p}_grid_{name}" for name in ("dims", "area", "frac"))
-    return _Side(role, f"{p}_address", dims, centres, corners, area, fraction)
+    size, dims, area, fraction = (f"{p}_grid_{name}" for name in ("size", "dims", "area", "frac"))
+    return _Side(role, f"{p}_address", size, dims, centres, corners, area, fraction)
 
 
 def needed(path: str | os.PathLike[str], target: Cells) -> Ints:
@@ -143,15 +146,18 @@ def _addresses(file: File, name: str, used: Bools, cells: float) -> Ints:
 
 def _normalization(file: File) -> str:
     """Maps of other methods state one too, but it means nothing."""
-    conservative = "conserv" in file.text(None, "map_method").lower()
-    return file.text(None, "normalization").lower() if conservative else ""
+    method, stated = (file.text(None, key).lower() for key in ("map_method", "normalization"))
+    # OASIS's "locally conservative" maps say "no norm", but are divided by the target's area.
+    if "conserv" not in method or method.startswith("locally"):
+        return ""
+    return _SPELLINGS.get(stated, stated)
 
 
 def _rescaling(file: File, side: _Side, cells: int) -> Floats:
     """For each target cell, what turns its weights into shares of its whole area."""
     if _normalization(file) == "fracarea":
         return _per_cell(file, side.fraction, cells)[:, 0]
-    if _normalization(file) in ("none", "no norm"):
+    if _normalization(file) == "none":
         return 1 / _per_cell(file, side.area, cells)[:, 0]
     return np.ones(cells)
 
@@ -167,6 +173,8 @@ def _check_grid(file: File, side: _Side, cells: Cells) -> None:
     size = math.prod(cells.shape)
     described = [name for name in (side.centres[0], side.corners[0], side.area) if name in file]
     dims = tuple(map(int, file.integers(side.dims).ravel()[::-1])) if side.dims in file else ()
+    if not dims and (length := file.length(side.size)) is not None:
+        dims = (length,)
     if not described and not dims:
         raise file.error(f"this map does not describe its {side.role} grid. {_REMAKE}")
     stated = math.prod(file.shape(described[0])[:1] if described else dims)
