@@ -74,7 +74,7 @@ def _joined(before: Records, after: Records) -> Records:
     """A spare's ranks have no record of the steps before their checkpoint."""
     for name in ("joined", "started"):
         after[name] = before[name]
-    for name in ("exchange", "sent", "received", "ended"):
+    for name in ("exchange", "put", "sent", "received", "ended"):
         after[name] = np.where(after["ended"], after[name], before[name])
     after["values"] = np.maximum(before["values"], after["values"])
     after["wrong"] += before["wrong"]
@@ -130,6 +130,7 @@ def _loss(notes: Notes, gathered: Path, models: Records, victim: int) -> Figures
         for when in _logged(gathered, seed, f"shard m{victim} moves")
     ]
     return {
+        "longest_put_of_the_others_s": (models["put"] * (models["ended"] > lost))[~again].max(),
         "shard_moved_s": sorted(when for when in moves if when > 0)[:1],
         "ranks_restarted": np.count_nonzero(again),
         "restarted_and_had_frames_s": models["resumed"].max() - lost,
