@@ -33,6 +33,14 @@ job anyway: Slurm stops a job when a node fails, and the first node runs the bat
 first node's broker is the only seed, with SQLite in the shared folder, and its node restarts it.
 The price is that no failover happens until that broker is back.
 
+Could a job carry on without a node, under `sbatch --no-kill`? Only then would three seeds be worth
+anything, and never for the first node. On Slurm 22.05, with 10 ranks on four nodes of four CPUs, the
+brokers failed over within 2 s and Slurm killed both components' steps. Their restarts then waited for
+ever: the controller logged "unable to update job's core use information due to job resizing", and
+kept the dead steps' CPUs. One such step could start again, but not two. `--overlap` starts them, but
+lets ranks share CPUs for the rest of the job. So `run` now leaves a job that has shrunk, as it does at
+the time limit. Requeuing after the loss of the seed's own node worked unchanged, and both have tests.
+
 A step for each broker would be 1,000 `srun` processes, so there is one step, whose tasks each look
 after their own broker. Components run with `--exact --mem=0`: by srun's manual, a step otherwise
 takes the job's memory and the next waits. Brokers are named by number and not by node, so the next

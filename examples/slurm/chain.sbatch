@@ -14,7 +14,7 @@
 gridlink run "$1" --dir "$2" "${@:3}"
 status=$?
 
-if [ $status = 75 ]; then # stopped in good order near the time limit
+if [ $status = 75 ]; then # stopped in good order near the time limit, or after losing a node
     exec sbatch --dependency="afterok:$SLURM_JOB_ID" "$0" "$@"
 fi
 exit $status

@@ -19,7 +19,7 @@ cat >"$SLURM_CONF" <<CONF
 ClusterName=test
 SlurmctldHost=login
 SlurmUser=root
-AuthInfo=socket=/run/munge.socket
+AuthInfo=socket=/run/munge.socket,cred_expire=10
 StateSaveLocation=/run/state
 SlurmdSpoolDir=/run/spool-%n
 SlurmdPidFile=/run/%n.pid

@@ -98,3 +98,33 @@ def test_a_task_of_an_array_runs_whatever_filters_the_user_has_set(start_run, su
     monkeypatch.setenv("SBATCH_EXPORT", "ALL,SQUEUE_STATES=PENDING,SINFO_PARTITION=other")
     submit(run).result()
     assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def losing(node):
+    """Words that cut a node off, end its processes and tell Slurm, once the ocean is at step 6."""
+    return f"""
+        until [ $(ls ocean.*.held | wc -l) = 5 ]; do sleep 0.1; done 2>/dev/null
+        ip -n {node} link set eth0 down
+        kill -KILL $(ip netns pids {node})
+        scontrol update nodename={node} state=down reason=test
+        rm hold-ocean-6
+    """
+
+
+def test_a_job_that_loses_the_seeds_node_is_requeued_and_resumes(start_run, submit):
+    run = start_run(coupled(checkpoints=True, ranks=5), up=False)
+    (run.path / "hold-ocean-6").touch()
+    submit(run, steer=losing("node1")).result()
+    assert "All components finished" in (run.path / "slurm-1.out").read_text()
+    assert sorted(card.machine for card in run.folder.cards()) == ["node2", "node3", "node4"]
+    assert all(reads(run, "ocean", rank) == [*range(6), *range(4, 12)] for rank in range(5))
+
+
+def test_a_job_that_outlives_a_node_leaves_the_rest_to_the_next(start_run, submit, monkeypatch):
+    run = start_run(coupled(checkpoints=True, ranks=5), up=False)
+    monkeypatch.setenv("SBATCH_NO_KILL", "")
+    (run.path / "hold-ocean-6").touch()
+    submit(run, steer=losing("node2")).result()
+    assert "Stopping since the job has lost a node" in (run.path / "slurm-1.out").read_text()
+    assert "All components finished" in (run.path / "slurm-2.out").read_text()
+    assert all(reads(run, "ocean", rank) == [*range(6), *range(4, 12)] for rank in range(5))

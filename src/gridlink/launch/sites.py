@@ -40,8 +40,9 @@ class Site(ABC):
         """The components whose tasks here must start again, since others have."""
         return []
 
-    def is_out_of_time(self) -> bool:
-        return False
+    def why_leave(self) -> str:
+        """Why the rest of the run must be left to the next job, if it must."""
+        return ""
 
     def is_over(self) -> bool:
         """Whether the brokers can stop, now that all the tasks here have finished."""

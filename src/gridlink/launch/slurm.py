@@ -62,7 +62,7 @@ class Allocation(Site):
             job = f"{array}_{os.environ['SLURM_ARRAY_TASK_ID']}"
         self._squeue = ("squeue", "--noheader", f"--jobs={job}")
         self._cpus = int(_ask(*self._squeue, "--format=%C")[0])
-        seconds = self._ask_time_left()
+        seconds = self._ask_what_is_left()
         self._stop_before = min(STOP_BEFORE, seconds / 2) if stop_before is None else stop_before
         if self._stop_before >= seconds:
             raise ConfigError(
@@ -110,11 +110,15 @@ class Allocation(Site):
         if self._srun.poll():
             self._check()
 
-    def is_out_of_time(self) -> bool:
+    def why_leave(self) -> str:
+        """A job with --no-kill outlives a node, but its steps may never get their CPUs back."""
         if time.monotonic() - self._asked_at > ASK_EVERY:  # operators can move the limit
             with suppress(GridlinkError):
-                self._ask_time_left()
-        return time.monotonic() > self._end - self._stop_before
+                self._ask_what_is_left()
+        if self._nodes_left < len(self._nodes):
+            return "since the job has lost a node"
+        late = time.monotonic() > self._end - self._stop_before
+        return "near the wall-time limit" if late else ""
 
     def stop(self, failed: bool) -> None:
         try:
@@ -128,9 +132,10 @@ class Allocation(Site):
             self._srun.terminate()
             self._srun.wait()
 
-    def _ask_time_left(self) -> float:
+    def _ask_what_is_left(self) -> float:
         self._asked_at = time.monotonic()
-        seconds = seconds_left(_ask(*self._squeue, "--format=%L")[0])
+        left, nodes, *_ = _ask(*self._squeue, "--format=%L %D")
+        seconds, self._nodes_left = seconds_left(left), int(nodes)
         self._end = self._asked_at + seconds
         return seconds
 

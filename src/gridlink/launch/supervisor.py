@@ -108,8 +108,8 @@ class _Supervisor:
             if self._signal:
                 log.warning("Stopping on %s.", signal.Signals(self._signal).name)
                 return 128 + self._signal
-            if self._site.is_out_of_time():
-                log.warning("Stopping near the wall-time limit. The next job can resume.")
+            if reason := self._site.why_leave():
+                log.warning("Stopping %s. The next job can resume.", reason)
                 return OUT_OF_TIME
             self._recover(crashes)
             self._site.watch()
