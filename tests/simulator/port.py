@@ -2,6 +2,7 @@
 
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import count
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -173,6 +174,7 @@ def simulated_system(network):
     """Swap the operating system out from under the client's modules."""
     os = SimpleNamespace(getpid=lambda: getcurrent().process.pid, environ={})
     socket = SimpleNamespace(gethostname=lambda: getcurrent().process.machine)
+    commands = count()
     swaps = {
         joining: {"os": os, "socket": socket},
         environment: {"os": os, "socket": socket},
@@ -183,6 +185,7 @@ def simulated_system(network):
         control: {
             "time": SimpleNamespace(monotonic=lambda: network.clock.now, sleep=sleep),
             "Port": lambda folder, run: Port(network, window=1000),
+            "secrets": SimpleNamespace(randbits=lambda _: next(commands)),
             "write_whole": lambda path, content: None,
         },
     }

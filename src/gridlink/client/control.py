@@ -1,5 +1,6 @@
 """What commands ask of a running run. Each raises `Timeout` if no coordinator answers in time."""
 
+import secrets
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -45,7 +46,7 @@ def detach(folder: RunFolder, component: str, timeout: float = 10) -> None:
 
 def drain(folder: RunFolder, broker: str, timeout: float = 600) -> None:
     """Returns when the broker holds nothing any more. It then exits."""
-    _ask(folder, m.Drain(1, broker), timeout)
+    _ask(folder, m.Drain(1, broker, 1 + secrets.randbits(62)), timeout)
 
 
 def standby(folder: RunFolder, spare: int, timeout: float) -> m.Vacancy | None:

@@ -149,28 +149,12 @@ class Coordinator:
             card = self._brokers.vacancy(request.spare, run.generation, patience)
             reply = m.Vacancy(ticket, card.name, card.share) if card else m.Okay(ticket)
         elif isinstance(request, m.Drain):
-            if (why_not := self._start_drain(request.broker)) is None:
+            if (why_not := self._brokers.drain(request.broker, request.command)) is None:
                 return self._deferred.append((broker, request))
             reply = refusal(request, why_not)
         else:
             reply = m.Browsed(request.ticket, _public(self._records.committed))
         self._records.after(partial(broker.peer.send, reply))
-
-    def _start_drain(self, name: str) -> str | None:
-        brokers = self._brokers
-        if name not in brokers.known:
-            return f"The run has no broker {name}. It has {', '.join(brokers.known)}."
-        others = [b.holder for b in brokers.live() if b.holder.name != name]
-        left = [brokers.known[holder.name].card for holder in others if brokers.fit(holder)]
-        if len(left) < 2:
-            return f"Without {name}, fewer than two brokers would be left. Add one first."
-        if brokers.known[name].card.seed and sum(card.seed for card in left) < 2:
-            return (
-                f"{name} is a seed, and without it fewer than two brokers could be the "
-                "coordinator. Start the other seeds first."
-            )
-        brokers.drain(name)
-        return None
 
     def _holder_ready(self, broker: Broker, ready: m.Ready) -> None:
         placement = self.view.placements.get(ready.shard)

@@ -28,6 +28,8 @@ _QUARREL_TICKS = 15
 _ESTRANGED_TICKS = 150
 _FEW = 16
 _ARRIVAL_TICKS = 5
+_REFUSALS = 32
+"""How many refused drains are remembered."""
 
 
 class BrokerRecord(Struct):
@@ -59,6 +61,7 @@ class Membership:
     def __init__(self, records: Records) -> None:
         self._records = records
         self.known: dict[str, BrokerRecord] = records.load("broker/", BrokerRecord)
+        self._refused: dict[int, str] = records.load("refused/", dict[int, str]).get("drains", {})
         self.by_peer: dict[Peer, Broker] = {}
         self.by_name: dict[str, Broker] = {}
         self.ticks = 0
@@ -115,9 +118,33 @@ class Membership:
             self._quarrels[pair] = first, self.ticks
             self.changed |= self.ticks - first >= _QUARREL_TICKS
 
-    def drain(self, name: str) -> None:
+    def drain(self, name: str, command: int) -> str | None:
+        """Begin a drain, or say why not. Every copy of one command gets the same answer."""
+        if command and command in self._refused:
+            return self._refused[command]
+        if name in self.known and self.known[name].draining:
+            return None
+        if why_not := self._why_needed(name):
+            self._refused = dict([*self._refused.items(), (command, why_not)][-_REFUSALS:])
+            self._records.write("refused/drains", self._refused)
+            return why_not
         self.known[name].draining = self.changed = True
         self._records.write(f"broker/{name}", self.known[name])
+        return None
+
+    def _why_needed(self, name: str) -> str | None:
+        if name not in self.known:
+            return f"The run has no broker {name}. It has {', '.join(self.known)}."
+        others = [broker.holder for broker in self.live() if broker.holder.name != name]
+        left = [self.known[holder.name].card for holder in others if self.fit(holder)]
+        if len(left) < 2:
+            return f"Without {name}, fewer than two brokers would be left. Add one first."
+        if self.known[name].card.seed and sum(card.seed for card in left) < 2:
+            return (
+                f"{name} is a seed, and without it fewer than two brokers could be the "
+                "coordinator. Start the other seeds first."
+            )
+        return None
 
     def vacancy(self, spare: int, generation: int, patience: float) -> Card | None:
         """A machine of this job that ran ranks and has been gone for a while. One spare gets it."""

@@ -472,6 +472,8 @@ class Detach(Request):
 
 class Drain(Request):
     broker: str
+    command: int = 0
+    """Random, and the same in every copy that one command sends."""
 
 
 class Standby(Request):

@@ -1,0 +1,67 @@
+"""A command sends its request several times, and all the copies must get one answer."""
+
+from dataclasses import replace
+
+import pytest
+
+from gridlink import errors
+from gridlink.client import control
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.clock import sleep
+from tests.simulator.scripting import (
+    AIR,
+    ARCHIVE,
+    OCEAN,
+    after,
+    expect,
+    holding,
+    one_way,
+    play,
+)
+
+ON_SEEDS = {OCEAN: "b0", AIR: "b1", ARCHIVE: "b2"}
+
+
+def _coordinator(world):
+    return next(
+        name
+        for name, broker in world.brokers.items()
+        if broker.alive and broker.node.candidate and broker.node.candidate.coordinator
+    )
+
+
+@pytest.mark.parametrize("new_coordinator", [False, True])
+def test_a_late_copy_of_a_refused_drain_is_refused_too(new_coordinator):
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        leader = _coordinator(world)
+        victim, other = (name for name in world.names if name != leader)
+        faults.crash_broker(world, other, 3)
+        sleep(0.1)
+        down = world.machine(other)
+        with holding(world, m.Drain, lambda end, _: not late and end.other.machine != down) as late:
+            with pytest.raises(errors.ConfigError, match="fewer than two"):
+                control.drain(world.folder, victim)
+            sleep(4)
+            if new_coordinator:
+                faults.pause(world, world.brokers[leader], 3)
+            sleep(4)
+            assert (_coordinator(world) != leader) == new_coordinator
+        sleep(2)
+        assert world.brokers[victim].alive
+
+    play(replace(one_way(brokers=3, steps=80), homes=ON_SEEDS), story)
+
+
+def test_a_repeat_of_an_accepted_drain_is_not_refused():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        victim, other = (name for name in world.names[:3] if name != _coordinator(world))
+        for name in world.names:
+            faults.slow_disk(world, name, 5)
+        world.clock.later(0.2, lambda: faults.crash_broker(world, other, 5))
+        control.drain(world.folder, victim)
+        expect(lambda: not world.brokers[victim].alive)
+
+    play(replace(one_way(run={"durability": "disk"}), homes=ON_SEEDS), story)
