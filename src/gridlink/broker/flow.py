@@ -192,29 +192,33 @@ class Flow:
                 if keep > floor:
                     floors.append((key, rank, keep))
         self._limits = limits
-        if floors:
-            self._order(m.Release(floors))
-        self._held = {session: None for session in self._held if self._still_held(session)}
+        credits = [
+            (session.component, session.rank, session.attachment, credit)
+            for session in self._held
+            if (credit := self._grant(session))
+        ]
+        self._held = {session: None for session in self._held if session.waiting}
+        if floors or credits:
+            self._order(m.Release(floors, credits))
 
     def _oldest(self, coupling: Coupling, kept: int) -> int:
         if coupling.checkpoint_every:
             return min(kept, coupling.round_up(self._view.components[coupling.consumer].checkpoint))
         return kept
 
-    def _still_held(self, session: Session) -> bool:
+    def _grant(self, session: Session) -> m.Credit | None:
         waiting = session.waiting
         if waiting is None:
-            return False
+            return None
         if failure := self._view.failure(session.component):
             session.fail(waiting.ticket, failure)
-            return False
+            return None
         stream = self._stream(session, waiting.name)
         limit, open_limit = self._limits[session.component, session.rank, waiting.name]
         if waiting.time >= max(open_limit, stream.next):
-            return True
+            return None
         session.waiting, session.last_call = None, self._holding.env.now()
-        session.peer.send(m.Credit(waiting.ticket, max(_credit(stream, limit), waiting.time + 1)))
-        return False
+        return m.Credit(waiting.ticket, max(_credit(stream, limit), waiting.time + 1))
 
 
 def _credit(stream: Stream, limit: int) -> int:

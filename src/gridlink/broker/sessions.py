@@ -85,8 +85,11 @@ class Sessions:
             session.waiting = None
 
     def author(self, entry: m.Entry) -> Session | None:
-        session = self.by_rank.get((entry.component, entry.rank))
-        return session if session and session.attachment == entry.attachment else None
+        return self.attached(entry.component, entry.rank, entry.attachment)
+
+    def attached(self, component: str, rank: int, attachment: tuple[int, int]) -> Session | None:
+        session = self.by_rank.get((component, rank))
+        return session if session and session.attachment == attachment else None
 
     def segment(self, entry: m.Entry) -> Segment:
         """A segment outlives its connection, for the puts that are still on their way."""

@@ -94,6 +94,9 @@ class Tail:
             self.inlets[f"{entry.component}.{write.input}"].done(entry.rank, write.time)
         elif isinstance(write, m.Release):
             self.outlets.released()
+            for component, rank, attachment, credit in write.credits:
+                if held := self._sessions.attached(component, rank, attachment):
+                    held.peer.send(credit)
         else:
             self._changed(entry, session)
 

@@ -253,6 +253,9 @@ class Wire(Message):
 class Release(Message):
     floors: list[tuple[str, int, int]]
     """Coupling, producer rank, and the first read to keep."""
+    credits: list[tuple[str, int, tuple[int, int], Credit]] = []
+    """Component, rank, attachment and answer. The tail sends these, so that no rank has credit
+    for which only one holder has made room."""
 
 
 class Planned(ToShard):

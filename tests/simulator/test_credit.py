@@ -1,0 +1,35 @@
+"""What a holder keeps stays bounded through any number of failovers."""
+
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.clock import sleep
+from tests.simulator.scripting import (
+    AIR,
+    HOME,
+    after,
+    head,
+    holding,
+    one_way,
+    play,
+)
+
+
+def test_credit_does_not_outlive_the_release_that_it_came_with():
+    """Each head is lost with a release on its way, which the next holders know nothing of."""
+
+    def is_release(_, entry):
+        return entry.shard == HOME and isinstance(entry.write, m.Release)
+
+    def story(world):
+        air = after(world, AIR, "get", 1, pause=True)
+        sleep(2)
+        with holding(world, m.Entry, is_release):
+            air.resume()
+            for _ in range(5):
+                sleep(0.5)
+                with holding(world, m.Cursors):
+                    faults.crash_broker(world, head(world), 2)
+                    sleep(0.5)
+
+    scenario = one_way(air={"produces": False, "max_behind": 1}, brokers=7)
+    play(scenario, story)
