@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridlink.broker import seeding
+from gridlink.broker import context, seeding
 from gridlink.broker.head import Head
 from gridlink.broker.progress import Progress
 from gridlink.broker.sessions import Sessions
@@ -124,3 +124,7 @@ def no_storage_check(real, roster, component):
 
 def wait_for_packets_alone(monkeypatch):
     monkeypatch.setattr(inflow, "TRUST", 1e6)
+
+
+def no_sweep(monkeypatch):
+    monkeypatch.setattr(context, "_collect", lambda: None)

@@ -112,11 +112,14 @@ class World:
                 self.referee.resumes_gets(reader, self.scenario.steps)
         for _ in range(20):
             before = self.placements()
+            known = self._all_know(before)  # A broker's rest begins only when it hears.
             sleep(1.5)
-            views = [broker.node.view for broker in self.brokers.values() if broker.alive]
-            if self.whole() and all(seen == before for seen in (v.placements for v in views)):
+            if known and self._all_know(before) and self.whole():
                 return audit.check_storage(self)
         raise Breach("unrepaired", f"{self.placements()}")
+
+    def _all_know(self, placements):
+        return all(b.node.view.placements == placements for b in self.brokers.values() if b.alive)
 
     def _over(self):
         """A rank that the brokers have turned away is started again, as by `gridlink run`."""
