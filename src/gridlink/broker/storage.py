@@ -122,9 +122,13 @@ class Storage:
                 elif blob.place in copies:
                     blob.evict()
 
+        def failed(error: Exception) -> None:
+            self._checking = False
+            log.error("cannot read back %s's steps: %r", self._shard, error)
+
         if copies:
             self._checking = True
-            self._env.work("disk", rotten, checked, lambda e: log.error("spilling: %s", e))
+            self._env.work("disk", rotten, checked, failed)
 
     def shed(self, ledger: Ledger) -> None:
         """Give back the files of a backlog that has been read, which no later write may do."""
