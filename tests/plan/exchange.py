@@ -14,6 +14,7 @@ from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
 from gridlink.plan.schedule import Intake
 from gridlink.plan.splicing import splice
+from gridlink.plan.summing import summed_early
 
 
 def carried(struct):
@@ -69,6 +70,7 @@ class Exchange:
         shards=(2, 2),
         halos=None,
         everything=False,
+        load=summed_early,
     ):
         """With `everything`, the planner is given all source cells, whatever it asks for."""
         self.coupling, self.everything = coupling, everything
@@ -78,7 +80,7 @@ class Exchange:
         self.b = Side(consumer, target, targets, shards[1])
         assert self.a.sound and self.b.sound
         self.tiles = self.most_sources = 0
-        self.intakes = {shard: self._plan(shard) for shard in self.b.shards}
+        self.intakes = {shard: load(self._plan(shard)) for shard in self.b.shards}
         self.writers = [PieceWriter(coupling.output, each) for each in self.a.ranks.values()]
         self.finishers = {
             rank: Finisher(coupling, carried(part), self.b.ranks[rank])

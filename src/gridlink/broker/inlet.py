@@ -18,6 +18,7 @@ from gridlink.plan import codec
 from gridlink.plan.delivery import is_relayed
 from gridlink.plan.packing import Tray
 from gridlink.plan.schedule import Intake
+from gridlink.plan.summing import summed_early
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.report import Failure
@@ -76,7 +77,7 @@ class Inlet:
             holding.compute(
                 "plan",
                 [blob],
-                lambda buffers: codec.decode(buffers[0], Intake),
+                lambda buffers: summed_early(codec.decode(buffers[0], Intake)),
                 self._subscribe,
                 lambda error: self._give_up(as_failure(error, coupling.consumer)),
             )

@@ -1,8 +1,10 @@
 """The producer's end of the holder path: bundles for consumer shards, from saved pieces."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
 
 from gridlink.broker.blob import Blob
 from gridlink.broker.holding import Handlers, Holding
@@ -10,7 +12,7 @@ from gridlink.broker.ledger import Stream
 from gridlink.broker.storage import Unreadable
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
-from gridlink.plan.packing import Packer
+from gridlink.plan.packing import Order, Packer, pack_together
 from gridlink.plan.schedule import Table
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -34,6 +36,13 @@ class Pulled:
     """When the first of them could perhaps have been served."""
 
 
+class Unpacked(NamedTuple):
+    order: Order
+    send: Callable[[Body], None]
+    pack_apart: Callable[[], None]
+    """Packs and sends it on another thread, and deals with any failure."""
+
+
 class Outlets:
     def __init__(self, holding: Holding) -> None:
         self.holding = holding
@@ -47,7 +56,25 @@ class Outlets:
         }
         """The first put of each stream that is not saved, and so may not be seen."""
         self.linger = holding.alarm(self._serve_lingering)
+        self._unpacked: list[Unpacked] = []
+        self._packing = holding.alarm(self._pack)
         self.handlers: Handlers = {m.Offer: self._offer, m.Pull: self._pull}
+
+    def pack_soon(self, bundle: Unpacked) -> None:
+        """The bundles of one turn of the loop are packed together, as they read the same pieces."""
+        self._unpacked.append(bundle)
+        self._packing.set()
+
+    def _pack(self) -> None:
+        unpacked, self._unpacked = self._unpacked, []
+        try:
+            bundles = pack_together([each.order for each in unpacked])
+        except ValueError:  # One malformed piece or table must not hold up the others.
+            for each in unpacked:
+                each.pack_apart()
+        else:
+            for each, bundle in zip(unpacked, bundles, strict=True):
+                each.send(Body(bundle))
 
     def saved(self, component: str, rank: int, put: m.Put, stream: Stream) -> None:
         name = component, rank, put.output
@@ -219,7 +246,7 @@ class Outlet:
         if self.offer.direct:
             members = self._holding.ledger.members[self._coupling.producer]
             addresses = {rank: (members[rank].life, members[rank].address) for rank in blobs}
-        bundle = m.Bundle(*self._route, time, ranks, addresses)
+        send = partial(self._peer.send, m.Bundle(*self._route, time, ranks, addresses))
 
         def pack(pieces: list[Buffer]) -> Body:
             return Body(self._packer.pack(dict(zip(blobs, pieces, strict=True)), ranks))
@@ -235,13 +262,12 @@ class Outlet:
             self._refuse_for(time, rank, Failure("DataLost", text, producer, rank, time))
             self.serve(time, eager=True)
 
-        pieces = [blob.data for blob in blobs.values() if blob.data is not None]
-        if len(pieces) == len(blobs) and sum(map(len, pieces)) <= _INLINE:
-            self._peer.send(bundle, pack(pieces))
+        apart = partial(self._holding.compute, "compute", [*blobs.values()], pack, send, failed)
+        pieces = {rank: blob.data for rank, blob in blobs.items() if blob.data is not None}
+        if len(pieces) == len(blobs) and sum(map(len, pieces.values())) <= _INLINE:
+            self._owner.pack_soon(Unpacked((self._packer, pieces, ranks), send, apart))
         else:
-            self._holding.compute(
-                "compute", list(blobs.values()), pack, lambda b: self._peer.send(bundle, b), failed
-            )
+            apart()
 
     def _refuse_for(self, time: int, producer: int, failure: Failure) -> None:
         wanted = self.pulls[time].wanted

@@ -5,6 +5,7 @@ a lagging or restarted rank asks for, is their packets end to end.
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import chain, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -12,14 +13,17 @@ import numpy as np
 from gridlink.config.coupling import Coupling
 from gridlink.plan.pieces import weigh
 from gridlink.plan.schedule import Intake, Route, Table
-from gridlink.plan.strands import Strand, strands
+from gridlink.plan.strands import strands
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
-from gridlink.regrid.recipe import Program, Recipe
+from gridlink.regrid.recipe import Index, Program, Recipe
 
 _PROGRAMS_FOR_EACH_RANK = 4
 _ALL = (None,)
 
+_Call = tuple[Program, list[Buffer]]
+_Weighed = dict[tuple[bytes, int], Buffer]
+"""Pieces times their fraction fields, by the strand's sources and the piece's identity."""
 _Key = str | tuple[str, int]
 """Names a shard's bundle for all ranks, or its packet for one."""
 
@@ -50,16 +54,20 @@ class Packer:
 
         A route that is one whole piece gives that very piece, not a copy.
         """
-        packed = []
+        return _joined(_apply.combine_each(self.calls(pieces, ranks, {})))
+
+    def calls(
+        self, pieces: Mapping[int, Buffer], ranks: Sequence[int] | None, weighed: _Weighed
+    ) -> list[_Call]:
+        """One for each block of the bundle."""
+        calls = []
         for rank in _ALL if ranks is None else _receivers(self._table, ranks):
             for program, producers, weighing in self._steps.get(rank) or self._compile(rank):
-                sources = []
-                for producer in producers:
-                    sources.append(pieces[producer])
+                sources = [*map(pieces.__getitem__, producers)]
                 if weighing:
-                    sources = [weigh(weighing, piece) for piece in sources]
-                packed.append(_apply.combine(program, sources))
-        return packed[0] if len(packed) == 1 else blocks.join(packed)
+                    sources = [_weigh_once(weighing, piece, weighed) for piece in sources]
+                calls.append((program, sources))
+        return calls
 
     def _compile(self, rank: int | None) -> list[_Step]:
         routes = self._table.routes
@@ -76,6 +84,31 @@ class Packer:
         return steps
 
 
+Order = tuple[Packer, Mapping[int, Buffer], Sequence[int] | None]
+"""A packer, and the arguments of its `pack`."""
+
+
+def pack_together(orders: Sequence[Order]) -> list[Buffer]:
+    """The same bundles as from each packer alone, but pieces that they share are read once."""
+    weighed: _Weighed = {}
+    return _run_together([packer.calls(pieces, ranks, weighed) for packer, pieces, ranks in orders])
+
+
+def _weigh_once(weighing: bytes, piece: Buffer, weighed: _Weighed) -> Buffer:
+    if (key := (weighing, id(piece))) not in weighed:
+        weighed[key] = weigh(weighing, piece)
+    return weighed[key]
+
+
+def _run_together(groups: list[list[_Call]]) -> list[Buffer]:
+    made = iter(_apply.combine_each([*chain.from_iterable(groups)]))
+    return [_joined([*islice(made, len(group))]) for group in groups]
+
+
+def _joined(made: list[Buffer]) -> Buffer:
+    return made[0] if len(made) == 1 else blocks.join(made)
+
+
 class Tray:
     """The bundles of one read at a consumer shard. It refers to them, and copies nothing early."""
 
@@ -83,6 +116,8 @@ class Tray:
         self._strands = strands(coupling)
         self._intake = intake
         self._blocks: list[dict[_Key, Buffer]] = [{} for _ in self._strands]
+        self._made: dict[int, Buffer] | None = None
+        """Deliveries that were made along with another rank's, and have not been taken."""
 
     def add(self, shard: str, ranks: Sequence[int] | None, bundle: Buffer) -> None:
         held = self._blocks
@@ -96,33 +131,52 @@ class Tray:
                 of_strand[shard if rank is None else (shard, rank)] = next(found)
 
     def take(self, rank: int) -> Buffer:
-        """The rank's inbox, once every table that it needs has been added for it."""
+        """The rank's delivery, once every table that it needs has been added for it.
+
+        Deliveries that are summed here are short, and each reads a little of every bundle. So
+        they are all made at once, if all the bundles have come.
+        """
+        intake = self._intake
+        if intake.sums and self._made is None and intake.tables.keys() <= self._blocks[0].keys():
+            made = _run_together([*map(self._calls, intake.parts)])
+            self._made = dict(zip(intake.parts, made, strict=True))
+        if self._made and rank in self._made:
+            return self._made.pop(rank)
+        return _joined(_apply.combine_each(self._calls(rank)))
+
+    def _calls(self, rank: int) -> list[_Call]:
         keys: tuple[_Key, ...] = self._intake.senders[rank]
         if not all(map(self._blocks[0].__contains__, keys)):
             keys = tuple(
                 s if s in self._blocks[0] else (s, rank) for s in self._intake.senders[rank]
             )
         programs = self._intake.programs.get((rank, keys)) or self._compile(rank, keys)
-        inbox = []
+        calls = []
         for k, held in enumerate(self._blocks):
-            inbox.append(_apply.combine(programs[k], [*map(held.__getitem__, keys)]))
-        return inbox[0] if len(inbox) == 1 else blocks.join(inbox)
+            calls.append((programs[k], [*map(held.__getitem__, keys)]))
+        return calls
 
     def _compile(self, rank: int, keys: tuple[_Key, ...]) -> list[Program]:
         intake, known = self._intake, self._intake.programs
         if len(known) >= _PROGRAMS_FOR_EACH_RANK * len(intake.parts):
             known.clear()
         tables = [(intake.tables[shard], shard in keys) for shard in intake.senders[rank]]
-        programs = [_gather(tables, rank, k, strand) for k, strand in enumerate(self._strands)]
+        programs = []
+        for k, strand in enumerate(self._strands):
+            sizes, inbox = _inbox(tables, rank, k)
+            sums = intake.sums.get((rank, k))
+            recipe = Recipe.moving(inbox) if sums is None else sums.reading(inbox[sums.sources])
+            programs.append(recipe.compile(sizes, strand.passing, strand.arithmetic))
         known[rank, keys] = programs
         return programs
 
 
-def _gather(tables: list[tuple[Table, bool]], rank: int, k: int, strand: Strand) -> Program:
+def _inbox(tables: list[tuple[Table, bool]], rank: int, k: int) -> tuple[list[int], Index]:
+    """The sizes of a strand's blocks, and where in them the rank's rows are."""
     sizes: list[int] = []
     sources = [np.zeros(0, np.int32)]
     for table, for_all in tables:
         rows = table.rows[rank][k]
         sources.append(sum(sizes) + (rows if for_all else np.arange(len(rows), dtype=np.int32)))
         sizes.append(len(table.routes[k].recipe) if for_all else len(rows))
-    return Recipe.moving(np.concatenate(sources)).compile(sizes, strand.passing, strand.arithmetic)
+    return sizes, np.concatenate(sources)

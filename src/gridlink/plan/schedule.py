@@ -74,7 +74,7 @@ class Part(Struct, frozen=True, eq=False):
     """For a budget: each position's area, or 0 if this rank does not own it."""
 
 
-class Intake(Struct, frozen=True, eq=False, dict=True):
+class Intake(Struct, frozen=True, eq=False, dict=True, omit_defaults=True):
     direct: bool
     tables: dict[str, Table]
     """By producer shard."""
@@ -84,6 +84,8 @@ class Intake(Struct, frozen=True, eq=False, dict=True):
     """Unmasked target cells that no source covers and nothing fills: missing at every step."""
     border: int = 0
     """Source cells that travel because a target cell spans several senders."""
+    sums: dict[tuple[int, int], Recipe] = {}
+    """By rank and strand: what the broker makes of an inbox. Only `summing` sets it, on loading."""
 
     @cached_property
     def senders(self) -> dict[int, tuple[str, ...]]:

@@ -37,20 +37,21 @@ static PyObject *py_compile(PyObject *module, PyObject *args) {
 
 /* One run of a program on checked blocks. */
 typedef struct {
-    Arena arena;
+    Arena *arena;
     Program *program;
     Block *blocks, result;
     uint32_t *first; /* the first plane of each of the result's masks */
     double *divisors;
     void *scratch;
+    size_t made; /* planes of the result */
 } Job;
 
 static bool describe_result(Job *job, uint32_t mask_width) {
     const Program *program = job->program;
     job->result.head = (Header){.planes = program->planes, .rows = program->rows,
                                 .steps = program->steps, .mask_width = mask_width};
-    if (!(job->result.planes = borrow(&job->arena, program->planes * sizeof(Plane))) ||
-        !(job->scratch = borrow(&job->arena, scratch_size(program))))
+    if (!(job->result.planes = borrow(job->arena, program->planes * sizeof(Plane))) ||
+        !(job->scratch = borrow(job->arena, scratch_size(program))))
         return false;
     for (size_t p = 0; p < program->planes; p++)
         job->result.planes[p] = (Plane){.width = program->picks[p].width_out};
@@ -61,13 +62,13 @@ static bool open_job(Job *job, PyObject *sources) {
     const Program *program = job->program;
     size_t blocks = program->blocks;
     if ((size_t)PyList_GET_SIZE(sources) != blocks) return refuse("a route lacks one of its blocks");
-    uint32_t *keys = borrow(&job->arena, program->planes * (blocks + 1) * sizeof(uint32_t));
+    uint32_t *keys = borrow(job->arena, program->planes * (blocks + 1) * sizeof(uint32_t));
     if (!keys || !describe_result(job, 8) ||
-        !(job->blocks = borrow(&job->arena, blocks * sizeof(Block))))
+        !(job->blocks = borrow(job->arena, blocks * sizeof(Block))))
         return false;
     for (size_t b = 0; b < blocks; b++) {
         Block *block = job->blocks + b;
-        if (!open_block(&job->arena, PyList_GET_ITEM(sources, b), block)) return false;
+        if (!open_block(job->arena, PyList_GET_ITEM(sources, b), block)) return false;
         if (block->head.rows != (uint32_t)program->sizes[b] ||
             block->head.steps != (uint32_t)program->steps)
             return refuse("a block has other cells or another window than its route");
@@ -81,7 +82,7 @@ static bool open_job(Job *job, PyObject *sources) {
     }
     job->first = keys + program->planes * blocks;
     share_masks(&job->result, keys, blocks, job->first);
-    job->divisors = borrow(&job->arena, job->result.head.masks * program->sums * sizeof(double));
+    job->divisors = borrow(job->arena, job->result.head.masks * program->sums * sizeof(double));
     return job->divisors != NULL;
 }
 
@@ -106,8 +107,7 @@ VECTORISED static void flag_missing(const Job *job, size_t plane, uint8_t *flags
         for (size_t row = 0; row < rows; row++) narrow[row] = missing[row] ? NAN : narrow[row];
 }
 
-/* `flags` is NULL unless the result is a frame. */
-static void run_job(Job *job, uint8_t *flags) {
+static void run_masks(Job *job) {
     const Program *program = job->program;
     const char **masks = job->scratch;
     for (uint32_t m = 0; m < job->result.head.masks; m++) {
@@ -117,48 +117,92 @@ static void run_job(Job *job, uint8_t *flags) {
         run_mask(program, job->blocks, masks, (double *)mask_of(&job->result, m + 1),
                  job->divisors + m * program->sums);
     }
-    for (size_t plane = 0, end; plane < program->planes; plane = end) {
-        end = run_planes(program, job->blocks, &job->result, job->divisors, job->scratch, plane,
-                         !job->result.head.masks);
-        for (; flags && plane < end; plane++) flag_missing(job, plane, flags);
-    }
+}
+
+/* Makes the next few planes of the result. */
+static void advance(Job *job) {
+    job->made = run_planes(job->program, job->blocks, &job->result, job->divisors, job->scratch,
+                           job->made, !job->result.head.masks);
+}
+
+static size_t work_of(const Program *program) {
+    return ((size_t)program->rows + program->sum_start[program->sums]) * program->planes;
 }
 
 /* Giving up the GIL for a few microseconds can cost a whole switch interval to win it back. */
-static PyThreadState *let_go(const Program *program) {
-    size_t work = ((size_t)program->rows + program->sum_start[program->sums]) * program->planes;
-    return work > 1 << 17 ? PyEval_SaveThread() : NULL;
-}
+static PyThreadState *let_go(size_t work) { return work > 1 << 17 ? PyEval_SaveThread() : NULL; }
 
 static void take_back(PyThreadState *state) {
     end_streams();
     if (state) PyEval_RestoreThread(state);
 }
 
-static PyObject *combine(Job *job, PyObject *sources) {
+/* The block that the job will fill, or its source if there is nothing to do. */
+static PyObject *begin_combining(Job *job, PyObject *sources) {
     if (!open_job(job, sources)) return NULL;
-    if (job->program->whole_block && job->blocks->head.planes == job->program->planes)
-        return Py_NewRef(PyList_GET_ITEM(sources, 0));
-    PyObject *block = new_block(&job->arena, &job->result);
-    if (!block) return NULL;
-    PyThreadState *state = let_go(job->program);
-    run_job(job, NULL);
+    if (!job->program->whole_block || job->blocks->head.planes != job->program->planes)
+        return new_block(job->arena, &job->result);
+    job->made = job->program->planes;
+    return Py_NewRef(PyList_GET_ITEM(sources, 0));
+}
+
+/* The jobs take turns, a few planes each, so what one has read is still in cache for the next. */
+static void run_in_turns(Job *jobs, size_t count) {
+    size_t work = 0;
+    for (Job *job = jobs; job < jobs + count; job++) work += job->made ? 0 : work_of(job->program);
+    PyThreadState *state = let_go(work);
+    for (bool more = true; more;) {
+        more = false;
+        for (Job *job = jobs; job < jobs + count; job++) {
+            if (job->made == job->program->planes) continue;
+            if (!job->made) run_masks(job);
+            advance(job);
+            more = true;
+        }
+    }
     take_back(state);
-    return block;
 }
 
 static PyObject *py_combine(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     Room room;
-    Job job = {.arena = ON_STACK(room), .program = called_with(args, count, 2)};
-    PyObject *block = job.program ? combine(&job, args[1]) : NULL;
-    release(&job.arena);
+    Arena arena = ON_STACK(room);
+    Job job = {.arena = &arena, .program = called_with(args, count, 2)};
+    PyObject *block = job.program ? begin_combining(&job, args[1]) : NULL;
+    if (block) run_in_turns(&job, 1);
+    release(&arena);
     return block;
+}
+
+static bool combine_each(Arena *arena, PyObject *calls, PyObject *results) {
+    size_t count = PyList_GET_SIZE(calls);
+    Job *jobs = borrow(arena, count * sizeof(Job));
+    if (!jobs) return false;
+    for (size_t k = 0; k < count; k++) {
+        PyObject *call = PyList_GET_ITEM(calls, k), *block;
+        if (!PyTuple_Check(call)) return refuse("a call of the kernel is not a tuple");
+        PyObject **args = PySequence_Fast_ITEMS(call);
+        jobs[k] = (Job){.arena = arena, .program = called_with(args, PyTuple_GET_SIZE(call), 2)};
+        if (!jobs[k].program || !(block = begin_combining(jobs + k, args[1]))) return false;
+        PyList_SET_ITEM(results, k, block);
+    }
+    run_in_turns(jobs, count);
+    return true;
+}
+
+static PyObject *py_combine_each(PyObject *module, PyObject *calls) {
+    if (!PyList_Check(calls)) return refuse("the calls of the kernel are not a list"), NULL;
+    Room room;
+    Arena arena = ON_STACK(room);
+    PyObject *results = PyList_New(PyList_GET_SIZE(calls));
+    if (results && !combine_each(&arena, calls, results)) Py_CLEAR(results);
+    release(&arena);
+    return results;
 }
 
 /* Lays the result's planes, each aligned to its width, end to end through the given arrays. */
 static bool place_planes(Job *job, PyObject *arrays) {
     Block *result = &job->result;
-    if (!(result->values = borrow(&job->arena, result->head.planes * sizeof(char *)))) return false;
+    if (!(result->values = borrow(job->arena, result->head.planes * sizeof(char *)))) return false;
     uintptr_t next = 0, end = 0;
     for (Py_ssize_t p = 0, used = 0; p < result->head.planes; p++) {
         size_t width = result->planes[p].width, bytes = result->head.rows * width;
@@ -187,8 +231,12 @@ static PyObject *finish(Job *job, PyObject *sources, PyObject *arrays, PyObject 
     PyObject *counts = PyBytes_FromStringAndSize(NULL, (size_t)head.masks * head.rows * 8);
     if (!counts) return NULL;
     job->result.masks = PyBytes_AS_STRING(counts);
-    PyThreadState *state = let_go(job->program);
-    run_job(job, missing);
+    PyThreadState *state = let_go(work_of(job->program));
+    run_masks(job);
+    for (size_t plane = 0; plane < head.planes; plane++) {
+        if (plane == job->made) advance(job);
+        flag_missing(job, plane, missing);
+    }
     take_back(state);
     if (!head.masks) {
         Py_DECREF(counts);
@@ -199,9 +247,10 @@ static PyObject *finish(Job *job, PyObject *sources, PyObject *arrays, PyObject 
 
 static PyObject *py_finish(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     Room room;
-    Job job = {.arena = ON_STACK(room), .program = called_with(args, count, 4)};
+    Arena arena = ON_STACK(room);
+    Job job = {.arena = &arena, .program = called_with(args, count, 4)};
     PyObject *masks = job.program ? finish(&job, args[1], args[2], args[3]) : NULL;
-    release(&job.arena);
+    release(&arena);
     return masks;
 }
 
@@ -211,6 +260,7 @@ static PyObject *py_finish(PyObject *module, PyObject *const *args, Py_ssize_t c
 static PyMethodDef methods[] = {
     {"compile", py_compile, METH_VARARGS, NULL},
     {"combine", (PyCFunction)py_combine, METH_FASTCALL, NULL},
+    {"combine_each", py_combine_each, METH_O, NULL},
     {"finish", (PyCFunction)py_finish, METH_FASTCALL, NULL},
     {"fingerprint", py_fingerprint, METH_O, NULL},
     {"write", (PyCFunction)py_write, METH_FASTCALL, NULL},

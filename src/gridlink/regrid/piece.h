@@ -89,10 +89,10 @@ VECTORISED static void write_mask(const Program *program, const Form *form, Bloc
 static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObject *target) {
     const Program *program = job->program;
     Block source, *piece = &job->result;
-    const uint8_t **invalid = borrow(&job->arena, program->planes * sizeof(uint8_t *));
+    const uint8_t **invalid = borrow(job->arena, program->planes * sizeof(uint8_t *));
     size_t length;
     char *out;
-    if (!invalid || !(source.values = borrow(&job->arena, program->planes * sizeof(char *))) ||
+    if (!invalid || !(source.values = borrow(job->arena, program->planes * sizeof(char *))) ||
         !(out = memory_of(target, NPY_ARRAY_WRITEABLE, &length)) || !describe_result(job, 1))
         return NULL;
     size_t room = block_size(&piece->head, piece->planes) + program->planes * padded(program->rows);
@@ -103,9 +103,9 @@ static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObj
         PyErr_Clear();
         return PyLong_FromSsize_t(~unfit);
     }
-    if (!locate(&job->arena, piece, out)) return NULL;
+    if (!locate(job->arena, piece, out)) return NULL;
 
-    PyThreadState *state = let_go(program);
+    PyThreadState *state = let_go(work_of(program));
     for (size_t plane = 0, end; plane < program->planes; plane = end) {
         end = run_planes(program, &source, piece, NULL, job->scratch, plane, !invalid[plane]);
         for (; plane < end; plane++)
@@ -118,13 +118,14 @@ static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObj
 
 static PyObject *py_write(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     Room room;
-    Job job = {.arena = ON_STACK(room), .program = called_with(args, count, 7)};
+    Arena arena = ON_STACK(room);
+    Job job = {.arena = &arena, .program = called_with(args, count, 7)};
     if (!job.program) return NULL;
     if (!PyBytes_Check(args[5]) || !PyBytes_Check(args[6]))
         return refuse("an output's shapes and cells are not bytes"), NULL;
     Form form = {args[3], args[4], (int64_t *)PyBytes_AS_STRING(args[5]),
                  (uint8_t *)PyBytes_AS_STRING(args[6]), PyBytes_GET_SIZE(args[6])};
     PyObject *size = write_piece(&job, &form, args[1], args[2]);
-    release(&job.arena);
+    release(&arena);
     return size;
 }

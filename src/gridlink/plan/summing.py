@@ -1,0 +1,39 @@
+"""Moves a rank's sums to its broker, where that makes its deliveries much shorter.
+
+If cells are dealt out finely, few of them lie wholly in one producer shard, so their sources travel
+raw. The consumer's broker has to read every source anyway, to hand it on. It may as well sum them.
+"""
+
+import numpy as np
+from msgspec import structs
+
+from gridlink.grids.arrays import Bools, starts_of
+from gridlink.plan.schedule import Finish, Intake
+from gridlink.regrid.recipe import Recipe
+
+_GAIN = 2
+"""How many times shorter a delivery must become."""
+
+
+def summed_early(intake: Intake) -> Intake:
+    """The schedule as a tail serves it. Its ranks' frames have the same bits as by `intake`."""
+    if intake.direct:
+        return intake
+    parts, sums = {}, dict(intake.sums)
+    for rank, part in intake.parts.items():
+        finishes = list(part.finishes)
+        for k, finish in enumerate(finishes):
+            filled = np.diff(finish.recipe.starts) > 0
+            if finish.stages is None and 0 < _GAIN * filled.sum() <= finish.size:
+                sums[rank, k] = finish.recipe.take(np.flatnonzero(filled))
+                finishes[k] = _placing(finish, filled)
+        parts[rank] = structs.replace(part, finishes=finishes)
+    return structs.replace(intake, parts=parts, sums=sums)
+
+
+def _placing(finish: Finish, filled: Bools) -> Finish:
+    """For an inbox that has one finished row for each filled position."""
+    count = int(filled.sum())
+    starts = starts_of(filled.astype(np.int64)).astype(np.int32)
+    recipe = Recipe(starts, np.arange(count, dtype=np.int32), np.ones(count), filled)
+    return Finish(count, recipe, finish.cover)
