@@ -12,7 +12,7 @@ from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 
 _LONGEST_PAUSE = 2.0
-_RANKS_A_SECOND = 300
+RANKS_A_SECOND = 300
 """A status costs the coordinator more the more ranks there are, so a large run is asked seldom."""
 
 
@@ -42,4 +42,4 @@ class Pacer:
             if producer.detached or closed == producer.ranks:
                 raise EndOfStream(f"{producer.name} has ended before t={last}.", producer.name)
             time.sleep(pause)
-            pause = min(2 * pause, max(_LONGEST_PAUSE, len(status.ranks) / _RANKS_A_SECOND))
+            pause = min(2 * pause, max(_LONGEST_PAUSE, len(status.ranks) / RANKS_A_SECOND))

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from gridlink.broker.context import Context
+from gridlink.broker.pace import Pacemaker
 from gridlink.broker.replica import Replica
 from gridlink.broker.reporting import report
 from gridlink.broker.sessions import Session
@@ -11,6 +12,7 @@ from gridlink.broker.storage import Storage
 from gridlink.broker.uplink import Uplink
 from gridlink.broker.vault import Disk
 from gridlink.broker.watch import Watch
+from gridlink.cluster import membership
 from gridlink.cluster.election import Candidate
 from gridlink.cluster.store import Store
 from gridlink.cluster.view import View, unpack
@@ -20,7 +22,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer
 from gridlink.wire.folder import Card
 from gridlink.wire.records import DiskState
-from gridlink.wire.report import Failure, Health
+from gridlink.wire.report import Failure, Health, Pace
 
 TICK = 0.1
 _BEAT_TICKS = 10
@@ -35,6 +37,8 @@ class Node:
         self.view = View(spec)
         self._context = Context(env, self.view, card.holder, card.cores)
         self._waiting = self._halting = False
+        self._pacemaker = Pacemaker(self.view)
+        self._pace: Pace = "none"
         self.replicas: dict[str, Replica] = {}
         for shard, files in disk.files().items():
             self._replica(shard, files)
@@ -106,6 +110,8 @@ class Node:
             self._answer_survey(message.round)
         elif isinstance(message, m.Verdicts):
             self._pass_on(message.verdicts)
+        elif isinstance(message, m.AllWell):
+            self._reassure()
         elif isinstance(message, m.Retire):
             self._env.later(0.2, self._env.exit)
 
@@ -185,6 +191,12 @@ class Node:
             answer.holdups += holdups
         self._context.tell(answer)
 
+    def _reassure(self) -> None:
+        self._unsurveyed_ticks = 0
+        for session in self._sessions():
+            if session.waiting and session.waiting.told and session.waiting.call == "get":
+                session.tell("every producer is putting its steps at its usual rate.")
+
     def _pass_on(self, verdicts: list[m.Verdict]) -> None:
         waiting = {
             (s.component, s.rank, s.attachment[0], s.waiting.ticket): s
@@ -211,11 +223,16 @@ class Node:
             if context.me in holders:
                 partners += [holder for holder in holders if holder != context.me]
         self._watch.tick(partners)
-        waiting = self._mind_waits()
-        if waiting != self._waiting or self._ticks % _BEAT_TICKS == 0:
+        self._beat(self._mind_waits())
+
+    def _beat(self, waiting: bool) -> None:
+        """In a large run, waits that come and go with each step cause no messages."""
+        if due := self._ticks % _BEAT_TICKS == 0:
+            self._pace = self._pacemaker.look(self.replicas.values(), self._env.now())
+            self._context.forget_closed()
+        if due or (waiting != self._waiting and len(self.view.placements) <= membership.FEW):
             self._waiting = waiting
-            context.tell(m.Beat(self._health(), waiting))
-            context.forget_closed()
+            self._context.tell(m.Beat(self._health(), waiting, self._pace))
 
     def _mind_waits(self) -> bool:
         """True if a rank has waited long enough for the coordinator to look for the cause."""

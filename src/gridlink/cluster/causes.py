@@ -179,14 +179,15 @@ class Inquest:
             if wait.seconds - since < _IN_TRANSIT:
                 return
             shard = wait.shards[0] if wait.shards else self._roster.ranks(key[0]).shards[key[1]]
-            root = self._shard_root(shard, other, wait.time)
-            root.left = min(
-                root.left, max(self._view.spec.lost, _UNEXPLAINED) - wait.seconds + since
-            )
+            allowed, waited = max(self._view.spec.lost, _UNEXPLAINED), wait.seconds - since
+            slow = shard not in self._unserved and waited < self._judge.grace
+            root = self._shard_root(shard, other, wait.time, slow)
+            if root.failure:
+                root.left = min(root.left, allowed - waited)
             self._needs[key].append(root)
 
-    def _shard_root(self, shard: str, component: str | None, time: int) -> Root:
-        if (shard, component) not in self._roots:
+    def _shard_root(self, shard: str, component: str | None, time: int, slow: bool = False) -> Root:
+        if (shard, component, slow) not in self._roots:
             components = self._view.components
             there = (name for name, record in components.items() if shard in record.shards)
             name = (
@@ -195,14 +196,15 @@ class Inquest:
                 else next(there, "")
             )
             rank = self._roster.ranks(name).shards.index(shard) if name else 0
-            self._roots[shard, component] = self._judge.unreachable((name, rank), shard, time)
-        return self._roots[shard, component]
+            judge = self._judge.slow if slow else self._judge.unreachable
+            self._roots[shard, component, slow] = judge((name, rank), shard, time)
+        return self._roots[shard, component, slow]
 
     def _root(self, key: Rank, coupling: Coupling, puts: bool, time: int, waited: float) -> Root:
         root = self._roots.get((key, puts))
         if root is None:
             root = self._roots[key, puts] = self._judge.rank(key, coupling, puts, time)
-        if root.kind == "absent":
+        if root.kind == "absent" and root.failure:
             root.left = min(root.left, self._view.spec.stalled - waited)
         return root
 

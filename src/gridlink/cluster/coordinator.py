@@ -66,6 +66,7 @@ class Coordinator:
         if isinstance(message, m.Beat):
             self._brokers.changed |= message.health.disk_error != broker.health.disk_error
             broker.health, broker.waiting = message.health, message.waiting
+            broker.pace = message.pace
         elif isinstance(message, m.Request):
             self._request(broker, message)
         elif isinstance(message, m.Surveyed):

@@ -14,7 +14,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 from gridlink.wire.folder import Card
 from gridlink.wire.records import DiskState, Holder
-from gridlink.wire.report import Health
+from gridlink.wire.report import Health, Pace
 
 log = logging.getLogger(__name__)
 
@@ -26,7 +26,8 @@ _GRACE_TICKS = 30
 """For brokers that nobody suspects to find a new coordinator in."""
 _QUARREL_TICKS = 15
 _ESTRANGED_TICKS = 150
-_FEW = 16
+FEW = 16
+"""A run of more brokers than this is a large one."""
 _ARRIVAL_TICKS = 5
 _REFUSALS = 32
 """How many refused drains are remembered."""
@@ -54,6 +55,7 @@ class Broker:
     probed: int | None = None
     silent: bool = False
     waiting: bool = False
+    pace: Pace = "overdue"
     stored: bool = False
 
 
@@ -180,7 +182,7 @@ class Membership:
     @property
     def growing(self) -> bool:
         """Whether many brokers are still arriving, so that a shard placed now would soon move."""
-        return len(self.known) > _FEW and self.ticks - self._grown_at < _ARRIVAL_TICKS
+        return len(self.known) > FEW and self.ticks - self._grown_at < _ARRIVAL_TICKS
 
     def live(self) -> list[Broker]:
         return [broker for broker in self.by_name.values() if broker.admitted and not broker.silent]

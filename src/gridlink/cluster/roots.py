@@ -10,6 +10,8 @@ from gridlink.wire.report import Failure, Holdup, RankReport
 from gridlink.wire.status import CauseKind
 
 Rank = tuple[str, int]
+_GRACE = 3.0
+_GRACE_A_SHARD = 0.025
 
 
 @dataclass(eq=False)
@@ -45,6 +47,8 @@ class Judge:
     def __init__(self, view: View, roster: Roster, findings: Findings) -> None:
         self._view, self._roster = view, roster
         self._ranks, self._unserved = findings.ranks, findings.unserved
+        self.grace = min(view.spec.lost / 2, _GRACE + _GRACE_A_SHARD * len(view.placements))
+        """For how long brokers that are not known to have failed count as only slow."""
 
     def rank(self, key: Rank, coupling: Coupling, puts: bool, time: int) -> Root:
         """A rank that waits for nobody, and holds up a put or a get."""
@@ -77,10 +81,22 @@ class Judge:
     def unreachable(self, key: Rank, shard: str, time: int) -> Root:
         if why := self._view.placements[shard].lost:
             return _failing("brokers", key, time, f"has lost its steps: {why}", "DataLost", 0)
-        left = self._view.spec.lost - self._unserved.get(shard, -inf)
-        names = " and ".join(holder.name for holder in self._view.placements[shard].holders)
-        state = f"cannot be reached through its brokers ({names or 'there are fewer than two'})"
+        placement, lost = self._view.placements[shard], self._view.spec.lost
+        left = lost - self._unserved.get(shard, -inf)
+        starting = not placement.complete or placement.complete_in < self._view.run.generation
+        if starting and lost - left < self.grace:
+            return Root("absent", *key, time, "is joining, and is being given its two brokers")
+        names = self._names(shard) or "there are fewer than two"
+        state = f"cannot be reached through its brokers ({names})"
         return _failing("brokers", key, time, state, "PeerLost", left)
+
+    def slow(self, key: Rank, shard: str, time: int) -> Root:
+        """Nothing is known to be wrong with the shard, but its answer has not come."""
+        state = f"has brokers ({self._names(shard)}) that are slow to answer"
+        return Root("computing", *key, time, state)
+
+    def _names(self, shard: str) -> str:
+        return " and ".join(holder.name for holder in self._view.placements[shard].holders)
 
     def _departed(self, key: Rank, report: RankReport, time: int, where: str) -> Root:
         left = self._view.spec.lost - (report.idle if report.away is None else report.away)

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterable
 
+from gridlink.cluster import membership
 from gridlink.cluster.causes import GRAVITY, Inquest, Memory
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.overview import overview
@@ -10,12 +11,15 @@ from gridlink.cluster.roots import Findings, Rank, Root
 from gridlink.cluster.roster import Roster
 from gridlink.cluster.view import View
 from gridlink.wire import messages as m
-from gridlink.wire.report import RankReport, merge_holdups
+from gridlink.wire.report import Pace, RankReport, merge_holdups
 from gridlink.wire.status import Cause, Status
 
 _REST = 0.25
 """Between surveys, for every hundred brokers or fewer."""
 _CALM_REST = 1.0
+_CALM = ("computing", "absent", "behind")
+_REASSURE = 3.0
+"""Well within the 10 s after which a broker with waits may take itself to be cut off."""
 _ANSWER_TICKS = 10
 _QUIET = 2.0
 _PATIENT = 60.0
@@ -28,7 +32,7 @@ class Surveyor:
         self._round = 0
         self._asked: set[Broker] | None = None
         self._answers: dict[Broker, m.Surveyed] = {}
-        self._began = self._ended = 0
+        self._began = self._ended = self._reassured = 0
         self._inquirers: list[Callable[[Status], None]] = []
         self._next_inquirers: list[Callable[[Status], None]] = []
         self._memory = Memory()
@@ -47,10 +51,11 @@ class Surveyor:
         if self._asked is not None:
             if brokers.ticks - self._began > _ANSWER_TICKS or not self._awaited():
                 self._conclude()
-        elif (brokers.ticks - self._ended) * TICK >= self._rest() and (
-            self._next_inquirers or any(broker.waiting for broker in brokers.live())
-        ):
-            self._begin()
+        elif (brokers.ticks - self._ended) * TICK >= self._rest():
+            if self._next_inquirers:
+                self._begin()
+            elif brokers.ticks % max(1, len(brokers.known) // 100) == 0:
+                self._mind_waits()
 
     def collect(self, broker: Broker, answer: m.Surveyed) -> None:
         broker.health = answer.health
@@ -60,8 +65,28 @@ class Surveyor:
             if not self._asked:
                 self._conclude()
 
-    def _rest(self) -> float:
+    def _mind_waits(self) -> None:
         """A daily reader always waits, and that alone must not keep a large run surveyed."""
+        brokers, live = self._brokers, self._brokers.live()
+        waiting = [broker for broker in live if broker.waiting]
+        if waiting and not self._healthy({broker.pace for broker in live}):
+            self._begin()
+        elif waiting and (brokers.ticks - self._reassured) * TICK >= _REASSURE:
+            self._reassured, self._calm = brokers.ticks, False
+            for broker in waiting:
+                broker.peer.send(m.AllWell())
+
+    def _healthy(self, paces: set[Pace]) -> bool:
+        """A small run is cheap to survey, and so has its waits explained at once."""
+        records = self._view.components.values()
+        return (
+            len(self._brokers.known) > membership.FEW
+            and paces - {"none"} == {"steady"}
+            and not self._unserved_since
+            and all(record.registration == "sealed" or record.detached for record in records)
+        )
+
+    def _rest(self) -> float:
         hundreds = len(self._brokers.known) / 100
         if self._calm and hundreds > 1 and not self._next_inquirers and not self._unserved_since:
             return min(_CALM_REST * hundreds, self._view.spec.lost / 3)
@@ -100,7 +125,7 @@ class Surveyor:
         inquest = Inquest(self._view, self._roster, findings, self._memory)
         roots, self._memory = inquest.roots(), inquest.memory
         causes = _causes(roots)
-        self._calm = bool(roots) and all(root.kind in ("computing", "absent") for root in roots)
+        self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
         if not partial:
             self._announce(roots, causes, answers)
         inquirers, self._inquirers = self._inquirers, []

@@ -8,7 +8,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.folder import Card
 from gridlink.wire.records import DiskState, Holder, Placement
-from gridlink.wire.report import Failure, Health, Holdup, RankReport
+from gridlink.wire.report import Failure, Health, Holdup, Pace, RankReport
 from gridlink.wire.status import Status, Timing
 
 PROTOCOL = 1
@@ -553,6 +553,7 @@ class Update(Message):
 class Beat(Message):
     health: Health
     waiting: bool
+    pace: Pace = "overdue"
 
 
 class Ready(Message):
@@ -611,6 +612,10 @@ class Verdict(Struct, array_like=True):
 
 class Verdicts(Message):
     verdicts: list[Verdict]
+
+
+class AllWell(Message):
+    """Stands in for a survey and its verdicts, while every producer keeps putting."""
 
 
 class Stored(Message):

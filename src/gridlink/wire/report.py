@@ -73,6 +73,10 @@ class Holdup(Struct, array_like=True):
     """Empty if the coupling is not planned yet."""
 
 
+Pace = Literal["steady", "overdue", "none"]
+"""Whether all of a broker's producer ranks keep putting, if it has any that are not closed."""
+
+
 class Health(Struct, array_like=True):
     memory_bytes: int = 0
     disk_bytes: int = 0

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from gridlink.apps.monitor.overview import by_component, holdups, total_timing
+from gridlink.apps.pacer import RANKS_A_SECOND
 from gridlink.client import control
 from gridlink.config.spec import RunSpec
 from gridlink.errors import GridlinkError
@@ -42,11 +43,13 @@ def sample_of(run: RunSpec, status: Status, at: float) -> Sample:
 
 
 def record(folder: RunFolder, enough: threading.Event) -> None:
-    """Sample until `enough` is set: each second at first, and each minute in the end."""
-    began = time.monotonic()
-    while not enough.wait(min(max((time.monotonic() - began) / 100, 1.0), 60.0)):
+    """Sample until `enough` is set: each second at first, if the run is small, then each minute."""
+    began, least = time.monotonic(), 1.0
+    while not enough.wait(max(least, min((time.monotonic() - began) / 100, 60.0))):
         try:
-            sample = sample_of(folder.manifest().run, control.status(folder, 2), time.time())
+            run = folder.manifest().run
+            least = max(1.0, sum(spec.ranks for spec in run.components.values()) / RANKS_A_SECOND)
+            sample = sample_of(run, control.status(folder, 2), time.time())
             with (folder.path / FILE).open("ab") as file:
                 file.write(msgspec.json.encode(sample) + b"\n")
         except (GridlinkError, OSError) as error:

@@ -1,0 +1,64 @@
+"""Whether the producer ranks of a broker's shards keep putting, each at its usual rate.
+
+While all of a run's do, no wait can end at a dead rank, a stalled one or a cycle. So the
+coordinator of a large run need not survey it, however long a daily reader waits.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from gridlink.broker.replica import Replica
+from gridlink.broker.sessions import Session
+from gridlink.cluster.view import View
+from gridlink.wire.report import Pace
+
+_SLACK = 2.0
+"""Ranks are looked at only once a second."""
+_LONGEST = 60.0
+_HELD = 1.0
+_SECONDS_A_SHARD = 0.01
+"""Until its rate is known, a rank has longer in a larger run, where a survey costs more."""
+
+
+@dataclass(slots=True)
+class _Rhythm:
+    progress: int
+    since: float
+    gaps: tuple[float, float] = (0.0, 0.0)
+    """Between its last puts. The shorter one counts, since one may have been a long pause."""
+
+
+class Pacemaker:
+    def __init__(self, view: View) -> None:
+        self._view = view
+        self._rhythms: dict[tuple[str, int], _Rhythm] = {}
+
+    def look(self, replicas: Iterable[Replica], now: float) -> Pace:
+        before, self._rhythms = self._rhythms, {}
+        overdue = False
+        for replica in replicas:
+            if replica.role is None:
+                continue
+            for component, rank, member in replica.role.holding.ledger.everyone():
+                if member.closed or not member.streams:
+                    continue
+                progress = sum(stream.next for stream in member.streams.values())
+                rhythm = before.get((component, rank)) or _Rhythm(progress, now)
+                if progress != rhythm.progress:
+                    rhythm = _Rhythm(progress, now, (rhythm.gaps[1], now - rhythm.since))
+                self._rhythms[component, rank] = rhythm
+                session = replica.sessions.by_rank.get((component, rank))
+                overdue |= _troubled(session, now) or now - rhythm.since > self._allowance(rhythm)
+        return "overdue" if overdue else "steady" if self._rhythms else "none"
+
+    def _allowance(self, rhythm: _Rhythm) -> float:
+        usual = max(2 * min(rhythm.gaps), _SECONDS_A_SHARD * len(self._view.placements))
+        return min(usual + _SLACK, _LONGEST, self._view.spec.stalled / 3)
+
+
+def _troubled(session: Session | None, now: float) -> bool:
+    """Its process is gone, or a consumer holds it back, which is to be logged at any rate."""
+    if session is None or session.ended is not None:
+        return True
+    waiting = session.waiting
+    return waiting is not None and waiting.call == "put" and now - waiting.since > _HELD

@@ -1,0 +1,110 @@
+"""What only a run of many brokers, or with a reader of a large grid, does differently."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from gridlink import errors
+from gridlink.broker.canvass import Canvass
+from gridlink.cluster import membership
+from gridlink.config.spec import RunSpec
+from gridlink.plan import tiles
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from tests.simulator.clock import sleep
+from tests.simulator.nemesis import simulate
+from tests.simulator.scenario import Scenario, component
+from tests.simulator.scripting import AIR, ARCHIVE, HOME, OCEAN, after, expect, holding, play
+from tests.simulator.world import World
+
+
+def daily(steps=200, air=None, **run):
+    """The archive waits some 30 s for each mean, three times as long as `lost`."""
+    components = {
+        "ocean": component(1),
+        "air": component(1, "ocean", delivery="bundled", **air or {}),
+        "archive": component(1, "ocean", produces=False, every=100, reduce="mean"),
+    }
+    spec = RunSpec(components=components, **{"lost": 10.0, "stalled": 70.0} | run)
+    homes = {OCEAN: HOME, AIR: "b4", ARCHIVE: "b2"}
+    return Scenario(spec, homes, brokers=membership.FEW + 1, steps=steps, pace=0.3)
+
+
+def listen(world, kind):
+    heard = []
+    world.network.taps.append(lambda _, sent: isinstance(sent, kind) and heard.append(sent))
+    return heard
+
+
+def texts(verdicts):
+    return {verdict.text for message in verdicts for verdict in message.verdicts}
+
+
+def test_a_healthy_run_is_not_surveyed_though_its_archive_always_waits():
+    def story(world):
+        after(world, OCEAN, "put", 20)
+        surveys, notices = listen(world, m.Survey), listen(world, m.Notice)
+        for time in range(40, 200, 20):
+            after(world, OCEAN, "put", time)
+        assert not surveys
+        assert any("usual rate" in notice.text for notice in notices)
+
+    assert not any(rank.error for rank in play(daily(), story).ranks.values())
+
+
+@pytest.mark.parametrize(
+    ("stop", "error", "seconds"),
+    [("kill", errors.PeerLost, 10), ("pause", errors.PeerStalled, 70)],
+)
+def test_a_producer_that_stops_is_still_found_out_on_time(stop, error, seconds):
+    def script(world):
+        world.start()
+        world.foreseen = (error,)
+        getattr(after(world, OCEAN, "put", 20), stop)()
+        failures, began = listen(world, m.Failed), world.clock.now
+        expect(lambda: failures, seconds + 2)
+        assert world.clock.now - began > seconds - 1
+        assert failures[0].failure.kind == error.__name__
+
+    World(daily(), seed=0).play(script)
+
+
+def test_a_consumer_that_holds_the_run_back_is_still_named():
+    def story(world):
+        air = after(world, AIR, "get", 20, pause=True)
+        verdicts = listen(world, m.Verdicts)
+        expect(lambda: any("air rank 0, which is" in text for text in texts(verdicts)), 8)
+        air.resume()
+
+    play(daily(steps=40), story)
+
+
+def test_a_shard_whose_first_brokers_are_slow_is_not_called_unreachable_at_first():
+    def script(world):
+        verdicts = listen(world, m.Verdicts)
+        with holding(world, m.Snapshot, lambda _, snapshot: snapshot.shard == HOME):
+            world.start()
+            sleep(3)
+            assert any("is being given its two brokers" in text for text in texts(verdicts))
+            assert not any("cannot be reached" in text for text in texts(verdicts))
+            expect(lambda: any("cannot be reached" in text for text in texts(verdicts)), 4)
+        world.finish()
+
+    World(daily(steps=10, lost=60.0), seed=0).play(script)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_faults_are_survived_as_in_a_large_run_with_tiles(seed, monkeypatch):
+    monkeypatch.setattr(membership, "FEW", 2)
+    monkeypatch.setattr(tiles, "SOURCES", 2)
+    monkeypatch.setattr(tiles, "MOST_LANES", 0)
+    assert simulate(seed).referee.results
+
+
+def test_a_late_answer_about_one_tile_is_not_taken_for_the_next():
+    shard = SimpleNamespace(context=SimpleNamespace(line=lambda *_: None))
+    answers = []
+    canvass = Canvass(shard, "air.in", {HOME: None}, answers.append, answers.append, tile=1)
+    for tile in (0, 1):
+        canvass.answer(m.Advice("b4", 1, HOME, 1, "air.in", None, tile), Body.of(bytes([tile])))
+    assert [answer[HOME].tobytes() for answer in answers] == [bytes([1])]
