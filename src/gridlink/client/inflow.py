@@ -129,6 +129,8 @@ class Inflow:
 
     def _fetch(self, time: int, deadline: float, until: Callable[[], bool] | None) -> Buffer | None:
         session, receiver = self._session, self._receiver
+        if session.pushed.get(self._name, (None,))[0] != time:
+            session.pushed[self._name] = time, None  # Once asked, the tail does not push it.
         call = session.submit(m.Ask("", 0, 0, self._name, time, True, self._finisher is None))
         if session.wait(call, deadline, until=until).reply is None:
             session.drop(call)
