@@ -25,9 +25,11 @@ from tests.chaos.network import Network, address, leave_host_network
 _BEFORE_THE_LOSS = 15.0
 
 
-def measure(root: Path, count: int, words: list[str]) -> int:
+def measure(root: Path, count: int, words: list[str], gbit: float) -> int:
     machines = range(count)
     network = Network([f"m{machine}" for machine in machines])
+    for machine in machines if gbit else ():
+        _limit(network, machine, gbit)
     (root / "hosts").write_text("\n".join(map(address, machines)))
     if not (root / "token").exists():
         write_whole(root / "token", secrets.token_hex(32).encode())
@@ -57,6 +59,13 @@ def measure(root: Path, count: int, words: list[str]) -> int:
             _kill(process)
 
 
+def _limit(network: Network, machine: int, gbit: float) -> None:
+    """Both ways: where packets leave the machine, and where they leave the switch for it."""
+    bucket = f"root tbf rate {gbit}gbit burst 128kb latency 50ms".split()
+    for place, device in [(network.enter(machine), "eth0"), ([], f"port{machine}")]:
+        subprocess.run([*place, "tc", "qdisc", "add", "dev", device, *bucket], check=True)
+
+
 def _kill(machine: subprocess.Popen[bytes]) -> None:
     if machine.poll() is None:
         for process in [machine, *psutil.Process(machine.pid).children(recursive=True)]:
@@ -69,6 +78,7 @@ def main() -> None:
         prog="python -m benchmarks.scale_namespaces", description=__doc__
     )
     parser.add_argument("--dir", type=Path, help="keep the machines' folders here")
+    parser.add_argument("--gbit", type=float, default=0, help="limit each machine's link, with tc")
     parser.add_argument("machines", type=int)
     parser.add_argument("words", nargs=argparse.REMAINDER)
     options = parser.parse_args()
@@ -77,7 +87,7 @@ def main() -> None:
     os.environ.update(ONE_THREAD)
     root = options.dir or Path(tempfile.mkdtemp(prefix="gridlink-scale-"))
     root.mkdir(parents=True, exist_ok=True)
-    if measure(root.absolute(), options.machines, options.words):
+    if measure(root.absolute(), options.machines, options.words, options.gbit):
         sys.exit(f"See {root}")
     if not options.dir:
         shutil.rmtree(root)
