@@ -145,7 +145,7 @@ def test_neither_end_of_a_detour_keeps_more_than_its_window():
 
 
 def test_a_broker_that_gives_no_receipts_is_sent_a_bounded_amount():
-    carrier, frozen, answers = freight.Carrier(), Stub(), []
+    carrier, frozen, answers = freight.Carrier(Stub()), Stub(), []
     parcel = freight.Parcel(1, 1, 1, b"", memoryview(bytes(freight.MOST_BYTES // 4)))
     for _ in range(6):
         carrier.ship(frozen, "", [parcel], answers.append)
@@ -156,7 +156,7 @@ def test_a_broker_that_gives_no_receipts_is_sent_a_bounded_amount():
 
 def test_a_relay_waits_for_the_last_round_s_senders_but_not_for_long():
     env, receiver, senders = Stub(), Stub(), [Stub() for _ in range(3)]
-    gathering = depot.Depot(env, freight.Carrier(), lambda life: receiver)
+    gathering = depot.Depot(env, freight.Carrier(env), lambda life: receiver)
     body = Body.of(freight._encode([freight.Parcel(1, 1, 1, b"", None)]))
 
     def round_of(senders, then=0):

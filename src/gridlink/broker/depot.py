@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from gridlink.broker.freight import MOST_BYTES, Carrier, Parcel, unload
-from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer
 
@@ -51,7 +50,7 @@ class Depot:
             left -= 1
             if not (left and arrived):
                 for sender, ticket in senders:
-                    sender.send(m.Receipt(ticket, arrived))
+                    self._carrier.answer(sender, ticket, arrived)
                 senders.clear()
 
         for life, parcels in sorted_parcels.items():

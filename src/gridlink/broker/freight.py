@@ -8,11 +8,13 @@ import msgspec
 
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.env import Peer
+from gridlink.wire.env import Alarm, Env, Peer
 
 MOST_BYTES = 8 << 20
 MOST_FREIGHTS = 256
 """A connection takes no more while it owes receipts for so many bytes, or so many freights."""
+LEISURE = 0.05
+"""How long good receipts wait, to go together and after the exchange."""
 
 
 class Parcel(msgspec.Struct, array_like=True, gc=False):
@@ -42,7 +44,9 @@ class _Account:
 
 
 class Carrier:
-    def __init__(self) -> None:
+    def __init__(self, env: Env) -> None:
+        self._receipts: list[tuple[Peer, int]] = []
+        self._receipt_alarm = Alarm(env, self._send_receipts)
         self._accounts: dict[Peer, _Account] = {}
         self._tickets = count()
 
@@ -60,6 +64,13 @@ class Carrier:
         account.size += len(body.data)
         peer.send(m.Freight(ticket, topic), body)
 
+    def answer(self, peer: Peer, ticket: int, arrived: bool) -> None:
+        if arrived:
+            self._receipts.append((peer, ticket))
+            self._receipt_alarm.set(LEISURE)
+        else:
+            peer.send(m.Receipt(ticket, False))
+
     def receipt(self, peer: Peer, receipt: m.Receipt) -> None:
         account = self._accounts[peer]
         size, answered = account.owed.pop(receipt.ticket)
@@ -70,3 +81,8 @@ class Carrier:
         if account := self._accounts.pop(peer, None):
             for _, answered in account.owed.values():
                 answered(False)
+
+    def _send_receipts(self) -> None:
+        receipts, self._receipts = self._receipts, []
+        for peer, ticket in receipts:
+            peer.send(m.Receipt(ticket, True))

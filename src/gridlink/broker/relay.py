@@ -67,7 +67,7 @@ class Relay:
         self._keys = count(me.life + 1)
         self._by_peer: dict[Peer, Detour] = {}
         self._by_key: dict[int, Detour] = {}
-        self._carrier = Carrier()
+        self._carrier = Carrier(env)
         self._depots: dict[str, Depot] = {}
         self._loads: dict[tuple[int, str], _Load] = {}
         """By the relay's life and the topic, what this turn of the loop has posted."""
@@ -102,7 +102,7 @@ class Relay:
             self._depots[message.topic].take(peer, message.ticket, body)
         elif isinstance(message, m.Freight) and body:
             taken = [self._hand_over(parcel) for parcel in unload(body)]
-            peer.send(m.Receipt(message.ticket, all(taken)))
+            self._carrier.answer(peer, message.ticket, all(taken))
         elif isinstance(message, m.Divert) and peer not in self._by_peer:
             self._open(peer, -message.key, message.caller)
 
