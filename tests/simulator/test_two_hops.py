@@ -3,17 +3,19 @@
 from collections import Counter
 from itertools import permutations
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
-from gridlink.broker import depot, detour, freight, relay
+from gridlink.broker import depot, detour, freight, gathering
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import Holder
 from tests.simulator import faults
 from tests.simulator.clock import Breach
 from tests.simulator.nemesis import simulate
-from tests.simulator.scripting import AIR, OCEAN, after, one_way
+from tests.simulator.network import End
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, one_way
 from tests.simulator.test_stories import play
 
 RELAYED = one_way(air={"delivery": "relayed", "max_behind": 1}, steps=30, pace=0.02)
@@ -33,27 +35,30 @@ def test_random_faults_break_no_promise(first):
 
 
 def test_random_faults_alone_find_a_sender_that_trusts_its_relay(monkeypatch):
-    def trusting(self):
-        loads, self._loads = self._loads, {}
-        for (life, topic), (_, parcels) in loads.items():
-            if peer := self._peer_of(life):
-                self._carrier.ship(peer, topic, parcels, lambda arrived: None)
+    ship = freight.Carrier.ship
 
-    monkeypatch.setattr(relay.Relay, "_dispatch", trusting)
+    def trusting(self, life, topic, parcels, answered):
+        ship(self, life, topic, parcels, lambda arrived: None)
+        answered(True)
+
+    monkeypatch.setattr(freight.Carrier, "ship", trusting)
     with pytest.raises(Breach):
         for seed in range(100):
             simulate(seed, relayed=True)
 
 
 def test_with_no_fault_every_bundle_goes_by_the_relay_and_the_bits_are_the_same():
-    sent = Counter()
+    sent, ended = Counter(), False
 
     def count(end, message):
-        sent[end.process.name, type(message), getattr(message, "topic", None)] += 1
+        nonlocal ended
+        ended |= isinstance(message, m.Close)  # Its refusal takes along what has no receipt yet.
+        if not (ended and isinstance(message, m.Numbered)):
+            sent[end.process.name, type(message), getattr(message, "topic", None)] += 1
 
     world = play(RELAYED, lambda world: world.network.taps.append(count))
-    assert sent["b3", m.Freight, ">air.in"] == sent[RELAY, m.Freight, ""] >= RELAYED.steps
-    assert sent["b3", m.Numbered, None] == 1  # The refusal that ends the stream.
+    assert sent["b3", m.Freight, "Bundle air.in"] == sent[RELAY, m.Freight, ""] >= RELAYED.steps
+    assert sent["b3", m.Numbered, None] == 0
     one_hop = one_way(air={"delivery": "bundled", "max_behind": 1}, steps=30, pace=0.02)
     assert world.referee.results == play(one_hop, lambda world: None).referee.results
 
@@ -68,21 +73,25 @@ def test_a_relay_that_falls_silent_costs_one_short_wait(lost):
 
     def story(world):
         after(world, AIR, "get", 3)
-        began, send = world.clock.now, type(next(iter(world.network.ends))).send
+        send, losses, by_ocean = End.send, [], {m.Freight: [], m.Numbered: []}
 
         def lossy(end, message, body=None):
-            if not silent(end, message):
+            if end.process.name == HOME and type(message) in by_ocean:
+                by_ocean[type(message)].append(world.clock.now)
+            if silent(end, message):
+                losses.append(world.clock.now)
+            else:
                 send(end, message, body)
 
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr("tests.simulator.network.End.send", lossy)
-            after(world, AIR, "get", 9)
-        assert world.clock.now - began < 2 * relay.LEAST_PATIENCE
+        with patch.object(End, "send", lossy):
+            after(world, AIR, "get", 25)
+        assert by_ocean[m.Numbered][0] == pytest.approx(losses[0], abs=0.301)
+        assert by_ocean[m.Freight][-1] <= by_ocean[m.Numbered][0]
 
     play(RELAYED, story)
 
 
-@pytest.mark.parametrize("leg", [">air.in", ""])
+@pytest.mark.parametrize("leg", ["Bundle air.in", ""])
 def test_a_relay_is_destroyed_with_a_bundle_in_its_hands(leg):
     def story(world):
         after(world, OCEAN, "put", 3)
@@ -145,10 +154,11 @@ def test_neither_end_of_a_detour_keeps_more_than_its_window():
 
 
 def test_a_broker_that_gives_no_receipts_is_sent_a_bounded_amount():
-    carrier, frozen, answers = freight.Carrier(Stub()), Stub(), []
+    frozen, answers = Stub(), []
+    carrier = freight.Carrier(Stub(), lambda life: frozen)
     parcel = freight.Parcel(1, 1, 1, b"", memoryview(bytes(freight.MOST_BYTES // 4)))
     for _ in range(6):
-        carrier.ship(frozen, "", [parcel], answers.append)
+        carrier.ship(1, "", [parcel], answers.append)
     assert (len(frozen.sent), answers) == (4, [False] * 2)
     carrier.closed(frozen)
     assert answers == [False] * 6
@@ -156,14 +166,14 @@ def test_a_broker_that_gives_no_receipts_is_sent_a_bounded_amount():
 
 def test_a_relay_waits_for_the_last_round_s_senders_but_not_for_long():
     env, receiver, senders = Stub(), Stub(), [Stub() for _ in range(3)]
-    gathering = depot.Depot(env, freight.Carrier(env), lambda life: receiver)
+    relay = depot.Depot(env, freight.Carrier(env, lambda life: receiver))
     body = Body.of(freight._encode([freight.Parcel(1, 1, 1, b"", None)]))
 
     def round_of(senders, then=0):
         """The number of parcels in each freight that is sent on."""
         receiver.sent.clear()
         for sender in senders:
-            gathering.take(sender, 0, body)
+            relay.take(sender, 0, body)
             env.run(0)
         env.run(then)
         return [len(freight.unload(load)) for _, load in receiver.sent]
@@ -171,5 +181,5 @@ def test_a_relay_waits_for_the_last_round_s_senders_but_not_for_long():
     assert round_of(senders) == [1, 1, 1]
     assert round_of(senders) == [3]
     assert round_of(senders[:2]) == []
-    assert round_of([], then=depot.HOLD) == [2]
+    assert round_of([], then=gathering.HOLD) == [2]
     assert round_of(senders[:2]) == [2]

@@ -39,12 +39,9 @@ class Detour:
         peer: Peer,
         key: int,
         far: Holder,
-        post: Callable[["Detour", str, Parcel], bool],
+        post: Callable[["Detour", m.FromShard, Parcel], bool],
     ) -> None:
-        """`post` hands a parcel to a relay, or says that there is none.
-
-        Its topic is a sign for the direction, and the coupling. Those of one topic come together.
-        """
+        """`post` hands a parcel to a relay, or says that there is none."""
         self._env, self._peer, self._post = env, peer, post
         self.key, self.far = key, far
         self._sent = self._received = 0
@@ -69,15 +66,14 @@ class Detour:
         text = _encode(message)
         self._unconfirmed[number] = text, body
         data = body.data.data if body else None
-        if (
+        relayed = (
             type(message) in _EVERY_STEP
             and len(self._unconfirmed) <= WINDOW
             and (data is None or len(data) <= SMALL)
-        ):
-            topic = (">" if body else "<") + message.coupling
-            if self._post(self, topic, Parcel(self.far.life, -self.key, number, text, data)):
-                return
-        self.settle(number, arrived=False)
+            and self._post(self, message, Parcel(self.far.life, -self.key, number, text, data))
+        )
+        if not relayed:
+            self.settle(number, arrived=False)
 
     def settle(self, number: int, arrived: bool) -> None:
         """A message that may not have arrived goes by one hop, with all others in doubt."""

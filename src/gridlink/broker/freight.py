@@ -44,17 +44,20 @@ class _Account:
 
 
 class Carrier:
-    def __init__(self, env: Env) -> None:
+    def __init__(self, env: Env, peer_of: Callable[[int], Peer | None]) -> None:
+        """`peer_of` gives the connection to the broker of a life, if that is known."""
+        self._peer_of = peer_of
         self._receipts: list[tuple[Peer, int]] = []
         self._receipt_alarm = Alarm(env, self._send_receipts)
         self._accounts: dict[Peer, _Account] = {}
         self._tickets = count()
 
     def ship(
-        self, peer: Peer, topic: str, parcels: list[Parcel], answered: Callable[[bool], None]
+        self, life: int, topic: str, parcels: list[Parcel], answered: Callable[[bool], None]
     ) -> None:
         """Tells at most once whether all the parcels arrived. A frozen broker gives no answer."""
-        if peer.closed:
+        peer = self._peer_of(life)
+        if peer is None or peer.closed:
             return answered(False)
         account = self._accounts.get(peer) or self._accounts.setdefault(peer, _Account())
         if account.size >= MOST_BYTES or len(account.owed) >= MOST_FREIGHTS:

@@ -1,35 +1,23 @@
 """The two-hop exchange, by which a broker with very many partners sends few messages.
 
 The shards' brokers stand in a square, in order of name. A parcel goes along its sender's row to
-the relay in its receiver's column. Brokers need not agree on the square, and no relay is trusted
-to deliver: whatever has no receipt after a short time goes by one hop.
+the relay in its receiver's column. Brokers need not agree on the square.
 """
 
-import logging
 import math
 from bisect import bisect_left
 from collections.abc import Callable
-from functools import partial
 from itertools import count
 
 from gridlink.broker.depot import Depot
 from gridlink.broker.detour import Detour
+from gridlink.broker.dispatch import Dispatch, Reputations
 from gridlink.broker.freight import Carrier, Parcel, unload
 from gridlink.cluster.view import View
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.env import Alarm, Env, Peer
+from gridlink.wire.env import Env, Peer
 from gridlink.wire.records import Holder
-
-log = logging.getLogger(__name__)
-
-LEAST_PATIENCE, MOST_PATIENCE = 0.3, 1.5
-"""A receipt is overdue after twice the time of the slowest lately, within these bounds."""
-SHUN = 10.0
-"""For how long a relay is not used after that, unless its receipt comes after all."""
-_FADE = 0.99
-
-_Load = tuple[list[Detour], list[Parcel]]
 
 
 class Square:
@@ -67,13 +55,11 @@ class Relay:
         self._keys = count(me.life + 1)
         self._by_peer: dict[Peer, Detour] = {}
         self._by_key: dict[int, Detour] = {}
-        self._carrier = Carrier(env)
+        self._carrier = Carrier(env, self._peer_of)
+        self._reputations = Reputations(env)
+        self._dispatches: dict[str, Dispatch] = {}
         self._depots: dict[str, Depot] = {}
-        self._loads: dict[tuple[int, str], _Load] = {}
-        """By the relay's life and the topic, what this turn of the loop has posted."""
-        self._dispatch_alarm = Alarm(env, self._dispatch)
-        self._slowest = 0.0
-        self._shunned: dict[int, float] = {}
+        """By topic: a kind of message and a coupling, of which a step brings many at once."""
 
     def detour(self, holder: Holder) -> Peer:
         peer = self._peer(holder)
@@ -87,9 +73,10 @@ class Relay:
     def review(self) -> None:
         """The coordinator's records have changed."""
         self._known_square = None
-        self._shunned = {life: end for life, end in self._shunned.items() if end > self._env.now()}
-        couplings = self._view.couplings
-        self._depots = {t: depot for t, depot in self._depots.items() if t[1:] in couplings}
+        for topic in [*self._dispatches, *self._depots]:
+            if topic.partition(" ")[2] not in self._view.couplings:
+                self._dispatches.pop(topic, None)
+                self._depots.pop(topic, None)
 
     def receive(self, peer: Peer, message: m.Relaying, body: Body | None) -> None:
         if isinstance(message, m.Receipt):
@@ -98,7 +85,7 @@ class Relay:
             self._by_peer[peer].receive(message.number, message.text, body)
         elif isinstance(message, m.Freight) and body and message.topic:
             if message.topic not in self._depots:
-                self._depots[message.topic] = Depot(self._env, self._carrier, self._peer_of)
+                self._depots[message.topic] = Depot(self._env, self._carrier)
             self._depots[message.topic].take(peer, message.ticket, body)
         elif isinstance(message, m.Freight) and body:
             taken = [self._hand_over(parcel) for parcel in unload(body)]
@@ -131,50 +118,12 @@ class Relay:
         body = None if parcel.data is None else Body.of(bytes(parcel.data))
         return detour is not None and detour.receive(parcel.number, parcel.text, body)
 
-    def _post(self, detour: Detour, topic: str, parcel: Parcel) -> bool:
-        relay = self._square().relay(detour.far) if self._view.placements else None
-        if relay is None or (relay.life in self._shunned and self._is_shunned(relay.life)):
+    def _post(self, detour: Detour, message: m.FromShard, parcel: Parcel) -> bool:
+        relay = self._square().relay(detour.far)
+        if relay is None or relay.life in self._reputations.shunned:
             return False
-        load = self._loads.get((relay.life, topic))
-        if load is None:
-            load = self._loads[relay.life, topic] = [], []
-            self._dispatch_alarm.set()
-        load[0].append(detour)
-        load[1].append(parcel)
+        topic = f"{type(message).__name__} {message.coupling}"
+        if topic not in self._dispatches:
+            self._dispatches[topic] = Dispatch(self._env, self._carrier, self._reputations, topic)
+        self._dispatches[topic].post(relay.life, detour, parcel, (message.origin, message.shard))
         return True
-
-    def _is_shunned(self, life: int) -> bool:
-        if self._shunned[life] < self._env.now():
-            del self._shunned[life]
-        return life in self._shunned
-
-    def _dispatch(self) -> None:
-        loads, self._loads = self._loads, {}
-        pending: dict[tuple[int, str], list[tuple[Detour, int]]] = {}
-        began = self._env.now()
-
-        def settle(name: tuple[int, str], arrived: bool) -> None:
-            for detour, number in pending.pop(name, ()):
-                detour.settle(number, arrived)
-
-        def answered(name: tuple[int, str], arrived: bool) -> None:
-            if arrived:
-                self._shunned.pop(name[0], None)
-                took = min(self._env.now() - began, MOST_PATIENCE)
-                self._slowest = max(took, _FADE * self._slowest)
-            settle(name, arrived)
-
-        def overdue() -> None:
-            if pending:
-                log.info("%d relays gave no receipt in time; sending by one hop", len(pending))
-            for name in list(pending):
-                self._shunned[name[0]] = self._env.now() + SHUN
-                settle(name, False)
-
-        for name, (detours, parcels) in loads.items():
-            pending[name] = [(d, parcel.number) for d, parcel in zip(detours, parcels, strict=True)]
-            if peer := self._peer_of(name[0]):
-                self._carrier.ship(peer, name[1], parcels, partial(answered, name))
-            else:
-                settle(name, False)
-        self._env.later(min(max(LEAST_PATIENCE, 2 * self._slowest), MOST_PATIENCE), overdue)
