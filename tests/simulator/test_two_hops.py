@@ -37,8 +37,8 @@ def test_random_faults_break_no_promise(first):
 def test_random_faults_alone_find_a_sender_that_trusts_its_relay(monkeypatch):
     ship = freight.Carrier.ship
 
-    def trusting(self, life, topic, parcels, answered):
-        ship(self, life, topic, parcels, lambda arrived: None)
+    def trusting(self, life, topic, time, parcels, answered):
+        ship(self, life, topic, time, parcels, lambda arrived: None)
         answered(True)
 
     monkeypatch.setattr(freight.Carrier, "ship", trusting)
@@ -158,28 +158,29 @@ def test_a_broker_that_gives_no_receipts_is_sent_a_bounded_amount():
     carrier = freight.Carrier(Stub(), lambda life: frozen)
     parcel = freight.Parcel(1, 1, 1, b"", memoryview(bytes(freight.MOST_BYTES // 4)))
     for _ in range(6):
-        carrier.ship(1, "", [parcel], answers.append)
+        carrier.ship(1, "", 0, [parcel], answers.append)
     assert (len(frozen.sent), answers) == (4, [False] * 2)
     carrier.closed(frozen)
     assert answers == [False] * 6
 
 
-def test_a_relay_waits_for_the_last_round_s_senders_but_not_for_long():
+def test_a_relay_waits_for_the_senders_of_the_last_read_but_not_for_long():
     env, receiver, senders = Stub(), Stub(), [Stub() for _ in range(3)]
     relay = depot.Depot(env, freight.Carrier(env, lambda life: receiver))
     body = Body.of(freight._encode([freight.Parcel(1, 1, 1, b"", None)]))
 
-    def round_of(senders, then=0):
+    def round_of(senders, time, then=0):
         """The number of parcels in each freight that is sent on."""
         receiver.sent.clear()
         for sender in senders:
-            relay.take(sender, 0, body)
+            relay.take(sender, m.Freight(0, "topic", time), body)
             env.run(0)
         env.run(then)
         return [len(freight.unload(load)) for _, load in receiver.sent]
 
-    assert round_of(senders) == [1, 1, 1]
-    assert round_of(senders) == [3]
-    assert round_of(senders[:2]) == []
-    assert round_of([], then=gathering.HOLD) == [2]
-    assert round_of(senders[:2]) == [2]
+    assert round_of(senders, 0) == [1, 1, 1]
+    assert round_of(senders, 1) == [3]
+    assert round_of(senders[:2], 2) == []
+    assert round_of([], 2, then=gathering.HOLD) == [2]
+    assert round_of(senders[:2], 3) == [2]
+    assert round_of(senders[2:], 2) == [1]

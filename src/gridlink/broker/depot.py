@@ -2,6 +2,7 @@
 
 from gridlink.broker.freight import MOST_BYTES, Carrier, Parcel, unload
 from gridlink.broker.gathering import Gathering
+from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer
 
@@ -16,12 +17,12 @@ class Depot:
         self._loads: dict[int, list[Parcel]] = {}
         self._size = 0
 
-    def take(self, peer: Peer, ticket: int, body: Body) -> None:
+    def take(self, peer: Peer, freight: m.Freight, body: Body) -> None:
         for parcel in unload(body):
             self._loads.setdefault(parcel.life, []).append(parcel)
-        self._senders.append((peer, ticket))
+        self._senders.append((peer, freight.ticket))
         self._size += len(body.data)
-        self._gathering.hear(peer, full=self._size >= MOST_BYTES)
+        self._gathering.hear(peer, freight.time, full=self._size >= MOST_BYTES)
 
     def _flush(self) -> None:
         senders, loads = self._senders, self._loads
@@ -37,4 +38,4 @@ class Depot:
                 senders.clear()
 
         for life, parcels in loads.items():
-            self._carrier.ship(life, "", parcels, answered)
+            self._carrier.ship(life, "", 0, parcels, answered)

@@ -21,7 +21,9 @@ SMALL = 256 << 10
 """A longer body gains nothing from company, and goes by one hop."""
 WINDOW = 16
 """The most messages that either end keeps."""
-_EVERY_STEP = frozenset({m.Pull, m.Cursors, m.Bundle})
+
+Stepwise = m.Pull | m.Cursors | m.Bundle
+"""What two shards say to each other at every step. Nothing else is relayed."""
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Union[tuple(m.FromShard.__subclasses__())]).decode  # noqa: UP007
@@ -39,7 +41,7 @@ class Detour:
         peer: Peer,
         key: int,
         far: Holder,
-        post: Callable[["Detour", m.FromShard, Parcel], bool],
+        post: Callable[["Detour", Stepwise, Parcel], bool],
     ) -> None:
         """`post` hands a parcel to a relay, or says that there is none."""
         self._env, self._peer, self._post = env, peer, post
@@ -59,7 +61,6 @@ class Detour:
         return False
 
     def send(self, message: m.Message, body: Body | None = None) -> None:
-        assert isinstance(message, m.FromShard)
         if self._peer.closed:
             return
         self._sent = number = self._sent + 1
@@ -67,7 +68,7 @@ class Detour:
         self._unconfirmed[number] = text, body
         data = body.data.data if body else None
         relayed = (
-            type(message) in _EVERY_STEP
+            isinstance(message, Stepwise)
             and len(self._unconfirmed) <= WINDOW
             and (data is None or len(data) <= SMALL)
             and self._post(self, message, Parcel(self.far.life, -self.key, number, text, data))

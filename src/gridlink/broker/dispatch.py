@@ -3,9 +3,10 @@
 import logging
 from functools import partial
 
-from gridlink.broker.detour import Detour
+from gridlink.broker.detour import Detour, Stepwise
 from gridlink.broker.freight import Carrier, Parcel
 from gridlink.broker.gathering import Gathering
+from gridlink.wire import messages as m
 from gridlink.wire.env import Env
 
 log = logging.getLogger(__name__)
@@ -54,9 +55,10 @@ class Dispatch:
         self._loads: dict[int, dict[tuple[Detour, int], Parcel]] = {}
         """By relay, then by detour and number."""
 
-    def post(self, relay: int, detour: Detour, parcel: Parcel, shards: tuple[str, str]) -> None:
+    def post(self, relay: int, detour: Detour, message: Stepwise, parcel: Parcel) -> None:
         self._loads.setdefault(relay, {})[detour, parcel.number] = parcel
-        self._gathering.hear(shards)
+        time = min(message.unread, default=0) if isinstance(message, m.Cursors) else message.time
+        self._gathering.hear((message.origin, message.shard), time)
 
     def _flush(self) -> None:
         loads, self._loads = self._loads, {}
@@ -77,5 +79,6 @@ class Dispatch:
                 settle(relay, False)
 
         for relay, load in loads.items():
-            self._carrier.ship(relay, self._topic, list(load.values()), partial(settle, relay))
+            time, parcels = self._gathering.time, list(load.values())
+            self._carrier.ship(relay, self._topic, time, parcels, partial(settle, relay))
         self._env.later(self._reputations.patience, overdue)

@@ -53,7 +53,12 @@ class Carrier:
         self._tickets = count()
 
     def ship(
-        self, life: int, topic: str, parcels: list[Parcel], answered: Callable[[bool], None]
+        self,
+        life: int,
+        topic: str,
+        time: int,
+        parcels: list[Parcel],
+        answered: Callable[[bool], None],
     ) -> None:
         """Tells at most once whether all the parcels arrived. A frozen broker gives no answer."""
         peer = self._peer_of(life)
@@ -65,7 +70,7 @@ class Carrier:
         ticket, body = next(self._tickets), Body.of(_encode(parcels))
         account.owed[ticket] = len(body.data), answered
         account.size += len(body.data)
-        peer.send(m.Freight(ticket, topic), body)
+        peer.send(m.Freight(ticket, topic, time), body)
 
     def answer(self, peer: Peer, ticket: int, arrived: bool) -> None:
         if arrived:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from itertools import count
 
 from gridlink.broker.depot import Depot
-from gridlink.broker.detour import Detour
+from gridlink.broker.detour import Detour, Stepwise
 from gridlink.broker.dispatch import Dispatch, Reputations
 from gridlink.broker.freight import Carrier, Parcel, unload
 from gridlink.cluster.view import View
@@ -86,7 +86,7 @@ class Relay:
         elif isinstance(message, m.Freight) and body and message.topic:
             if message.topic not in self._depots:
                 self._depots[message.topic] = Depot(self._env, self._carrier)
-            self._depots[message.topic].take(peer, message.ticket, body)
+            self._depots[message.topic].take(peer, message, body)
         elif isinstance(message, m.Freight) and body:
             taken = [self._hand_over(parcel) for parcel in unload(body)]
             self._carrier.answer(peer, message.ticket, all(taken))
@@ -118,12 +118,12 @@ class Relay:
         body = None if parcel.data is None else Body.of(bytes(parcel.data))
         return detour is not None and detour.receive(parcel.number, parcel.text, body)
 
-    def _post(self, detour: Detour, message: m.FromShard, parcel: Parcel) -> bool:
+    def _post(self, detour: Detour, message: Stepwise, parcel: Parcel) -> bool:
         relay = self._square().relay(detour.far)
         if relay is None or relay.life in self._reputations.shunned:
             return False
         topic = f"{type(message).__name__} {message.coupling}"
         if topic not in self._dispatches:
             self._dispatches[topic] = Dispatch(self._env, self._carrier, self._reputations, topic)
-        self._dispatches[topic].post(relay.life, detour, parcel, (message.origin, message.shard))
+        self._dispatches[topic].post(relay.life, detour, message, parcel)
         return True

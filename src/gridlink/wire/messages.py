@@ -415,6 +415,8 @@ class Freight(Relaying):
 
     ticket: int
     topic: str
+    time: int
+    """Of the latest read that they concern."""
 
 
 class Receipt(Relaying):
