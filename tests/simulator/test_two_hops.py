@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from gridlink.broker import depot, detour, freight, gathering
+from gridlink.broker import depot, detour, dispatch, freight, gathering
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import Holder
@@ -84,6 +84,9 @@ def test_a_relay_that_falls_silent_costs_one_short_wait(lost):
                 send(end, message, body)
 
         with patch.object(End, "send", lossy):
+            began = world.clock.now
+            after(world, AIR, "get", 9)
+            assert world.clock.now - began < 2 * dispatch.LEAST_PATIENCE
             after(world, AIR, "get", 25)
         assert by_ocean[m.Numbered][0] == pytest.approx(losses[0], abs=0.301)
         assert by_ocean[m.Freight][-1] <= by_ocean[m.Numbered][0]
