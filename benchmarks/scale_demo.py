@@ -6,6 +6,7 @@ Run it again in a folder that --stop-after has left, and it is the next job of t
 import argparse
 import io
 import re
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -57,6 +58,7 @@ def run(options: argparse.Namespace, machine: Machine) -> None:
 def _prepare(options: argparse.Namespace) -> None:
     command = [*_GRIDLINK, "demo", "--prepare", "--dir", options.dir, *options.demo]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    shutil.rmtree(Ledger(options.dir).path)  # Its start time would let each rank begin at once.
     if options.delivery:
         file, tables = options.dir / "demo.toml", r".*(ocean.inputs.air|atmosphere.inputs.sea)\]\n"
         file.write_text(

@@ -87,6 +87,7 @@ def _steps(scenario: Scenario, models: Records, done: int) -> Figures:
     finished = models[models["private"] > 0]
     return {
         "overhead_percent": 100 * (wall / (done * scenario.step_seconds) - 1),
+        "spread_of_first_steps_s": np.ptp(models["started"]),
         "overruns": models["overruns"].sum(),
         "exchange_p50_p99_ms": np.percentile(exchange, [50, 99]),
         "exchange_ms": exchange.round().astype(int),
