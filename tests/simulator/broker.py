@@ -9,6 +9,7 @@ from gridlink.broker.node import Node
 from gridlink.broker.storage import Unreadable
 from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import GridlinkError
+from gridlink.plan import tiles
 from gridlink.wire.folder import Card, local_address
 from gridlink.wire.segment import Segment
 from gridlink.wire.sockets import SILENCE
@@ -26,6 +27,7 @@ def thresholds(scenario):
         if scenario.as_if_large:
             stack.enter_context(patch.object(seeding, "WINDOW", 200))
             stack.enter_context(patch.object(outlet, "_INLINE", 0))
+            stack.enter_context(patch.object(tiles, "SOURCES", 2))
         yield
 
 
