@@ -108,3 +108,20 @@ def test_a_late_answer_about_one_tile_is_not_taken_for_the_next():
     for tile in (0, 1):
         canvass.answer(m.Advice("b4", 1, HOME, 1, "air.in", None, tile), Body.of(bytes([tile])))
     assert [answer[HOME].tobytes() for answer in answers] == [bytes([1])]
+
+
+def test_heartbeats_grow_rarer_with_the_run_and_a_frozen_broker_is_replaced_as_soon(monkeypatch):
+    monkeypatch.setattr(membership, "_BEATS_A_SECOND", 1)
+
+    def story(world):
+        after(world, OCEAN, "put", 20)
+        beats = listen(world, m.Beat)
+        sleep(6)
+        assert len(beats) <= 2 * len(world.names) + 2
+        before = world.placements()
+        frozen = world.brokers[before[HOME].head.name]
+        frozen.pause()
+        expect(lambda: world.placements()[HOME].epoch > before[HOME].epoch, 2)
+        frozen.resume()
+
+    play(daily(steps=60), story)

@@ -22,10 +22,10 @@ from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer
 from gridlink.wire.folder import Card
 from gridlink.wire.records import DiskState
-from gridlink.wire.report import Failure, Health, Pace
+from gridlink.wire.report import Failure, Health
 
 TICK = 0.1
-_BEAT_TICKS = 10
+_LOOK_TICKS = 10
 
 
 class Node:
@@ -36,9 +36,9 @@ class Node:
         self._env, self._card, self._disk = env, card, disk
         self.view = View(spec)
         self._context = Context(env, self.view, card.holder, card.cores)
-        self._waiting = self._halting = False
+        self._halting = False
         self._pacemaker = Pacemaker(self.view)
-        self._pace: Pace = "none"
+        self._last_beat = m.Beat(Health(), False, "none")
         self.replicas: dict[str, Replica] = {}
         for shard, files in disk.files().items():
             self._replica(shard, files)
@@ -177,10 +177,11 @@ class Node:
         return {shard: state for shard, state in states.items() if state}
 
     def _health(self) -> Health:
-        storages = [replica.storage for replica in self.replicas.values()]
-        size = sum(storage.size for storage in storages)
-        error = next((storage.error for storage in storages if storage.error), "")
-        return Health(self._context.meter.used, size, self._disk.free(), error)
+        size = sum(replica.storage.size for replica in self.replicas.values())
+        return Health(self._context.meter.used, size, self._disk.free(), self._disk_error())
+
+    def _disk_error(self) -> str:
+        return next(filter(None, (replica.storage.error for replica in self.replicas.values())), "")
 
     def _answer_survey(self, round: int) -> None:
         self._unsurveyed_ticks = 0
@@ -226,13 +227,19 @@ class Node:
         self._beat(self._mind_waits())
 
     def _beat(self, waiting: bool) -> None:
-        """In a large run, waits that come and go with each step cause no messages."""
-        if due := self._ticks % _BEAT_TICKS == 0:
-            self._pace = self._pacemaker.look(self.replicas.values(), self._env.now())
+        """In a large run, waits that come and go with each step cause no messages for each."""
+        last, shards = self._last_beat, len(self.view.placements)
+        news = shards <= membership.FEW and waiting != last.waiting
+        pace = last.pace
+        if self._ticks % _LOOK_TICKS == 0:
             self._context.forget_closed()
-        if due or (waiting != self._waiting and len(self.view.placements) <= membership.FEW):
-            self._waiting = waiting
-            self._context.tell(m.Beat(self._health(), waiting, self._pace))
+            pace = self._pacemaker.look(self.replicas.values(), self._env.now())
+            news |= waiting > last.waiting or pace != last.pace
+            news |= self._disk_error() != last.health.disk_error
+            news |= self._ticks % (_LOOK_TICKS * membership.beat_seconds(shards)) == 0
+        if news:
+            self._last_beat = m.Beat(self._health(), waiting, pace)
+            self._context.tell(self._last_beat, "beat")
 
     def _mind_waits(self) -> bool:
         """True if a rank has waited long enough for the coordinator to look for the cause."""

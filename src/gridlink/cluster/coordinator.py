@@ -184,7 +184,7 @@ class Coordinator:
 
     def _tick(self) -> None:
         self._tick_alarm.set(TICK)
-        self._brokers.tick()
+        self._brokers.tick(len(self.view.placements))
         self._surveyor.tick()
         ticks, size = self._brokers.ticks, len(self.view.placements)
         routine = ticks % (10 if ticks < 100 else max(10, size // 20)) == 0

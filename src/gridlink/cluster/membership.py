@@ -21,7 +21,9 @@ log = logging.getLogger(__name__)
 TICK = 0.1
 _PROBE_TICKS = 4
 """For a suspect to answer in."""
-_SILENT_TICKS = 50
+_SILENT_TICKS = 40
+"""Past the time of a heartbeat."""
+_BEATS_A_SECOND = 200
 _GRACE_TICKS = 30
 """For brokers that nobody suspects to find a new coordinator in."""
 _QUARREL_TICKS = 15
@@ -68,6 +70,7 @@ class Membership:
         self.by_name: dict[str, Broker] = {}
         self.ticks = 0
         self.changed = True
+        self._probed: list[Broker] = []
         self._missed: set[int] = set()
         self._vacant_since: dict[str, int] = {}
         self._grown_at = -_ARRIVAL_TICKS
@@ -112,6 +115,7 @@ class Membership:
             self._missed.add(life)
         elif accused.probed is None:
             accused.probed = self.ticks
+            self._probed.append(accused)
             accused.peer.send(m.Ping())
             pair = frozenset((accuser.holder.life, life))
             first, last = self._quarrels.get(pair, (self.ticks, self.ticks))
@@ -164,12 +168,15 @@ class Membership:
                 return record.card
         return None
 
-    def tick(self) -> None:
+    def tick(self, shards: int) -> None:
+        """Suspects are looked at in every tick, and all brokers ten times between heartbeats."""
         self.ticks += 1
-        ticks = self.ticks
-        for broker in self.by_name.values():
+        ticks, beat = self.ticks, beat_seconds(shards)
+        self._probed = [b for b in self._probed if b.probed is not None and b.peer in self.by_peer]
+        for broker in self._probed if ticks % beat else self.by_name.values():
             unanswered = broker.probed is not None and ticks - broker.probed > _PROBE_TICKS
-            if not broker.silent and (unanswered or ticks - broker.heard > _SILENT_TICKS):
+            unheard = ticks - broker.heard > round(beat / TICK) + _SILENT_TICKS
+            if not broker.silent and (unanswered or unheard):
                 log.warning("broker %s has gone silent", broker.holder.name)
                 broker.silent = self.changed = True
         if self._quarrels:
@@ -221,6 +228,11 @@ class Membership:
         """Whether these two have been unable to reach each other, though both are alive."""
         first, last = self._quarrels.get(frozenset((one.life, other.life)), (0, 0))
         return last - first >= _QUARREL_TICKS
+
+
+def beat_seconds(shards: int) -> int:
+    """Between a broker's heartbeats. It is its partners who notice a failure first."""
+    return max(1, shards // _BEATS_A_SECOND)
 
 
 def natural_order(name: str) -> list[tuple[str, int]]:
