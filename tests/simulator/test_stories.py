@@ -10,6 +10,7 @@ from gridlink.plan import planner
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
+from tests.simulator.rank import Rank
 from tests.simulator.scenario import INPUT, component
 from tests.simulator.scripting import (
     AIR,
@@ -148,7 +149,10 @@ def test_a_guest_reaches_its_holders_before_its_record_does():
     assert play(scenario, story).referee.made["guest", 0, INPUT]
 
 
-def test_a_put_does_not_wait_for_ever_for_a_consumer_whose_plan_failed(monkeypatch):
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_put_does_not_wait_for_ever_for_a_consumer_whose_plan_failed(closes, monkeypatch):
+    """The consumer leaves on the error, or closes without having made a get."""
+
     def refuse(*_):
         raise errors.ConfigError("the map file is for another grid")
 
@@ -157,6 +161,9 @@ def test_a_put_does_not_wait_for_ever_for_a_consumer_whose_plan_failed(monkeypat
         world.start()
         expect(lambda: world.ranks[OCEAN].error)
 
+    if closes:
+        steps = Rank._step_through
+        monkeypatch.setattr(Rank, "_step_through", lambda rank: rank.key == OCEAN and steps(rank))
     monkeypatch.setattr(planner, "build", refuse)
     assert World(one_way(), seed=0).play(script).ranks[OCEAN].error is errors.ConfigError
 

@@ -40,7 +40,8 @@ class Inlet:
     def __init__(self, holding: Holding, registry: Registry, coupling: Coupling) -> None:
         self._holding, self._registry, self.coupling = holding, registry, coupling
         self._planning: Planning | None = None
-        self._loading = self._given_up = False
+        self._loading = False
+        self._given_up: Failure | None = None
         self._intake: Intake | None = None
         self._subscriptions: dict[str, Subscription] = {}
         self._shards_of: dict[int, list[str]] = {}
@@ -90,7 +91,7 @@ class Inlet:
         self._fail_all(failure)
         self._pull_alarm.cancel()
         self._report_alarm.cancel()
-        self._given_up = True
+        self._given_up = failure
 
     def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
         self._move(rank, ask.time)
@@ -105,7 +106,7 @@ class Inlet:
         session.waiting = Waiting(ask.ticket, "get", ask.input, ask.time, now)
         self._asking[rank] = session, ask
         if self._intake is None:
-            self._given_up = False
+            self._given_up = None
             self.review()
         else:
             self._serve(rank, ask.time)
@@ -154,8 +155,14 @@ class Inlet:
         time = self.progress.members[session.rank].cursors[probe.input].unread
         session.waiting = Waiting(probe.ticket, "get", probe.input, time, self._holding.env.now())
         self._soundings.begin(session, probe.ticket)
-        self._given_up = False
+        self._given_up = None
         self.review()
+
+    def abandoned(self) -> Failure | None:
+        """Why there is no plan, if no rank is left whose get would try again."""
+        if self._given_up and all(member.closed for member in self.progress.members.values()):
+            return self._given_up
+        return None
 
     def is_sounding(self, rank: int) -> bool:
         return self._intake is not None and self._soundings.missing(rank) is not None
@@ -311,7 +318,7 @@ class Inlet:
 
     def _give_up(self, failure: Failure) -> None:
         """The cause may pass, as an unreadable map file can, so the next get plans again."""
-        self._planning, self._loading, self._given_up = None, False, True
+        self._planning, self._loading, self._given_up = None, False, failure
         self._registry.canvasses.pop(self.coupling.key, None)
         self._fail_all(failure)
 

@@ -17,6 +17,7 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
     members = {(c, r): member for c, r, member in ledger.everyone()} if ledger else {}
     inlets = role.inlets.values() if isinstance(role, Tail) else ()
     unread = {inlet.coupling.key: inlet.progress.unread() for inlet in inlets}
+    abandoned = [(inlet.coupling, why) for inlet in inlets if (why := inlet.abandoned())]
     ranks = []
     for component, rank in {**members, **sessions}:
         member, session = members.get((component, rank)), sessions.get((component, rank))
@@ -32,6 +33,7 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
                 name: unread.get(f"{component}.{name}", {}).get(rank, cursor.unread)
                 for name, cursor in member.cursors.items()
             }
+            found.unplanned = {c.name: why for c, why in abandoned if c.consumer == component}
         if session:
             found.life, found.idle = session.attachment[0], now - session.last_call
             found.away = 0.0 if session.ended is None else max(now - session.ended, 1e-9)

@@ -123,7 +123,7 @@ class Inquest:
         producer, consumer = coupling.producer, coupling.consumer
         if not holdup.blockers:
             unplanned = self._missing(producer) + self._missing(consumer)
-            return unplanned + (self._absconded(consumer) if holdup.call == "put" else [])
+            return unplanned + (self._absconded(coupling) if holdup.call == "put" else [])
         if holdup.call == "get":
             output = coupling.input.output
             return [
@@ -156,12 +156,13 @@ class Inquest:
             ]
         return self._unregistered[component]
 
-    def _absconded(self, component: str) -> list[Rank]:
+    def _absconded(self, coupling: Coupling) -> list[Rank]:
         """A plan that has failed is tried again only by a get, which these ranks cannot make."""
         return [
             key
             for key, report in self._ranks.items()
-            if key[0] == component and report.registered and report.away != 0 and not report.closed
+            if key[0] == coupling.consumer and report.registered
+            if (coupling.name in report.unplanned if report.closed else report.away != 0)
         ]
 
     def _link_shards(self, key: Rank, wait: Wait) -> None:

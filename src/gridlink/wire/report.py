@@ -60,6 +60,8 @@ class RankReport(Struct, array_like=True):
     timing: Timing | None = None
     reason: str = ""
     """Why it makes no calls, if it has said so or its process is stopped."""
+    unplanned: dict[str, Failure] = {}
+    """The inputs whose plans have failed, if all its component's ranks in its shard have closed."""
 
 
 class Holdup(Struct, array_like=True):
