@@ -7,6 +7,7 @@ from unittest.mock import patch
 from gridlink.broker import outlet, seeding
 from gridlink.broker.node import Node
 from gridlink.broker.storage import Unreadable
+from gridlink.cluster import membership
 from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import GridlinkError
 from gridlink.plan import tiles
@@ -22,12 +23,13 @@ _EXPECTED = (OSError, StoreUnavailable, Unreadable, GridlinkError)
 
 @contextmanager
 def thresholds(scenario):
-    """Lowered, they send tiny pieces down the paths that large ones take."""
+    """Lowered, they send a tiny run down the paths that large ones take."""
     with ExitStack() as stack:
         if scenario.as_if_large:
             stack.enter_context(patch.object(seeding, "WINDOW", 200))
             stack.enter_context(patch.object(outlet, "_INLINE", 0))
-            stack.enter_context(patch.object(tiles, "SOURCES", 2))
+            stack.enter_context(patch.multiple(tiles, SOURCES=2, MOST_LANES=0))
+            stack.enter_context(patch.object(membership, "FEW", 2))
         yield
 
 
