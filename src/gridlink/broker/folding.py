@@ -16,7 +16,12 @@ log = logging.getLogger(__name__)
 BATCH = 4
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
 _AFTER_EXCHANGE = 0.15
-"""How long a fold that no model waits for keeps out of the way, unless steps come too fast."""
+"""A fold that no model waits for begins when no piece has come for this long, or half a step.
+
+Counting from its own piece would put an early rank's fold into the late ranks' exchange.
+"""
+_LONGEST_WAIT = 1.0
+_TICK = 0.01
 
 
 class Folding:
@@ -26,31 +31,46 @@ class Folding:
         self._folded = folded
         self._due: dict[tuple[str, int], None] = {}
         self._busy: set[tuple[str, int]] = set()
-        self._started = holding.env.now()
+        self._started = self._last_piece = holding.env.now()
+        self._pause = self._deadline = 0.0
         self._alarm = holding.alarm(self._start)
+        self._patience = holding.alarm(self._start_if_quiet)
         for _, rank, member in self._ledger.everyone():
             for stream in member.streams.values():
                 self.notice(rank, stream)
 
     def notice(self, rank: int, stream: Stream) -> None:
         """A piece was added to the stream."""
+        self._last_piece = now = self._holding.env.now()
         for key, feed in stream.feeds.items():
             if feed.unfolded and _batch(coupling := self._ledger.couplings[key], feed):
                 self._due[key, rank] = None
                 spec = self._holding.view.specs.get(coupling.consumer)
                 model_waits = self._folded and spec and spec.outputs
-                pressing = model_waits or len(feed.unfolded) >= 2 * BATCH
-                pause = min(_AFTER_EXCHANGE, (self._holding.env.now() - self._started) / 4)
-                self._alarm.set(0 if pressing else pause)
+                if model_waits or len(feed.unfolded) >= 2 * BATCH:
+                    self._alarm.set()
+                elif not self._patience.pending:
+                    self._pause = min(_AFTER_EXCHANGE, (now - self._started) / (2 * BATCH))
+                    self._deadline = now + _LONGEST_WAIT
+                    self._patience.set(self._pause)
+
+    def _start_if_quiet(self) -> None:
+        left = min(self._last_piece + self._pause, self._deadline) - self._holding.env.now()
+        if left > _TICK:
+            self._patience.set(left)
+        else:
+            self._start()
 
     def _start(self) -> None:
         due, self._due, self._started = self._due, {}, self._holding.env.now()
         for key, rank in due:
-            if key in self._ledger.couplings and (key, rank) not in self._busy:
-                self._fold(self._ledger.couplings[key], rank)
+            self._fold(key, rank)
 
-    def _fold(self, coupling: Coupling, rank: int) -> None:
-        feed, name = self._ledger.feed(coupling, rank), (coupling.key, rank)
+    def _fold(self, key: str, rank: int) -> None:
+        coupling, name = self._ledger.couplings.get(key), (key, rank)
+        if coupling is None or name in self._busy:
+            return
+        feed = self._ledger.feed(coupling, rank)
         times = _batch(coupling, feed)
         if not times:
             return
@@ -76,8 +96,7 @@ class Folding:
                     feed.reads[read], feed.total = result, None
                     if self._folded:
                         self._folded(coupling.key, rank, read)
-            self._due[name] = None
-            self._alarm.set()
+            self._fold(key, rank)
 
         def failed(error: Exception) -> None:
             if not isinstance(error, Unreadable):
