@@ -120,10 +120,9 @@ static void run_masks(Job *job) {
 }
 
 /* Makes the next few planes of the result. */
-static void advance(Job *job, Slice slice) {
-    size_t end = run_planes(job->program, job->blocks, &job->result, job->divisors, job->scratch,
-                            job->made, slice, !job->result.head.masks);
-    if (slice.number + 1 == slice.count) job->made = end;
+static void advance(Job *job) {
+    job->made = run_planes(job->program, job->blocks, &job->result, job->divisors, job->scratch,
+                           job->made, !job->result.head.masks);
 }
 
 static size_t work_of(const Program *program) {
@@ -152,22 +151,14 @@ static void run_in_turns(Job *jobs, size_t count) {
     size_t work = 0;
     for (Job *job = jobs; job < jobs + count; job++) work += job->made ? 0 : work_of(job->program);
     PyThreadState *state = let_go(work);
-    size_t slices = getenv("S") ? atoi(getenv("S")) : 1;
-    for (Job *job = jobs; job < jobs + count; job++) if (!job->made) run_masks(job);
     for (bool more = true; more;) {
         more = false;
-        if (count > 1 && getenv("W"))
-          for (size_t b = 0; b < jobs->program->blocks; b++)
-            for (size_t p = jobs->made; p < jobs->made + 4 && p < jobs->program->planes; p++) {
-                const char *v = jobs->blocks[b].values[p];
-                for (size_t k = 0; k < jobs->blocks[b].head.rows * 8; k += 64) __builtin_prefetch(v + k);
-            }
-        for (Slice slice = {0, count > 1 ? slices : 1}; slice.number < slice.count; slice.number++)
-            for (Job *job = jobs; job < jobs + count; job++) {
-                if (job->made == job->program->planes) continue;
-                advance(job, slice);
-                more = true;
-            }
+        for (Job *job = jobs; job < jobs + count; job++) {
+            if (job->made == job->program->planes) continue;
+            if (!job->made) run_masks(job);
+            advance(job);
+            more = true;
+        }
     }
     take_back(state);
 }
@@ -243,7 +234,7 @@ static PyObject *finish(Job *job, PyObject *sources, PyObject *arrays, PyObject 
     PyThreadState *state = let_go(work_of(job->program));
     run_masks(job);
     for (size_t plane = 0; plane < head.planes; plane++) {
-        if (plane == job->made) advance(job, (Slice){0, 1});
+        if (plane == job->made) advance(job);
         flag_missing(job, plane, missing);
     }
     take_back(state);

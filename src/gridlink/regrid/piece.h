@@ -107,8 +107,7 @@ static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObj
 
     PyThreadState *state = let_go(work_of(program));
     for (size_t plane = 0, end; plane < program->planes; plane = end) {
-        end = run_planes(program, &source, piece, NULL, job->scratch, plane, (Slice){0, 1},
-                         !invalid[plane]);
+        end = run_planes(program, &source, piece, NULL, job->scratch, plane, !invalid[plane]);
         for (; plane < end; plane++)
             if (invalid[plane]) write_mask(program, form, piece, plane, invalid[plane]);
     }

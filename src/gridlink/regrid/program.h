@@ -76,17 +76,10 @@ static void run_mask(const Program *program, const Block *blocks, const char *co
 typedef double Lanes __attribute__((vector_size(BATCH * sizeof(double))));
 typedef int64_t Flags __attribute__((vector_size(sizeof(Lanes))));
 
-/* One of `count` equal parts of a program's moves and sums. */
-typedef struct { size_t number, count; } Slice;
-
-INLINE size_t slice_begin(Slice slice, size_t items) { return items * slice.number / slice.count; }
-INLINE size_t slice_end(Slice slice, size_t items) { return items * (slice.number + 1) / slice.count; }
-
 /* Up to BATCH planes of one kind, which share each load of an index or a weight. */
 typedef struct {
     int planes;
     bool stream;
-    Slice slice;
     const char *(*in)[BATCH]; /* for each block */
     char *stage;
     char *out[BATCH];
@@ -99,8 +92,7 @@ INLINE void run_rows(const Program *program, const Batch batch, int width_in, in
     const char *only[BATCH];
     for (int p = 0; p < BATCH; p++) only[p] = single ? batch.in[0][p] : NULL;
     const size_t moves = program->spread ? 0 : program->moves;
-    const Move *end = program->move + slice_end(batch.slice, moves);
-    for (const Move *next = program->move + slice_begin(batch.slice, moves); next < end; next++) {
+    for (const Move *next = program->move, *end = next + moves; next < end; next++) {
         const Move move = *next;
         const char **in = single ? only : batch.in[move.from.block];
         for (int p = 0; p < BATCH; p++)
@@ -112,8 +104,7 @@ INLINE void run_rows(const Program *program, const Batch batch, int width_in, in
     const size_t sums = program->sums;
     /* Long sums read several lines of each plane by turns: too many for the hardware to follow. */
     const int32_t prefetch_until = (size_t)start[sums] > 4 * sums ? start[sums] - AHEAD : 0;
-    const size_t last = slice_end(batch.slice, sums);
-    for (size_t sum = slice_begin(batch.slice, sums); sum < last; sum++) {
+    for (size_t sum = 0; sum < sums; sum++) {
         if (start[sum + 1] < prefetch_until)
             for (int32_t k = start[sum] + AHEAD; k < start[sum + 1] + AHEAD; k += 4) {
                 const char **in = single ? only : batch.in[term[k].block];
@@ -165,7 +156,7 @@ INLINE void spread(const Program *program, const Batch batch, int p, int width_i
 }
 
 INLINE void run_batch_of(const Program *program, const Batch batch, int width_in, int width_out) {
-    for (int p = 0; p < batch.planes && !batch.slice.number; p++) {
+    for (int p = 0; p < batch.planes; p++) {
         if (program->spread) {
             spread(program, batch, p, width_in, width_out);
             continue;
@@ -197,10 +188,9 @@ static size_t scratch_size(const Program *program) {
 /* Makes the values of a few planes of `result` from `first` on, and returns the plane after them.
  * Callers finish those planes while they are in cache, or say that they are then `final`. */
 static size_t run_planes(const Program *program, const Block *blocks, const Block *result,
-                         const double *divisors, void *scratch, size_t first, Slice slice,
-                         bool final) {
+                         const double *divisors, void *scratch, size_t first, bool final) {
     const Pick *picks = program->picks;
-    Batch batch = {.planes = 1, .slice = slice, .in = scratch};
+    Batch batch = {.planes = 1, .in = scratch};
     batch.stream = final && program->large && !program->sums;
     batch.stage = (char *)(batch.in + program->blocks);
     while (batch.planes < BATCH && first + batch.planes < program->planes &&
