@@ -30,9 +30,11 @@ MpiDefault=none
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU_Memory
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
-NodeName=node[1-4] CPUs=4 RealMemory=4000
+GresTypes=gpu
+NodeName=node[1-4] CPUs=4 RealMemory=4000 Gres=gpu:1
 PartitionName=all Nodes=ALL Default=YES
 CONF
+echo "Name=gpu File=/dev/null" >"$state/gres.conf"
 
 {
     echo "127.0.0.1 localhost"

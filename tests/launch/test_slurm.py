@@ -26,14 +26,14 @@ def submit():
     if subprocess.run(["unshare", "--net", "--mount", "--pid", "--fork", "true"]).returncode:
         pytest.skip("needs the right to make namespaces")
 
-    def start(run, *options, steer=""):
+    def start(run, *options, steer="", within=""):
         script = (REPOSITORY / "examples/slurm/chain.sbatch").read_text()
         for key, value in {"nodes": 3, "ntasks-per-node": 4, "time": "10:00"}.items():
             script = re.sub(rf"--{key}=.*", f"--{key}={value}", script)
         (run.path / "chain.sbatch").write_text(script)
         session = f"""
             PATH={Path(sys.executable).parent}:$PATH
-            sbatch chain.sbatch run.toml run {" ".join(options)}
+            {within} sbatch chain.sbatch run.toml run {" ".join(options)}
             {steer}
             while squeue --noheader | grep -q .; do sleep 0.2; done
         """
@@ -128,3 +128,20 @@ def test_a_job_that_outlives_a_node_leaves_the_rest_to_the_next(start_run, submi
     assert "Stopping since the job has lost a node" in (run.path / "slurm-1.out").read_text()
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
     assert all(reads(run, "ocean", rank) == [*range(6), *range(4, 12)] for rank in range(5))
+
+
+def test_a_job_that_was_submitted_from_a_step_uses_all_its_nodes(start_run, submit):
+    run = start_run(coupled(), up=False)
+    submit(run, within="srun").result()
+    assert sorted(card.machine for card in run.folder.cards()) == ["node1", "node2", "node3"]
+    assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_a_job_whose_gpus_only_one_component_would_get_is_refused(start_run, submit, monkeypatch):
+    run = start_run(coupled(ranks=3), up=False)
+    monkeypatch.setenv("SBATCH_GRES", "gpu:1")
+    submit(run).result()
+    assert "SLURM_STEP_GRES=none" in (run.path / "slurm-1.out").read_text()
+    monkeypatch.setenv("SLURM_STEP_GRES", "none")
+    submit(run).result()
+    assert reads(run, "atmosphere") == EVERY_STEP

@@ -38,9 +38,21 @@ _STEP = ("env", "--unset=SLURM_NTASKS_PER_NODE", "srun", "--mem=0", "--export=AL
 
 def in_allocation() -> bool:
     """In a batch script or under `salloc`, but not as one task of a step."""
+    if "SLURM_JOB_ID" not in os.environ or "SLURM_JOB_NODELIST" not in os.environ:
+        return False
+    if not _names_a_step():
+        return True
+    # A job that was submitted from a step, such as an interactive shell, inherits its variables.
+    step = f"--steps={os.environ['SLURM_JOB_ID']}.{os.environ['SLURM_STEP_ID']}"
+    with suppress(GridlinkError, OSError):
+        return _ask("squeue", step, "--format=%i") == ["STEPID"]
+    return False
+
+
+def _names_a_step() -> bool:
+    """The highest ids are those of the batch script and of salloc's shell."""
     step = os.environ.get("SLURM_STEP_ID")
-    interactive = step is None or int(step) >= 0xFFFFFFF0
-    return "SLURM_JOB_ID" in os.environ and "SLURM_JOB_NODELIST" in os.environ and interactive
+    return step is not None and int(step) < 0xFFFFFFF0
 
 
 class Allocation(Site):
@@ -54,6 +66,9 @@ class Allocation(Site):
     ) -> None:
         super().__init__(run, folder)
         self._redecompose = redecompose
+        if _names_a_step():  # srun would bind to the CPUs of that other job.
+            for name in [name for name in os.environ if name.startswith("SLURM_CPU_BIND")]:
+                del os.environ[name]
         job = os.environ["SLURM_JOB_ID"]
         self._nodes = _ask("scontrol", "show", "hostnames", os.environ["SLURM_JOB_NODELIST"])
         self._port = port or 20000 + int(job) % 10000  # below the kernel's ephemeral ports
@@ -72,11 +87,12 @@ class Allocation(Site):
     def tasks(self) -> list[Task]:
         threads = int(os.environ.get("SLURM_CPUS_PER_TASK", "1"))
         tasks = []
-        needed = 0
+        needed = spread = 0
         for name, spec in self.run.components.items():
             argv = shell(spec.command)
             if spec.command and not has_launcher(spec.command):
                 needed += spec.ranks * threads
+                spread += min(spec.ranks, len(self._nodes))
                 argv = [
                     *(*_STEP, "--exact", "--kill-on-bad-exit=1", "--wait=0", "--label"),
                     *(f"--job-name={name}", f"--ntasks={spec.ranks}", f"--cpus-per-task={threads}"),
@@ -90,7 +106,19 @@ class Allocation(Site):
                 f"The components need {needed} CPUs, and the job has {self._cpus}: some would "
                 "never start. Ask Slurm for more tasks."
             )
+        if spread > len(self._nodes) and self._steps_take_all_gpus():
+            raise ConfigError(
+                "Slurm gives a step all the job's GPUs on its nodes, so one component would keep "
+                "the others from starting. Ask for them with --gpus-per-task. Or ask with --gres, "
+                "set SLURM_STEP_GRES=none, and give each component that uses GPUs a command with "
+                "its own `srun --exact --gres=...`."
+            )
         return tasks
+
+    def _steps_take_all_gpus(self) -> bool:
+        if "SLURM_STEP_GRES" in os.environ or "SLURM_OVERLAP" in os.environ:
+            return False
+        return "gpu" in " ".join(_ask(*self._squeue, "--Format=tres-per-node:200,tres-per-job:200"))
 
     def start(self) -> None:
         with claims.turn(self.folder):
