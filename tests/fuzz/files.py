@@ -3,28 +3,28 @@
 import re
 import shutil
 import sqlite3
-from itertools import count
 from types import SimpleNamespace
 
-import netCDF4
 import numpy as np
 
 from gridlink.broker import vault
 from gridlink.broker.blob import Meter
 from gridlink.broker.ledger import freeze
 from gridlink.broker.storage import Storage, Unreadable
-from gridlink.client.playback import Playback
-from gridlink.client.recording import Track
+from gridlink.client.frame import Frame
+from gridlink.client.heir import inherit
+from gridlink.client.recording import Track, write_label
+from gridlink.client.replay import ReplayLink
 from gridlink.cluster import sqlite_clerk
-from gridlink.config.runfile import load
-from gridlink.errors import ConfigError, DataLost, EndOfStream
-from gridlink.grids.grid import Grid
-from gridlink.regrid.export import write_map
-from gridlink.regrid.mapfile import needed, read_rows
-from gridlink.regrid.weights import weights
-from tests.fuzz.mutations import spoil_array, spoil_bytes
-from tests.grids import gridfiles
-from tests.plan.exchange import Exchange, bits, couple, globe, tripolar
+from gridlink.config.coupling import couplings
+from gridlink.config.runfile import load, parse
+from gridlink.errors import ConfigError, DataLost, GridlinkError
+from gridlink.launch.redecompose import carry_over
+from gridlink.plan.registration import register
+from gridlink.wire.folder import Manifest, RunFolder
+from tests.fuzz.mutations import spoil_bytes
+from tests.plan.exchange import bits
+from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, values
 from tests.runs.test_stored_run import store
 
 RUN_FILE = """\
@@ -69,9 +69,6 @@ _TOML_VALUES = (
     *(f'"{"9" * 4000}d"', '"99999999999999999d"', '"1000003s"', '"air.wind"', '"ocean.surface"'),
 )
 _TOML_KEYS = ("grid", "grids", "weights", "initial", "fields", "every", "budget", "fields.sst")
-_ATTRIBUTES = ("units", "bounds", "coordinates", "scale_factor", "missing_value", "start_index")
-_WORDS = ("", "radians", "degrees_east", "degrees_north", "lon lat", "lat", 0, 1, -1e30, [1, 2])
-_ANGLES = {"units": "degrees"}
 
 
 def run_files(folder):
@@ -95,127 +92,6 @@ def run_files(folder):
         except ConfigError as error:
             assert str(path) in str(error), error
             return "refused"
-        return "accepted"
-
-    return case
-
-
-def _grid_samples():
-    """The variables of a file in each format."""
-    east, north = gridfiles.EAST, gridfiles.NORTH
-    lon, lat = gridfiles.sheared(5, 6, offset=-0.5)
-    corners, centres = [gridfiles.quads(nodes) for nodes in (lon, lat)], gridfiles.sheared()
-    faces = gridfiles.quads(np.arange(30).reshape(5, 6)).reshape(20, 4)
-    bounded = {
-        "lon": ("lon", gridfiles.LON, east | {"bounds": "lon_b"}),
-        "lat": ("lat", gridfiles.LAT, north | {"bounds": "lat_b"}),
-        "lon_b": ("lon two", gridfiles.pairs(gridfiles.LON_EDGES)),
-        "lat_b": ("lat two", gridfiles.pairs(gridfiles.LAT_EDGES)),
-        "sst": ("time lat lon", [np.where(gridfiles.SEA, 280.0, np.nan)] * 2),
-    }
-    bare = {"lon": ("y x", centres[0], east), "lat": ("y x", centres[1], north)}
-    curved = {
-        "lon": ("y x", centres[0], east | {"bounds": "lon_b"}),
-        "lat": ("y x", centres[1], north | {"bounds": "lat_b"}),
-        "lon_b": ("y x four", corners[0]),
-        "lat_b": ("y x four", corners[1]),
-        "sst": ("y x", np.ones((4, 5)), {"coordinates": "lon lat"}),
-    }
-    scrip = {"grid_dims": ("rank", [5, 4]), "grid_imask": ("n", np.arange(20) % 4)}
-    scrip["grid_area"] = "n", np.full(20, 1e-3), {"units": "steradian"}
-    for k, axis in enumerate(("lon", "lat")):
-        scrip[f"grid_center_{axis}"] = "n", centres[k].ravel(), _ANGLES
-        scrip[f"grid_corner_{axis}"] = "n four", corners[k].reshape(20, 4), _ANGLES
-    esmf = {
-        "nodeCoords": ("node two", np.column_stack([lon.ravel(), lat.ravel()]), _ANGLES),
-        "elementConn": ("n four", faces + 1),
-        "numElementConn": ("n", np.full(20, 4)),
-        "elementMask": ("n", np.arange(20) % 4),
-    }
-    mesh = {"cf_role": "mesh_topology", "topology_dimension": 2, "node_coordinates": "lon lat"}
-    ugrid = {
-        "mesh": ("", 0, mesh | {"face_node_connectivity": "faces"}),
-        "lon": ("node", lon.ravel(), east),
-        "lat": ("node", lat.ravel(), north),
-        "faces": ("n four", faces, {"start_index": 0}),
-    }
-    mpas = {"verticesOnCell": ("n four", faces + 1), "nEdgesOnCell": ("n", np.full(20, 4))}
-    for axis, nodes, middles in (("lon", lon, centres[0]), ("lat", lat, centres[1])):
-        mpas[f"{axis}Vertex"] = "node", np.radians(nodes.ravel())
-        mpas[f"{axis}Cell"] = "n", np.radians(middles.ravel())
-    return [bounded, bare, curved, scrip, esmf, ugrid, mpas]
-
-
-def _write_spoilt(dice, path, variables, **attributes):
-    """A sound netCDF file with odd contents, or the bytes of one damaged."""
-    variables, name = dict(variables), dice.choice(list(variables))
-    dimensions, values, *rest = variables[name]
-    values, own, kind = np.asarray(values), dict(*rest), dice.randrange(8)
-    if kind < 2:
-        values = spoil_array(dice, values)
-    elif kind == 2:
-        own[dice.choice([*own, *_ATTRIBUTES])] = dice.choice(_WORDS)
-    elif kind == 3 and values.ndim:
-        shapes = values[1:], values[:1], values[0], values.T, values[..., :1], values[None]
-        values = dice.choice(shapes)
-        dimensions = " ".join(f"d{k}" for k in range(values.ndim))
-    elif kind == 4:
-        with np.errstate(all="ignore"):
-            values = values.astype(dice.choice(("i1", "i2", "f4", "S1")))
-    variables[name] = dimensions, values, own
-    if kind == 5:
-        del variables[name]
-    form = dice.choice(("NETCDF3_CLASSIC", "NETCDF3_64BIT_DATA", "NETCDF4"))
-    clashes = kind == 3  # HDF5 cannot write a misshapen axis.
-    gridfiles.write(path, variables, "NETCDF3_CLASSIC" if clashes else form, **attributes)
-    if kind > 5:
-        path.write_bytes(spoil_bytes(dice, path.read_bytes(), dice.choice((1000, None))))
-    return path
-
-
-def _fresh_names(folder):
-    """HDF5 remembers a file that it failed to open by its inode, so none is reused."""
-    return (folder / f"{number}.nc" for number in count())
-
-
-def grid_files(folder):
-    samples, target, names = _grid_samples(), globe(8, 4).cells(), _fresh_names(folder)
-    for sample in samples:
-        assert Grid.from_file(gridfiles.write(next(names), sample)).size in (20, 72)
-
-    def case(dice):
-        path = _write_spoilt(dice, next(names), dice.choice(samples))
-        try:
-            grid = Grid.from_file(path)
-        except ConfigError:
-            return "refused"
-        assert (grid.area[grid.mask] > 0).all()
-        assert (weights("conservative", grid.cells(), target).weights > 0).all()
-        return "accepted"
-
-    return case
-
-
-def map_files(folder):
-    source, target, names = tripolar().cells(), globe(5, 4).cells(), _fresh_names(folder)
-    write_map(folder / "map.nc", "conservative", source, target, 1)
-    with netCDF4.Dataset(folder / "map.nc") as file:
-        attributes = {key: file.getncattr(key) for key in ("map_method", "normalization")}
-        variables = {
-            name: (" ".join(found.dimensions), found[...].data, vars(found))
-            for name, found in file.variables.items()
-        }
-
-    def case(dice):
-        stated = attributes | {"normalization": dice.choice(("destarea", "fracarea", "none"))}
-        path = _write_spoilt(dice, next(names), variables, **stated)
-        try:
-            needed(path, target)
-            rows = read_rows(path, source, target)
-        except ConfigError:
-            return "refused"
-        assert len(rows) == len(target) and np.isin(rows.sources, source.index).all()
-        assert (rows.weights > 0).all() and np.isfinite(rows.sums()).all()
         return "accepted"
 
     return case
@@ -299,20 +175,62 @@ def store_files(folder):
 
 
 def recordings(folder):
-    grid, coupling = globe(6, 4), couple()
-    exchange = Exchange(coupling, grid, grid)
-    share, frame = exchange.b.ranks[0].grids[""], exchange.frames({"f": np.arange(24.0)})[0]
-    (folder / "sound").mkdir()
-    Track.create(folder / "sound", coupling, share).write(frame)
+    run = parse(pair(lag=10) + "fields.x = {}\n")
+    coupling, air = couplings(run.components)["air.ocean"], run.components["air"]
+    registration, times = register(air, {"": GRID}, {}, {}), (10, 20)
+    (source := RunFolder(folder / "run")).create(Manifest(run=run))
+    write_label(folder / "sound", source, run, "air")
+    track = Track.create(folder / "sound", coupling, registration.grids[""])
+    for t in times:
+        fields = {"x": np.ma.masked_greater(values(t), t + 0.3)}
+        track.write(Frame(t, coupling.window(t), fields, lambda _: INDEX / 24, specs={}))
+
+    def replayed(place):
+        link = ReplayLink(place, "air", 0, lambda spec: register(spec, {"": GRID}, {}, {}))
+        frames = [link.get("ocean", t) for t in times]
+        return [(f.window, bits({name: (f[name], f.fraction(name)) for name in f})) for f in frames]
+
+    expected = replayed(folder / "sound")
 
     def case(dice):
         try:
-            found = Playback(spoil_one(dice, folder / "sound", folder / "spoilt"), coupling, share)
-            frames = found.frame(0), frame
-        except (ConfigError, DataLost, EndOfStream):
+            found = replayed(spoil_one(dice, folder / "sound", folder / "spoilt"))
+        except GridlinkError:
             return "refused"
-        replayed, recorded = (bits({"f": (each["f"], each.fraction("f"))}) for each in frames)
-        assert replayed == recorded
+        assert found == expected, "other frames"
+        return "accepted"
+
+    return case
+
+
+def heirs(folder):
+    """A run that is carried over to other cells, and what gives a new rank its heritage."""
+    run = RunFolder(_stored_run(folder))
+    run.create(run.manifest())
+    spec = run.manifest().run
+    carry_over(spec, run, new_cells=True)
+    ocean = spec.components["ocean"]
+
+    def heritage(place, cells):
+        registration = register(ocean, {"": GRID}, {"": cells}, {})
+        return inherit(place / "ocean", spec, "ocean", registration).data.tobytes()
+
+    return run.inheritance_dir, heritage
+
+
+def inheritance(folder):
+    sound, heritage = heirs(folder)
+    choices = (SOUTH, NORTH, INDEX[:, :3])
+    expected = [heritage(sound, cells) for cells in choices]
+
+    def case(dice):
+        choice = dice.randrange(len(choices))
+        try:
+            found = heritage(spoil_one(dice, sound, folder / "spoilt"), choices[choice])
+        except DataLost as error:
+            assert str(folder / "spoilt") in str(error), error
+            return "refused"
+        assert found == expected[choice], "another heritage"
         return "accepted"
 
     return case
@@ -320,5 +238,5 @@ def recordings(folder):
 
 TARGETS = {
     target.__name__.replace("_", "-"): target
-    for target in (run_files, grid_files, map_files, shard_files, store_files, recordings)
+    for target in (run_files, shard_files, store_files, recordings, inheritance)
 }

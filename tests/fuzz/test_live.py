@@ -6,18 +6,26 @@ FUZZ_SEEDS=N tries more seeds than the first.
 import os
 import random
 import socket
+import ssl
 from contextlib import closing, suppress
 
 import pytest
+from msgspec import DecodeError, msgpack
 
-from gridlink.client import control
+from gridlink.broker.heritage import registration_in
+from gridlink.client import control, joining
+from gridlink.errors import GridlinkError
+from gridlink.plan.codec import encode
 from gridlink.wire import messages as m
+from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel
-from tests.fuzz.mutations import spoil_bytes
+from gridlink.wire.inheritance import Heritage, KeptFeed, KeptStream, Standing
+from tests.fuzz.mutations import spoil_bytes, spoil_encoded
 from tests.fuzz.senseless import invent, invent_body, kinds
+from tests.fuzz.streams import has_shaken_hands
 from tests.harness import PATIENCE
 from tests.runs.conftest import story  # noqa: F401
-from tests.runs.stories import Pending, model, pair, put, read
+from tests.runs.stories import INDEX, Pending, model, pair, put, read, table
 from tests.runs.test_strangers import framed
 
 pytestmark = pytest.mark.parametrize("seed", range(int(os.environ.get("FUZZ_SEEDS", "1"))))
@@ -51,9 +59,12 @@ class Caller:
 class Bystanders:
     """An ocean and an air in one shard with `stray`, which nobody needs."""
 
-    def __init__(self, start):
-        stray = model("stray", puts=True, reads={"sea": {"source": "ocean", "max_behind": 1000}})
-        self.run = run = start(pair(max_behind=1) + stray)
+    def __init__(self, start, heirs=0, tls=False):
+        reads, others = {"sea": {"source": "ocean", "max_behind": 1000}}, table("network", tls=tls)
+        if heirs:
+            others += model("heir", heirs, puts=True, reads=reads)
+            reads = reads | {"heirs": {"source": "heir", "reduce": "mean", "every": 80}}
+        self.run = run = start(pair(max_behind=1) + model("stray", puts=True, reads=reads) + others)
         self._links = run.link("ocean", broker="b0"), run.link("air", broker="b0")
         self.stray = run.link("stray", broker="b0")
         self._pids, self._time = self._brokers(), 0
@@ -102,6 +113,30 @@ def test_damaged_frames_harm_nobody(live, seed):
     live.finish()
 
 
+def test_damaged_tls_harms_nobody(story, seed):  # noqa: F811
+    dice, live = random.Random(seed), Bystanders(story, tls=True)
+    context = ssl.create_default_context(cafile=live.run.dir / "tls.pem")
+    context.check_hostname = False
+    context.load_cert_chain(live.run.dir / "tls.pem")
+    frames = framed(m.Hello(m.PROTOCOL, live.run.folder.token(), "")) + framed(m.Ping(), b"body")
+    for case in range(200):
+        incoming, outgoing, flights = ssl.MemoryBIO(), ssl.MemoryBIO(), dice.randrange(3)
+        session = context.wrap_bio(incoming, outgoing)
+        host, port = dice.choice(live.run.folder.cards()).address.split(":")
+        with socket.create_connection((host, int(port)), PATIENCE) as sock:
+            while not has_shaken_hands(session) and flights:
+                sock.sendall(outgoing.read())
+                incoming.write(sock.recv(1 << 16))
+            if flights == 2:
+                sock.sendall(outgoing.read())
+                session.write(spoil_bytes(dice, frames))
+            data = outgoing.read()
+            sock.sendall(data if flights == 2 and case % 2 else spoil_bytes(dice, data))
+        if case % 40 == 0:
+            live.step()
+    live.finish()
+
+
 def test_senseless_messages_from_a_stranger_harm_nobody(live, seed):
     """It is not told to stop the run, nor given the name of a rank or coupling to speak for."""
     dice, allowed = random.Random(seed), [kind for kind in kinds() if kind is not m.Stop]
@@ -136,4 +171,31 @@ def test_senseless_calls_of_one_rank_harm_no_other(live, seed):
                 dice.choice((head, head, head, tail)).say(call, invent_body(dice))
             if attachment % 20 == 0:
                 live.step()
+    live.finish()
+
+
+def test_senseless_heritages_harm_no_other_rank(story, seed, monkeypatch):  # noqa: F811
+    """Their digests are sound, so only their contents can stop a shard."""
+    dice, live = random.Random(seed), Bystanders(story, heirs=40)
+    (live.run.folder.inheritance_dir / "heir").mkdir(parents=True)
+
+    def inherit(place, run, component, registration):
+        piece = memoryview(dice.randbytes(96))
+        feeds = {"stray.heirs": KeptFeed(0, {0: piece}, {40: piece}, {60: piece})}
+        standing = Standing({"sea": (0, 10, 20)}, 0, 40, False, False)
+        streams = {"out": KeptStream(50, bytes(16), feeds)}
+        own = encode(registration)
+        content = msgpack.encode(Heritage(memoryview(own), standing, streams))
+        while True:  # A broker hangs up on one that it cannot decode, and the rank would try again.
+            with suppress(DecodeError):
+                spoilt = Body.of(spoil_encoded(dice, content))
+                if registration_in(spoilt).data.tobytes() == own:  # so that the heirs are planned
+                    return spoilt
+
+    monkeypatch.setattr(joining, "inherit", inherit)
+    for rank in range(40):
+        with suppress(GridlinkError):
+            live.run.link("heir", rank, broker="b0", cells=INDEX.ravel()[rank : rank + 1]).abort()
+        live.step()
+    live.run.folder.inheritance_dir.joinpath("heir").rmdir()
     live.finish()

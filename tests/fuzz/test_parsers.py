@@ -1,12 +1,16 @@
 """The first seeds of each target, and the run file as editors and mail programs leave it."""
 
+import shutil
+
 import pytest
 
+from gridlink.client.recording import read_label
 from gridlink.config.runfile import load, parse
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, DataLost
 from tests.fuzz.__main__ import TARGETS
 from tests.fuzz.cage import fuzz
-from tests.fuzz.files import RUN_FILE
+from tests.fuzz.files import RUN_FILE, heirs, recordings
+from tests.runs.stories import SOUTH
 
 
 @pytest.mark.parametrize("name", TARGETS)
@@ -45,3 +49,22 @@ def test_the_cause_is_named_for_a_run_file_with(tmp_path, how):
     (tmp_path / "run.toml").write_bytes(content)
     with pytest.raises(ConfigError, match=cause):
         load(tmp_path / "run.toml")
+
+
+@pytest.mark.parametrize(
+    ("source", "victim"), [("ocean/1", "0"), ("air/0", "0"), ("air/bequest", "bequest")]
+)
+def test_a_sound_file_in_the_wrong_place_is_not_inherited(tmp_path, source, victim):
+    folder, heritage = heirs(tmp_path)
+    shutil.copy(folder / source, folder / "ocean" / victim)
+    with pytest.raises(DataLost, match=f"ocean/{victim}, .* another"):
+        heritage(folder, SOUTH)
+
+
+@pytest.mark.parametrize("text", ['"air":', '"ocean":{"ranks"'])
+def test_a_recording_whose_label_has_lost_a_name_is_refused(tmp_path, text):
+    recordings(tmp_path)
+    label = tmp_path / "sound/recording.json"
+    label.write_text(label.read_text().replace(text, '"x' + text[1:]))
+    with pytest.raises(ConfigError, match="damaged"):
+        read_label(label.parent)

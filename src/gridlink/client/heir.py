@@ -1,6 +1,7 @@
 """Cuts a rank's heritage from those of the ranks that had its cells in the last decomposition."""
 
 from collections.abc import Callable, Mapping
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ import numpy as np
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import OutputSpec, RunSpec
 from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Ints
 from gridlink.plan import codec
 from gridlink.plan.recut import Cut, Parts, cut_piece, cut_total
 from gridlink.plan.registration import Registration, Share, grid_label
@@ -21,8 +23,10 @@ from gridlink.wire.inheritance import (
     Heritage,
     KeptFeed,
     KeptStream,
+    Standing,
     buffer,
     load,
+    unreadable,
 )
 
 _Sources = list[tuple[KeptStream, Cut]]
@@ -37,21 +41,26 @@ class _Forebear(NamedTuple):
 def inherit(place: Path, run: RunSpec, component: str, registration: Registration) -> Body:
     """The body of a `Join`, from the component's folder of the inheritance."""
     bequest = load(place / BEQUEST, Bequest)
-    known: dict[int, _Forebear] = {}
+    outputs = run.components[component].outputs
+    if bequest.streams.keys() != outputs.keys():
+        raise unreadable(place / BEQUEST, "it is another component's")
+    owners = {output.grid: bequest.owners_of(output.grid) for output in outputs.values()}
 
+    @cache
     def forebear(rank: int) -> _Forebear:
-        if rank not in known:
-            old = load(place / str(rank), Heritage)
-            known[rank] = _Forebear(old.streams, codec.decode(old.registration, Registration).grids)
-        return known[rank]
+        old = load(place / str(rank), Heritage)
+        grids = codec.decode(old.registration, Registration).grids
+        if _progress(old) != _progress(bequest) or not _are_its_cells(rank, grids, owners):
+            raise unreadable(place / str(rank), "it is another rank's, or from another job")
+        return _Forebear(old.streams, grids)
 
     for grid, share in registration.grids.items():
         _check_grid(bequest, grid, share, forebear)
     streams = {}
-    for name, output in run.components[component].outputs.items():
+    for name, output in outputs.items():
         index = registration.grids[output.grid].piece_index
         sources, digests = [], None
-        for rank in np.unique(bequest.owners_of(output.grid)[index]).tolist():
+        for rank in np.unique(owners[output.grid][index]).tolist():
             old = forebear(rank)
             old_index = old.grids[output.grid].piece_index
             _, *rows = np.intersect1d(old_index, index, assume_unique=True, return_indices=True)
@@ -67,6 +76,21 @@ def inherit(place: Path, run: RunSpec, component: str, registration: Registratio
         stream.digests = _digests(output, wired, stream, sources) if digests is None else digests
     heritage = Heritage(memoryview(codec.encode(registration)), bequest.standing, streams)
     return Body.of(msgspec.msgpack.encode(heritage))
+
+
+def _progress(kept: Heritage | Bequest) -> tuple[Standing, dict[str, int]]:
+    return kept.standing, {name: stream.next for name, stream in kept.streams.items()}
+
+
+def _are_its_cells(rank: int, grids: Mapping[str, Share], owners: Mapping[str, Ints]) -> bool:
+    """With a sound file that is not this rank's, its cells would be taken for invalid."""
+    for grid, owner in owners.items():
+        share, listed = grids.get(grid), np.flatnonzero(owner == rank)
+        if share is None or not np.isin(listed, share.cells.index).all():
+            return False
+        if not np.isin(share.piece_index, listed).all():
+            return False
+    return True
 
 
 def _check_grid(

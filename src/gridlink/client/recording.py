@@ -17,7 +17,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from gridlink.client.frame import Frame
-from gridlink.config.coupling import Coupling
+from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import locate
@@ -50,6 +50,10 @@ def read_label(path: Path) -> Label:
         ) from None
     if label.format != _FORMAT:
         raise ConfigError(f"{path} is in format {label.format}. Use the release that wrote it.")
+    try:
+        label.run.components[label.component], couplings(label.run.components)
+    except KeyError as error:
+        raise ConfigError(f"{path}: recording.json is damaged, and lacks {error}.") from None
     return label
 
 

@@ -92,7 +92,11 @@ def load(path: Path, kind: type[T]) -> T:
             raise ValueError("it is damaged")
         return msgspec.msgpack.decode(stored[_DIGEST:].data, type=kind)
     except (OSError, ValueError, msgspec.DecodeError) as error:
-        raise DataLost(
-            f"cannot read {path}, which has steps of the last decomposition: {error}. "
-            "Restore it from a copy."
-        ) from None
+        raise unreadable(path, error) from None
+
+
+def unreadable(path: Path, cause: object) -> DataLost:
+    return DataLost(
+        f"cannot read {path}, which has steps of the last decomposition: {cause}. "
+        "Restore it from a copy."
+    )

@@ -1,0 +1,159 @@
+"""Spoilt bytes on a connection, plain or under TLS, arriving in pieces of any size.
+
+The reader may only deliver what was sent, or raise OSError. Anything else would stop a broker.
+"""
+
+import select
+import socket
+import ssl
+from contextlib import closing, contextmanager, suppress
+
+from gridlink.wire import messages as m
+from gridlink.wire.certificate import derive
+from gridlink.wire.channel import Channel
+from gridlink.wire.tls import Tls
+from tests.fuzz.mutations import spoil_bytes
+from tests.harness import PATIENCE
+from tests.runs.test_strangers import framed
+
+HELLO = m.Hello(m.PROTOCOL, "the token of these cases", "")
+_SIZES = (0, 1, 40, 16_360, 32_740, 65_536, 200_000, 1_100_000)
+
+
+def _conversation(dice):
+    """Some bodies, and the frames that carry them after a greeting."""
+    bodies = [dice.randbytes(dice.choice(_SIZES)) for _ in range(dice.randrange(1, 5))]
+    return bodies, [framed(HELLO), *(framed(m.Packet(t), body) for t, body in enumerate(bodies))]
+
+
+def _spoil_one(dice, parts):
+    """Mostly near the start of a part, where its header is."""
+    at = dice.randrange(len(parts))
+    others = spoil_bytes(dice, parts[at], dice.choice((8, 60, None))), parts[at] * 2, parts[at]
+    return [*parts[:at], dice.choices(others, (8, 1, 1))[0], *parts[at + 1 :]]
+
+
+class _Callee:
+    """A channel that is called as epoll would call it, and what it has delivered."""
+
+    def __init__(self, dice, caller, channel):
+        self._dice, self.caller, self._channel = dice, caller, channel
+        self.found = []
+
+    def feed(self, data):
+        view = memoryview(data)
+        while view:
+            view = view[self.caller.send(view[: self._dice.choice((1, 7, 500, 30_000))]) :]
+            while self._look(0):
+                pass
+
+    def finish(self):
+        """Never returns: the end of the connection must be noticed."""
+        self.caller.shutdown(socket.SHUT_WR)
+        while self._look(PATIENCE):
+            pass
+        raise AssertionError("the end never came")
+
+    def answer(self):
+        while self._channel.sock in select.select([self._channel.sock, self.caller], [], [])[0]:
+            self._look(0)
+        return self.caller.recv(1 << 16)
+
+    def _look(self, timeout):
+        if ready := select.select([self._channel.sock], [], [], timeout)[0]:
+            self.found += self._channel.receive()
+            if self._channel.must_answer:
+                self._channel.flush()
+        return ready
+
+    def bodies(self):
+        return [bytes(body.data) if body else b"" for _, body in self.found]
+
+
+@contextmanager
+def _called(dice, listener, make):
+    with socket.create_connection(listener.getsockname(), PATIENCE) as caller:
+        caller.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sock = listener.accept()[0]
+        sock.setblocking(False)
+        with closing(make(sock, HELLO, dice.random() < 0.5)) as channel, suppress(OSError):
+            yield _Callee(dice, caller, channel)
+
+
+def _verdict(callee, bodies, is_sound):
+    """Messages have no digest, so only a body is sure to be one that was sent."""
+    assert set(callee.bodies()) <= {b"", *bodies}, "a body that was never sent"
+    assert callee.bodies() == bodies or not is_sound, "sound frames were lost"
+    return "accepted" if callee.bodies() == bodies else "refused"
+
+
+def has_shaken_hands(session):
+    with suppress(ssl.SSLWantReadError):
+        session.do_handshake()
+        return True
+    return False
+
+
+def frames(folder):
+    listener = socket.create_server(("127.0.0.1", 0))
+
+    def case(dice):
+        bodies, sound = _conversation(dice)
+        sent = _spoil_one(dice, sound)
+        with _called(dice, listener, Channel) as callee:
+            callee.feed(b"".join(sent))
+            callee.finish()
+        return _verdict(callee, bodies, sent == sound)
+
+    return case
+
+
+def tls_records(folder):
+    """The damage is to one flight of the handshake, to a record, or to a frame within records."""
+    (key := folder / "tls.pem").write_bytes(derive(HELLO.token, "wire", "run.gridlink.invalid"))
+    tls, listener = Tls(key), socket.create_server(("127.0.0.1", 0))
+    context = ssl.create_default_context(cafile=key)
+    context.check_hostname = False
+    context.load_cert_chain(key)
+
+    def case(dice):
+        bodies, sound = _conversation(dice)
+        stage = dice.choice(("first flight", "second flight", "records", "records", "frames"))
+        incoming, outgoing, changes = ssl.MemoryBIO(), ssl.MemoryBIO(), []
+        session = context.wrap_bio(incoming, outgoing)
+
+        def at(now, parts):
+            sent = _spoil_one(dice, parts) if now == stage else parts
+            changes.append(sent != parts)
+            return sent
+
+        with _called(dice, listener, tls.channel) as callee:
+            has_shaken_hands(session)
+            callee.feed(at("first flight", [outgoing.read()])[0])
+            if any(changes):
+                callee.finish()
+            while not has_shaken_hands(session):
+                incoming.write(callee.answer())
+            records = at("second flight", [outgoing.read()])
+            encrypted = []
+            for frame in at("frames", sound):
+                session.write(frame)
+                encrypted.append(outgoing.read())
+            if dice.random() < 0.3:
+                with suppress(ssl.SSLWantReadError):
+                    session.unwrap()
+            callee.feed(b"".join(records + at("records", encrypted)))
+            callee.feed(outgoing.read())
+            callee.finish()
+        if stage != "frames":
+            sent = [(m.Packet(t), body) for t, body in enumerate(bodies)]
+            found = list(
+                zip((message for message, _ in callee.found), callee.bodies(), strict=True)
+            )
+            assert found == sent[: len(found)], "TLS let a change through"
+        return _verdict(callee, bodies, not any(changes))
+
+    return case
+
+
+TARGETS = {"frames": frames, "tls-records": tls_records}
