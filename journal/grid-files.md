@@ -22,6 +22,10 @@ process would catch every such fault, but costs each rank about 0.2 s of imports
 under MPI. The heaps in the first and last 4 MiB are walked instead. Other faults inside HDF5 remain
 possible.
 
+**Streamed files.** The format lets a writer leave the number of records open, but the netCDF library
+reports 4,294,967,295 of them, and its Python wrapper fails on the 64-bit form. So they are counted
+from the length, and the library opens a copy-on-write image with the count filled in.
+
 **Speed.** Masks of missing and impossible values were built for every array. Asking the minimum and
 maximum first took a SCRIP file of a million cells from 0.46 s to between 0.3 and 0.4 s, of which 0.2 s
 is the check of the polygons.

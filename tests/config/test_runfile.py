@@ -229,3 +229,11 @@ def test_check_prints_the_run_or_one_message(tmp_path):
 def test_the_manuals_first_example_is_valid():
     example = (REPOSITORY / "docs/run-file.md").read_text().split("```toml")[1].split("```")[0]
     assert list(parse(example).components) == ["ocean", "atmosphere"]
+
+
+def test_only_some_calendars_have_a_year_0():
+    text = 'components.a = { ranks = 1, outputs.o = { every = 1, fields = ["x"] } }\n'
+    text += 'run.start = "0000-01-01"\n'
+    assert parse(text + 'run.calendar = "noleap"').start == "0000-01-01 00:00:00"
+    with pytest.raises(ConfigError, match="does not exist in the standard calendar"):
+        parse(text)

@@ -23,11 +23,10 @@ SETTINGS = {
     "pre-vote": "true",
     # The check delays each change by 5 s. Ours only remove a stopped member, or add a learner.
     "strict-reconfig-check": "false",
-    # Nobody reads history.
+    # Nobody reads history. Snapshots are small, and etcd 3.8 has no flag for their number.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "10s",
     "snapshot-count": "1000",
-    "max-snapshots": "2",
     "max-wals": "2",
     "max-request-bytes": str(10 << 20),
     "logger": "zap",

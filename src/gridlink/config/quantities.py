@@ -111,6 +111,8 @@ def date(value: object, calendar: str) -> str:
         )
     year, month, day, hour, minute, second = (int(part or 0) for part in match.groups())
     try:
+        if year == 0 and calendar in ("standard", "gregorian", "julian"):
+            raise ValueError  # cftime makes such a date, but then counts no time from it.
         cftime.datetime(year, month, day, hour, minute, second, calendar=calendar)
     except ValueError:
         raise ValueError(f"{shown(value)} does not exist in the {calendar} calendar.") from None
