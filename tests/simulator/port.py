@@ -17,7 +17,7 @@ from tests.simulator.clock import Thread, sleep
 class Channel:
     """What a production `Line` runs on. It is its own socket."""
 
-    expect = None
+    gate = None
 
     must_answer = False
 

@@ -63,7 +63,7 @@ def greeted(ends, tls):
     caller.queue(HELLO)
     caller.queue(m.Ping())
     assert deliver(caller, callee, 1) == [(m.Ping(), None)]
-    assert callee.expect is None
+    assert callee.gate is None
     return caller, callee
 
 

@@ -4,13 +4,12 @@ import asyncio
 import errno
 import logging
 import os
-import select
 import socket
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Protocol
 
+from gridlink.broker.switchboard import Switchboard
 from gridlink.wire import segment, sockets
 from gridlink.wire.body import Body
 from gridlink.wire.channel import LONG_BODY, Channel, Received, Refused
@@ -21,93 +20,98 @@ log = logging.getLogger(__name__)
 _GREETING_SECONDS = 30
 
 
-class Hangups:
-    """Reads a broken socket to its end.
-
-    uvloop calls a reader once when its socket has an error, and never again. If that call finds
-    data before the error, as when a peer dies with bytes unread, the end would go unnoticed.
-    """
-
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._epoll = select.epoll()
-        self._readers: dict[int, Callable[[], None]] = {}
-        loop.add_reader(self._epoll.fileno(), self._read)
-
-    def watch(self, descriptor: int, read: Callable[[], None]) -> None:
-        self._readers[descriptor] = read
-        self._epoll.register(descriptor, select.EPOLLERR | select.EPOLLHUP)
-
-    def forget(self, descriptor: int) -> None:
-        if self._readers.pop(descriptor, None):
-            self._epoll.unregister(descriptor)
-
-    def _read(self) -> None:
-        for descriptor, _ in self._epoll.poll(0):
-            if read := self._readers.get(descriptor):
-                read()
-
-
 class Owner(Protocol):
     loop: asyncio.AbstractEventLoop
-    hangups: Hangups
-    readers: ThreadPoolExecutor
+    switchboard: Switchboard
     channel_of: Callable[..., Channel]
 
     def redeliver(self, peer: Any, message: Message, body: Body | None) -> None: ...
-
-    def flush_soon(self, connection: "Connection") -> None: ...
 
     def closed(self, connection: "Connection") -> None: ...
 
 
 class Connection:
+    __slots__ = (
+        *("_board", "_channel", "_descriptor", "_greeted", "_lent", "_owner", "_writing"),
+        *("closed", "segment", "silent_for"),
+    )
+
     def __init__(self, owner: Owner, sock: socket.socket | None, expect: Hello | None) -> None:
         """Without a socket, it stands for a dial that failed at once."""
-        self._owner, self._loop = owner, owner.loop
+        self._owner, self._board = owner, owner.switchboard
         self.closed = False
         self.segment: segment.Segment | None = None
         self.silent_for = 0.0
         self._writing = self._lent = False
-        self._channel = owner.channel_of(sock or socket.socket(), expect)
-        self._descriptor = self._channel.sock.fileno()
+        self._greeted = expect is None
+        self._channel = channel = owner.channel_of(sock or socket.socket(), expect)
+        self._descriptor = channel.number
+        channel.leave_bodies(self._board.left_from)
         if sock is None:
             self.close()
             return
-        self._loop.add_reader(self._descriptor, self._read)
-        owner.hangups.watch(self._descriptor, self._read)
+        self._board.add(self._descriptor, self)
         if expect:
-            self._loop.call_later(_GREETING_SECONDS, self._require_greeting)
+            owner.loop.call_later(_GREETING_SECONDS, self._require_greeting)
 
     def send(self, message: Message, body: Body | None = None) -> None:
-        """Messages that one turn of the loop sends go out in one system call."""
+        """Messages that one turn sends go out in one system call."""
         if not self.closed:
             if not self._channel.unsent:
-                self._owner.flush_soon(self)
+                self._board.flush_soon(self)
             self._channel.queue(message, body)
 
     def flush(self) -> None:
         if self.closed:
             return
         try:
-            drained = self._channel.flush()
+            writing = not self._channel.flush()
         except OSError as error:
             return self._fail(error, read_first=True)
-        if drained and self._writing:
-            self._loop.remove_writer(self._descriptor)
-        elif not drained and not self._writing:
-            self._loop.add_writer(self._descriptor, self.flush)
-        self._writing = not drained
+        if writing is not self._writing:
+            self._writing = writing
+            self._watch()
+
+    def read(self) -> bool:
+        """Take what has come. True if the rest of a middling body is left for `look`."""
+        channel = self._channel
+        if self._lent:
+            return False
+        if not channel.left_from <= channel.lacking < LONG_BODY:
+            self.take(self.look() if self._greeted else self._look_for_greeting())
+            if channel.must_answer:
+                self.flush()
+        if channel.lacking < channel.left_from or self.closed:
+            return False
+        if channel.lacking >= LONG_BODY:
+            self._lent = True
+            self._watch()
+            future = self._owner.loop.run_in_executor(self._board.readers, channel.await_body)
+            future.add_done_callback(self._returned)
+        return not self._lent
+
+    def look(self) -> list[Received] | OSError:
+        """For any thread, while the loop waits."""
+        try:
+            return self._channel.receive()
+        except OSError as error:
+            return error
+
+    def take(self, outcome: list[Received] | OSError) -> None:
+        if isinstance(outcome, OSError):
+            return self._fail(outcome)
+        for message, body in outcome:
+            if not self.closed:
+                self._owner.redeliver(self, message, body)
 
     def close(self) -> None:
         if self.closed:
             return
         self.closed, self.segment = True, None
-        self._loop.remove_reader(self._descriptor)
-        self._loop.remove_writer(self._descriptor)
-        self._owner.hangups.forget(self._descriptor)
+        self._board.remove(self._descriptor)
         if not self._lent:
             self._channel.close()
-        self._loop.call_soon(self._owner.closed, self)
+        self._owner.loop.call_soon(self._owner.closed, self)
 
     def is_stopped(self) -> bool:
         sock = self._channel.sock
@@ -120,34 +124,24 @@ class Connection:
         return stat.rpartition(b") ")[2][:1] in (b"T", b"t")
 
     def _require_greeting(self) -> None:
-        if self._channel.expect:
+        if not self._greeted:
             self.close()
 
-    def _read(self) -> None:
-        if self._lent:
-            return
+    def _look_for_greeting(self) -> list[Received] | OSError:
         channel = self._channel
         try:
-            received = channel.receive()
-            if channel.descriptor is not None and not channel.expect:
+            received = channel.receive_greeting()
+            self._greeted = channel.gate is None
+            if self._greeted and channel.descriptor is not None:
                 self.segment = segment.adopt(channel.descriptor)
                 os.close(channel.descriptor)
                 channel.descriptor = None
         except (OSError, ValueError) as error:
-            return self._fail(error)
-        self._deliver(received)
-        if channel.must_answer:
-            self.flush()
-        if channel.lacking >= LONG_BODY and not self.closed:
-            self._lent = True
-            self._loop.remove_reader(self._descriptor)
-            future = self._loop.run_in_executor(self._owner.readers, channel.await_body)
-            future.add_done_callback(self._returned)
+            return error if isinstance(error, OSError) else Refused(f"a bad segment: {error}")
+        return received
 
-    def _deliver(self, received: list[Received]) -> None:
-        for message, body in received:
-            if not self.closed:
-                self._owner.redeliver(self, message, body)
+    def _watch(self) -> None:
+        self._board.watch(self._descriptor, not self._lent, self._writing)
 
     def _returned(self, future: "asyncio.Future[list[Received]]") -> None:
         self._lent = False
@@ -157,17 +151,14 @@ class Connection:
         elif error:
             self._fail(error)
         else:
-            self._loop.add_reader(self._descriptor, self._read)
-            self._deliver(future.result())
+            self._watch()
+            self.take(future.result())
 
     def _fail(self, error: BaseException, read_first: bool = False) -> None:
         """A rank's last words may still be unread when a send to it fails."""
         if read_first and not self._lent:
-            try:
-                while received := self._channel.receive():
-                    self._deliver(received)
-            except OSError:
-                pass
+            while (received := self.look()) and not isinstance(received, OSError):
+                self.take(received)
         if isinstance(error, Refused):
             log.warning("closed a connection that sent %s", error)
         elif isinstance(error, OSError) and error.errno == errno.ETIMEDOUT:

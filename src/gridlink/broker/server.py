@@ -15,8 +15,9 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from gridlink.broker.connection import Connection, Hangups
+from gridlink.broker.connection import Connection
 from gridlink.broker.node import Node
+from gridlink.broker.switchboard import Switchboard
 from gridlink.broker.vault import FolderDisk
 from gridlink.cluster.store import Store
 from gridlink.errors import ConfigError
@@ -100,16 +101,13 @@ class Server:
     ) -> None:
         self.loop, self._folder = loop, folder
         self.now = loop.time
-        self.hangups = Hangups(loop)
         self._manifest = folder.manifest()
         self._hello = Hello(PROTOCOL, folder.token(), "")
         self.channel_of = transport.channels(folder, self._manifest.run)
         cores = min(16, len(os.sched_getaffinity(0)))
-        self.readers = ThreadPoolExecutor(cores, "read")
+        self.switchboard = Switchboard(loop, ThreadPoolExecutor(cores, "read"), card.cores)
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
-        self._unflushed: list[Connection] = []
-        self._connections: set[Connection] = set()
         disk = FolderDisk(folder.data_dir(card.name))
         self.node = Node(self, self._manifest.run, card, disk, store)
 
@@ -117,7 +115,7 @@ class Server:
         def accept() -> None:
             try:
                 for _ in range(64):
-                    self._connections.add(Connection(self, sockets.accept(listener), self._hello))
+                    Connection(self, sockets.accept(listener), self._hello)
             except (BlockingIOError, ConnectionError):
                 pass
             except OSError as error:
@@ -162,7 +160,6 @@ class Server:
             connection = Connection(self, sockets.dial(address), None)
         except OSError:
             return Connection(self, None, None)
-        self._connections.add(connection)
         connection.send(self._hello)
         return connection
 
@@ -174,23 +171,12 @@ class Server:
     def exit(self) -> None:
         self.loop.stop()
 
-    def flush_soon(self, connection: Connection) -> None:
-        if not self._unflushed:
-            self.loop.call_soon(self._flush)
-        self._unflushed.append(connection)
-
     def closed(self, connection: Connection) -> None:
-        self._connections.discard(connection)
         self.node.closed(connection)
 
     def close(self) -> None:
-        self._flush()
-        for connection in self._connections:
+        self.switchboard.flush()
+        for connection in list(self.switchboard.connections.values()):
             connection.close()
-        for pool in (self.readers, *self._pools.values()):
+        for pool in (self.switchboard.readers, *self._pools.values()):
             pool.shutdown(wait=False, cancel_futures=True)
-
-    def _flush(self) -> None:
-        unflushed, self._unflushed = self._unflushed, []
-        for connection in unflushed:
-            connection.flush()

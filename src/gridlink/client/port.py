@@ -85,7 +85,7 @@ class Line:
 
     @property
     def greeted(self) -> bool:
-        return self._channel is not None and self._channel.expect is None
+        return self._channel is not None and self._channel.gate is None
 
 
 class Port:

@@ -7,8 +7,9 @@ Fortran model. And epoll cannot see bytes that wait inside OpenSSL, so `receive`
 import os
 import socket
 import ssl
+import sys
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 from gridlink.errors import ConfigError
 from gridlink.wire.body import Body
@@ -56,21 +57,21 @@ def _context(side: int, credentials: Path) -> ssl.SSLContext:
 
 
 class TlsChannel(Channel):
-    """It never lacks a body's bytes, so no other thread is asked to read: OpenSSL allows one."""
+    """No body is left unread, so no other thread is asked to read: OpenSSL allows one."""
 
     def __init__(
         self, sock: socket.socket, context: ssl.SSLContext, expect: Hello | None, reuse: bool
     ) -> None:
-        super().__init__(sock, expect)
+        super().__init__(sock, expect, reuse)
+        self.left_from = sys.maxsize
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._session = context.wrap_bio(self._incoming, self._outgoing, expect is not None)
-        self._frames = Channel(cast(socket.socket, _Decrypted(self._session)), expect, reuse)
         self._encrypted = memoryview(b"")
         """What the socket has yet to take."""
         self._trusted = False
         self._shake_hands()
 
-    def queue(self, message: Message, body: Body | None = None) -> None:
+    def queue(self, message: Message, body: Body | None = None, /) -> None:
         super().queue(message, body and Body(body.data, body.digest))  # Never from its file.
 
     def flush(self) -> bool:
@@ -90,7 +91,10 @@ class TlsChannel(Channel):
             self._encrypted = self._encrypted[sent:] or memoryview(b"")
         return False
 
-    def receive(self) -> list[Received]:
+    def leave_bodies(self, size: int) -> None:
+        pass
+
+    def receive(self, *unused: Any) -> list[Received]:
         found: list[Received] = []
         for _ in range(_TURN):
             try:
@@ -108,9 +112,9 @@ class TlsChannel(Channel):
         """Short messages share a record."""
         parts, room, unsent = [], _STRIDE, self.unsent
         while unsent and room:
-            part = memoryview(unsent.popleft())
+            part = memoryview(unsent.pop(0))
             if len(part) > room:
-                unsent.appendleft(part[room:])
+                unsent.insert(0, part[room:])
             parts.append(part[:room])
             room -= len(parts[-1])
         return b"".join(parts)
@@ -123,14 +127,19 @@ class TlsChannel(Channel):
                 self._shake_hands()
                 self.must_answer = True
             while self._trusted and (self._incoming.pending or self._session.pending()):
-                found += self._frames.receive()
+                found += super().receive(self._read_decrypted)
         except ssl.SSLError as error:
             raise Refused(
                 f"bytes that are not this run's TLS ({error.reason}). "
                 "Every machine needs the same token, and network.tls = true."
             ) from None
-        self.expect = self._frames.expect
         return found
+
+    def _read_decrypted(self, view: memoryview) -> int:
+        try:
+            return cast(int, self._session.read(len(view), view))
+        except ssl.SSLWantReadError:
+            raise BlockingIOError from None
 
     def _shake_hands(self) -> None:
         try:
@@ -138,24 +147,3 @@ class TlsChannel(Channel):
         except ssl.SSLWantReadError:
             return
         self._trusted = True
-
-
-class _Decrypted:
-    """As much of a non-blocking socket as a channel needs to read frames."""
-
-    family = socket.AF_INET
-
-    def __init__(self, session: ssl.SSLObject) -> None:
-        self._session = session
-
-    def recv(self, size: int) -> bytes:
-        try:
-            return self._session.read(size)
-        except ssl.SSLWantReadError:
-            raise BlockingIOError from None
-
-    def recv_into(self, view: memoryview, size: int = 0, flags: int = 0) -> int:
-        try:
-            return cast(int, self._session.read(len(view), view))
-        except ssl.SSLWantReadError:
-            raise BlockingIOError from None

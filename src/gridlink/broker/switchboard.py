@@ -1,0 +1,88 @@
+"""Serves all of a broker's connections in turns: read what has come, then send what that calls for.
+
+The sockets have an epoll of their own, which is one reader to the event loop. A turn is then one
+callback, and a socket with an error is read to its end: uvloop would call its reader only once.
+"""
+
+import asyncio
+import select
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING
+
+from gridlink.wire.channel import LONG_BODY, Received
+
+if TYPE_CHECKING:
+    from gridlink.broker.connection import Connection
+
+_MIDDLING_BODY = 192 << 10
+_MOST_HANDS = int(__import__("os").environ.get("H", 4))
+"""One core copies about 6 GB/s out of the kernel, so several read a turn's middling bodies."""
+
+
+class Switchboard:
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, readers: ThreadPoolExecutor, cores: float
+    ) -> None:
+        self._loop, self.readers = loop, readers
+        self._hands = max(1, min(_MOST_HANDS, int(cores)))
+        self.left_from = _MIDDLING_BODY if self._hands > 1 else LONG_BODY
+        self.connections: dict[int, Connection] = {}
+        self._unflushed: list[Connection] = []
+        self._flush_due = False
+        self._epoll = select.epoll()
+        loop.add_reader(self._epoll.fileno(), self._turn)
+
+    def add(self, descriptor: int, connection: "Connection") -> None:
+        self.connections[descriptor] = connection
+        self._epoll.register(descriptor, select.EPOLLIN)
+
+    def watch(self, descriptor: int, reading: bool, writing: bool) -> None:
+        self._epoll.modify(descriptor, reading * select.EPOLLIN | writing * select.EPOLLOUT)
+
+    def remove(self, descriptor: int) -> None:
+        if self.connections.pop(descriptor, None):
+            self._epoll.unregister(descriptor)
+
+    def flush_soon(self, connection: "Connection") -> None:
+        self._unflushed.append(connection)
+        if not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon(self.flush)
+
+    def flush(self) -> None:
+        unflushed, self._unflushed, self._flush_due = self._unflushed, [], False
+        for connection in unflushed:
+            connection.flush()
+
+    def _turn(self) -> None:
+        self._flush_due = True
+        try:
+            begun = []
+            for descriptor, event in self._epoll.poll(0, 256):
+                connection = self.connections.get(descriptor)
+                if connection is None:
+                    continue
+                if event & select.EPOLLOUT:
+                    self._unflushed.append(connection)
+                if event != select.EPOLLOUT and connection.read():
+                    begun.append(connection)
+            if begun:
+                self.flush()
+                self._flush_due = True
+                self._read_bodies([connection for connection in begun if not connection.closed])
+        finally:
+            self.flush()
+
+    def _read_bodies(self, connections: list["Connection"]) -> None:
+        queue = iter(connections)
+
+        def read() -> list[tuple["Connection", list[Received] | OSError]]:
+            return [(connection, connection.look()) for connection in queue]
+
+        hands = min(self._hands, (len(connections) + 1) // 2)
+        others = [self.readers.submit(read) for _ in range(hands - 1)]
+        found = read()
+        for other in others:
+            found += [] if other.cancel() else other.result()
+        for connection, outcome in found:
+            connection.take(outcome)

@@ -1,0 +1,174 @@
+/* From a socket's bytes to messages and checked bodies. */
+
+#define MAX_HELLO (1L << 10)
+#define MAX_MESSAGE (64L << 20)
+#define MAX_BODY (16L << 30)
+enum { FIRST_READ = 32 << 10 };
+
+static bool refuse(const char *why) {
+    PyErr_SetString(Refused, why);
+    return false;
+}
+
+/* Reads from the socket, or with `read` if there is one. 0 if nothing has come; -1 on an error. */
+static Py_ssize_t fill(Frames *self, PyObject *read, char *memory, size_t room) {
+    Py_ssize_t count;
+    if (read) {
+        PyObject *result = call_on(read, memory, room, PyBUF_WRITE);
+        if (!result && PyErr_ExceptionMatches(PyExc_BlockingIOError)) return PyErr_Clear(), 0;
+        count = result ? PyLong_AsSsize_t(result) : -1;
+        Py_XDECREF(result);
+    } else {
+        PyThreadState *state = let_go(room);
+        count = recv(self->descriptor, memory, room, MSG_DONTWAIT);
+        take_back(state);
+        if (count < 0 && errno == EAGAIN) return 0;
+        if (count < 0) PyErr_SetFromErrno(PyExc_OSError);
+    }
+    if (count == 0) PyErr_SetString(PyExc_ConnectionResetError, "closed by the other end");
+    return count ? count : -1;
+}
+
+/* With `reuse`, an earlier body's memory serves again once nothing else refers to it. */
+static PyObject *memory_for(Frames *self, npy_intp size) {
+    PyObject **spares = self->spares;
+    for (int k = 0; k < SPARES && spares[k]; k++)
+        if (Py_REFCNT(spares[k]) == 1 && PyArray_DIM((PyArrayObject *)spares[k], 0) == size)
+            return Py_NewRef(spares[k]);
+    PyObject *memory = PyArray_SimpleNew(1, &size, NPY_UINT8);
+    if (!memory) return PyErr_Format(Refused, "no memory for a body of %zd bytes", size);
+    if (self->reuse) {
+        Py_XDECREF(spares[SPARES - 1]);
+        memmove(spares + 1, spares, (SPARES - 1) * sizeof *spares);
+        spares[0] = Py_NewRef(memory);
+    }
+    return memory;
+}
+
+/* Adds the message that was being read, and its body, to `found`. */
+static bool complete(Frames *self, PyObject *found) {
+    PyObject *pair = PyTuple_Pack(2, self->message, self->body ? (PyObject *)self->body : Py_None);
+    bool added = pair && !PyList_Append(found, pair);
+    Py_XDECREF(pair);
+    Py_CLEAR(self->message);
+    Py_CLEAR(self->body);
+    Py_CLEAR(self->hasher);
+    return added;
+}
+
+/* The next `count` bytes of the body are in place. A long one is hashed while they are in cache. */
+static bool filled(Frames *self, size_t count, PyObject *found) {
+    const char *start = PyArray_BYTES(self->body->data);
+    size_t size = PyArray_DIM(self->body->data, 0);
+    if (self->hasher) {
+        PyObject *update = PyObject_GetAttrString(self->hasher, "update");
+        PyObject *none = update ? call_on(update, start + size - self->lacking, count, PyBUF_READ) : NULL;
+        Py_XDECREF(update);
+        if (!none) return false;
+        Py_DECREF(none);
+    }
+    if ((self->lacking -= count)) return true;
+    PyObject *digest = self->hasher ? PyObject_CallMethod(self->hasher, "digest", NULL)
+                                    : call_on(digest_of, start, size, PyBUF_READ);
+    if (!digest) return false;
+    bool sound = !memcmp(PyBytes_AS_STRING(digest), PyBytes_AS_STRING(self->body->digest), DIGEST);
+    Py_DECREF(digest);
+    return sound ? complete(self, found) : refuse("a body does not match its digest");
+}
+
+static bool read_body(Frames *self, PyObject *read, PyObject *found) {
+    while (self->lacking) {
+        char *end = PyArray_BYTES(self->body->data) + PyArray_DIM(self->body->data, 0);
+        Py_ssize_t count = fill(self, read, end - self->lacking, Py_MIN(self->lacking, LONG_BODY));
+        if (count <= 0) return count == 0;
+        if (!filled(self, count, found)) return false;
+    }
+    return true;
+}
+
+static bool decode(Frames *self, const char *text, size_t length) {
+    if ((self->message = call_on(self->decode, text, length, PyBUF_READ))) return true;
+    PyObject *kind, *error, *traceback;
+    PyErr_Fetch(&kind, &error, &traceback);
+    PyErr_Format(Refused, "a malformed message: %S", error ? error : kind);
+    Py_XDECREF(kind), Py_XDECREF(error), Py_XDECREF(traceback);
+    return false;
+}
+
+static bool admit(Frames *self) {
+    PyObject *none = PyObject_CallOneArg(self->gate, self->message);
+    Py_CLEAR(self->message);
+    if (!none) return false;
+    Py_DECREF(none);
+    Py_CLEAR(self->gate);
+    return true;
+}
+
+/* Takes the frames whose messages are whole. Returns the bytes used, or -1. */
+static Py_ssize_t split(Frames *self, const char *data, size_t end, PyObject *found) {
+    static const char no_digest[DIGEST];
+    size_t at = 0;
+    while (end - at >= sizeof(Header)) {
+        const Header *header = (const Header *)(data + at);
+        size_t length = le32toh(header->length), size = le64toh(header->size);
+        if (self->gate && (length > MAX_HELLO || size)) return refuse("no greeting"), -1;
+        if (length > MAX_MESSAGE || size > MAX_BODY)
+            return PyErr_Format(Refused, "a message of %zu bytes with a body of %zu is over the limit",
+                                length, size), -1;
+        if (end - at < sizeof(Header) + length) break;
+        if (!decode(self, data + at + sizeof(Header), length)) return -1;
+        at += sizeof(Header) + length;
+        if (self->gate || (!size && !memcmp(header->digest, no_digest, DIGEST))) {
+            if (!(self->gate ? admit(self) : complete(self, found))) return -1;
+            continue;
+        }
+        PyObject *memory = memory_for(self, size);
+        self->body = new_body(memory, memory ? PyBytes_FromStringAndSize(header->digest, DIGEST) : NULL);
+        if (!self->body || (size > LONG_BODY && !(self->hasher = PyObject_CallNoArgs(new_hasher))))
+            return -1;
+        size_t here = Py_MIN(size, end - at);
+        memcpy(PyArray_BYTES(self->body->data), data + at, here);
+        self->lacking = size;
+        if (!filled(self, here, found)) return -1;
+        at += here;
+    }
+    return at;
+}
+
+static bool hold(Frames *self, const char *data, size_t size) {
+    char *held = PyMem_Realloc(self->held, self->held_size + size);
+    if (!held) return refuse("no memory for a message");
+    memcpy(held + self->held_size, data, size);
+    self->held = held, self->held_size += size;
+    return true;
+}
+
+static bool read_frames(Frames *self, PyObject *read, PyObject *found) {
+    char fresh[FIRST_READ], *data = fresh;
+    Py_ssize_t end = fill(self, read, fresh, sizeof fresh);
+    if (end <= 0) return end == 0;
+    if (self->held) {
+        if (!hold(self, fresh, end)) return false;
+        data = self->held, end = self->held_size;
+    }
+    Py_ssize_t used = split(self, data, end, found);
+    if (used < 0) return false;
+    if (used || !self->held) {
+        char *spent = self->held;
+        self->held = NULL, self->held_size = 0;
+        bool kept = used == end || hold(self, data + used, end - used);
+        PyMem_Free(spent);
+        if (!kept) return false;
+    }
+    if (self->lacking >= self->left_from || read_body(self, read, found)) return true;
+    if (!PyErr_ExceptionMatches(PyExc_ConnectionResetError)) return false;
+    PyErr_Clear(); /* The messages before it stand, and the next look finds an end again. */
+    return true;
+}
+
+static PyObject *receive(Frames *self, PyObject *const *args, Py_ssize_t count) {
+    if (self->message && !self->lacking) return refuse("a spoilt frame"), NULL;
+    PyObject *found = PyList_New(0), *read = count ? args[0] : NULL;
+    if (found && !(self->lacking ? read_body : read_frames)(self, read, found)) Py_CLEAR(found);
+    return found;
+}
