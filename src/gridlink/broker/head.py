@@ -66,21 +66,16 @@ class Head:
         sync: bool = False,
     ) -> None:
         holding = self.holding
-        entry = m.Entry(
-            holding.shard,
-            holding.epoch,
-            self._ledger.number + 1,
-            write,
-            session.component if session else "",
-            session.rank if session else 0,
-            session.attachment if session else (0, 0),
-            sync,
-            0,
-            len(body.data) if body else 0,
-            body.digest if body else b"",
-        )
-        holding.apply(entry, Blob.of(self._meter, body) if body else None)
-        if isinstance(write, m.Put):
+        entry = m.Entry(holding.shard, holding.epoch, self._ledger.number + 1, write, sync)
+        if session is not None:
+            entry.component, entry.rank = session.component, session.rank
+            entry.attachment = session.attachment
+        blob = None
+        if body is not None:
+            entry.size, entry.digest = len(body.data), body.digest
+            blob = Blob(self._meter, entry.digest, entry.size, body.data)
+        holding.apply(entry, blob)
+        if type(write) is m.Put:
             entry.held_from = self.flow.after_put(entry.component, entry.rank, write.output)
             if write.slot >= 0:
                 body = None

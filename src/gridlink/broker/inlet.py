@@ -5,6 +5,7 @@ delivery when every shard that the rank needs has answered for exactly that read
 """
 
 from dataclasses import dataclass, field
+from typing import Any
 
 from gridlink.broker.holding import Holding
 from gridlink.broker.planning import Planning
@@ -176,14 +177,14 @@ class Inlet:
         read = self._reads.get(session.waiting.time) if session.waiting else None
         return sorted(read.missing.get(session.rank, ())) if read else [], True
 
-    def receive(self, message: m.FromShard, body: Body | None) -> None:
-        if isinstance(message, m.Sounded):
+    def receive(self, message: Any, body: Body | None) -> None:
+        """A bundle, a refusal, or the answer to a sounding."""
+        if type(message) is m.Sounded:
             return self._soundings.answer(message)
-        assert isinstance(message, m.Bundle | m.Refusal)
         read = self._reads.get(message.time)
         if read is None:
             return
-        if isinstance(message, m.Refusal):
+        if type(message) is m.Refusal:
             for rank in message.ranks:
                 read.missing.pop(rank, None)
                 if self._asks_for(rank, message.time):

@@ -26,6 +26,7 @@ from gridlink.wire.report import Failure, Health
 
 TICK = 0.1
 _LOOK_TICKS = 10
+_TO_SHARD = frozenset(m.kinds_of(m.ToShard))
 
 
 class Node:
@@ -50,8 +51,10 @@ class Node:
         env.later(0, self._tick)
 
     def receive(self, peer: Peer, message: Any, body: Body | None) -> None:
-        if isinstance(message, m.ToShard):
-            replica = self.replicas.get(message.shard) or self._replica(message.shard, {})
+        if type(message) in _TO_SHARD:
+            replica = self.replicas.get(message.shard)
+            if replica is None:
+                replica = self._replica(message.shard, {})
             if self._halting and isinstance(message, m.Attach):
                 self._turn_away(peer, message.generation)
             replica.receive(peer, message, body)

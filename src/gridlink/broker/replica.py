@@ -43,7 +43,7 @@ class Replica:
 
     def receive(self, peer: Peer, message: m.ToShard, body: Body | None) -> None:
         handler = self._handlers.get(type(message))
-        if handler and message.epoch == self._epoch:
+        if handler is not None and message.epoch == self._epoch:
             handler(peer, message, body)
         elif message.epoch > self._epoch or (message.epoch == self._epoch and not self.role):
             kept = sum(len(early.data) for _, _, early in self._early if early) if body else 0

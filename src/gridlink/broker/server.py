@@ -129,7 +129,7 @@ class Server:
         if delay:
             self.loop.call_later(delay, action)
         else:
-            self.loop.call_soon(action)
+            self.switchboard.soon(action)
 
     def work(
         self,

@@ -75,20 +75,13 @@ class Tail:
     def _entry(self, _: Peer, entry: m.Entry, body: Body | None) -> None:
         if entry.number != self._ledger.number + 1:
             return self.holding.broken()
-        write, segment = entry.write, None
-        if isinstance(write, m.Put) and write.slot >= 0:
-            segment = self._sessions.segment(entry)
-            body = Body(segment.view(write.slot, entry.size), entry.digest)
-        blob = Blob.of(self._meter, body) if body else None
-        outcome = self.holding.apply(entry, blob)
-        if session := self._sessions.author(entry):
+        write, session = entry.write, self._sessions.author(entry)
+        if session is not None:
             session.parting = None
-        if isinstance(write, m.Put):
-            self._when_safe(entry, partial(self._saved, entry, write, outcome, segment, blob))
-            for word, (name, read) in enumerate(write.reads.items()):
-                if inlet := self.inlets.get(f"{entry.component}.{name}"):
-                    inlet.ask_in_advance(entry.rank, session, read, segment, word)
-        elif isinstance(write, m.Ask):
+        if type(write) is m.Put:
+            return self._put(entry, write, session, body)
+        self.holding.apply(entry, None if body is None else Blob.of(self._meter, body))
+        if isinstance(write, m.Ask):
             self.inlets[f"{entry.component}.{write.input}"].ask(entry.rank, session, write)
         elif isinstance(write, m.Done):
             self.inlets[f"{entry.component}.{write.input}"].done(entry.rank, write.time)
@@ -99,6 +92,19 @@ class Tail:
                     held.peer.send(credit)
         else:
             self._changed(entry, session)
+
+    def _put(self, entry: m.Entry, put: m.Put, session: Session | None, body: Body | None) -> None:
+        if put.slot >= 0:
+            segment = self._sessions.segment(entry)
+            blob = Blob(self._meter, entry.digest, entry.size, segment.view(put.slot, entry.size))
+        else:
+            assert body is not None
+            segment, blob = None, Blob.of(self._meter, body)
+        outcome = self.holding.apply(entry, blob)
+        self._when_safe(entry, partial(self._saved, entry, put, outcome, segment, blob))
+        for word, (name, read) in enumerate(put.reads.items()):
+            if (inlet := self.inlets.get(f"{entry.component}.{name}")) is not None:
+                inlet.ask_in_advance(entry.rank, session, read, segment, word)
 
     def _changed(self, entry: m.Entry, session: Session | None) -> None:
         write = entry.write

@@ -3,6 +3,9 @@
 A packet may be lost, late or doubled, and a put never waits for one. The consumer dials, and
 brings the table by which its packets are to be packed. It counts on a route only while the route
 has announced every read so far; for any other read it turns to the holders.
+
+A long packet travels as a draft while its piece is being saved. It counts only when the producer,
+having the acknowledgement, names its digest.
 """
 
 from dataclasses import dataclass, field
@@ -16,6 +19,7 @@ from gridlink.plan.schedule import Table
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 
+_DRAFT_FROM = 64 << 10 if "D" not in __import__("os").environ.get("X", "") else 1 << 40
 _REDIAL = 1.0
 _MAX_SKIPPED = 64
 
@@ -38,12 +42,12 @@ class _Outgoing:
 class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
-        self._routes: dict[str, dict[Line, _Outgoing]] = {}
+        self.routes: dict[str, dict[Line, _Outgoing]] = {}
         self.changed = False
         """Whether a route has come since the last packing."""
 
     def receive(self, line: Line, message: Any, body: Body | None) -> None:
-        for routes in self._routes.values():
+        for routes in self.routes.values():
             routes.pop(line, None)
         if not isinstance(message, m.Lane) or body is None:
             return line.close()
@@ -52,12 +56,12 @@ class Sender:
         except (ValueError, LookupError):
             return line.close()
         spec, self.changed = message.coupling.input, True
-        self._routes.setdefault(spec.output, {})[line] = _Outgoing(spec.every, spec.lag, packer)
+        self.routes.setdefault(spec.output, {})[line] = _Outgoing(spec.every, spec.lag, packer)
 
     def pack(self, output: str, time: int, piece: Body) -> Packets:
         """While the piece is in the processor's cache, and its acknowledgement on the way."""
         packets, pieces, self.changed = [], {self._rank: piece.data}, False
-        for line, route in self._routes.get(output, {}).items():
+        for line, route in self.routes.get(output, {}).items():
             read = time + route.lag
             if read % route.every:
                 continue
@@ -69,7 +73,11 @@ class Sender:
             # A whole piece may be sent from its slot. Should the slot be written again before the
             # consumer has it all, the digest fails, and the holders deliver.
             body = None if data is None else piece if data is piece.data else Body(data)
-            packets.append((line, m.Packet(read) if route.skipped < _MAX_SKIPPED else None, body))
+            packet = m.Packet(read) if route.skipped < _MAX_SKIPPED else None
+            if packet and body and len(body.data) >= _DRAFT_FROM:
+                line.send(m.Draft(), body)
+                packet.draft, body = body.digest, None
+            packets.append((line, packet, body))
         return packets
 
     def send(self, packets: Packets, saved: bool) -> None:
@@ -77,8 +85,10 @@ class Sender:
         for line, packet, body in packets:
             if packet is None:
                 self.receive(line, None, None)
+            elif saved:
+                line.send(packet, body)
             else:
-                line.send(packet, body if saved else None)
+                line.send(m.Packet(packet.time))
 
 
 @dataclass
@@ -90,6 +100,7 @@ class _Incoming:
     next: int | None = None
     """The read that its next packet is for."""
     packets: dict[int, Buffer] = field(default_factory=dict)
+    draft: Body | None = None
 
 
 class Receiver:
@@ -137,9 +148,15 @@ class Receiver:
             route.packets.pop(time, None)
 
     def _receive(self, line: Line, message: Any, body: Body | None) -> None:
+        if type(message) is m.Draft:
+            self._by_line[line].draft = body
+            return
         if type(message) is not m.Packet:
             return self._hang_up(line)
         route, spec = self._by_line[line], self._coupling.input
+        draft, route.draft = route.draft, None
+        if draft is not None and draft.digest == message.draft:
+            body = draft
         route.next = message.time + spec.every
         if body and message.time >= self._unread and len(route.packets) <= spec.max_behind:
             route.packets[message.time] = body.data
@@ -147,4 +164,4 @@ class Receiver:
     def _hang_up(self, line: Line) -> None:
         line.close()
         if route := self._by_line.pop(line, None):
-            route.line = route.next = None
+            route.line = route.next = route.draft = None

@@ -128,7 +128,7 @@ class Finisher:
         self._sheets, self._fraction = first.sheets, first.fraction
 
     def finish(self, t: int, delivery: Buffer, out: Out | None = None) -> Frame:
-        if out is None and self._by_holders:
+        if out is None and self._by_holders is not None:
             return self._plain_frame(t, self._by_holders, [delivery])
         inboxes = [[block] for block in blocks.split(delivery, len(self._finishers))]
         return self._frame(t, self._delivered, inboxes, out)

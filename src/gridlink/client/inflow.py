@@ -55,7 +55,7 @@ class Inflow:
             return self._expected
         if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
             # No producer is to wait for the reads that this rank can no longer make.
-            self._session.tell(m.Done("", 0, 0, self._name, oldest - self.coupling.input.every))
+            self._session.tell_done(self._name, oldest - self.coupling.input.every)
             return oldest
         return self._unread
 
@@ -107,7 +107,7 @@ class Inflow:
         return self._take_pushed()
 
     def _here(self, time: int, record: Call) -> bool:
-        if not isinstance(record.reply, m.Saved | m.Okay):
+        if (kind := type(record.reply)) is not m.Saved and kind is not m.Okay:
             return False
         if self._receiver:
             return self._receiver.has(time)
@@ -116,7 +116,7 @@ class Inflow:
 
     def _expects(self, time: int, record: Call) -> bool:
         session = self._session
-        if isinstance(record.reply, m.Failed) or not session.attached:
+        if type(record.reply) is m.Failed or not session.attached:
             return False
         if self._receiver:
             return self._receiver.expects(time)
@@ -125,7 +125,7 @@ class Inflow:
 
     def _take_pushed(self) -> Buffer | None:
         _, body = self._session.pushed.pop(self._name, (0, None))
-        return body.data if body and not self._receiver else None
+        return body.data if body is not None and self._receiver is None else None
 
     def _fetch(self, time: int, deadline: float, until: Callable[[], bool] | None) -> Buffer | None:
         session, receiver = self._session, self._receiver

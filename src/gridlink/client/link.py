@@ -113,7 +113,7 @@ class Link:
         with self._lock:
             began = self._port.now()
             outflow = self._outputs.get(output)
-            if outflow and outflow.pending:
+            if outflow is not None and outflow.pending is not None:
                 self._finish(output, outflow.pending)
             try:
                 if outflow is None or self._closed:

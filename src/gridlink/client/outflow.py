@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Mapping
-from functools import partial
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -34,6 +33,8 @@ class Outflow:
         self.unsaved = self._held_from = joined.outputs[name]
         self._expected: int | None = None
         self.pending: Call | None = None
+        self._packets: Packets = []
+        """Those of the put in flight."""
         self.waited = 0.0
 
     def begin(self, time: int, fields: Mapping[str, ArrayLike]) -> Call:
@@ -42,10 +43,8 @@ class Outflow:
             self._check_order(time)
         session, name = self._session, self._name
         slots = session.slots
-        slot, memory = (slots and slots.take(name)) or (
-            -1,
-            np.empty(self._writer.capacity, np.uint8),
-        )
+        taken = None if slots is None else slots.take(name)
+        slot, memory = (-1, np.empty(self._writer.capacity, np.uint8)) if taken is None else taken
         try:
             piece = memory[: self._writer.write(fields, memory)]
             if time >= self._held_from:
@@ -56,7 +55,8 @@ class Outflow:
             raise
         slot = slot if slots is session.slots else -1
         self.pending = call = session.put(name, time, slot, body := Body(piece))
-        call.answered = partial(self._answered, self._sender.pack(name, time, body))
+        self._packets = self._sender.pack(name, time, body) if self._sender.routes else []
+        call.answered = self._answered
         return call
 
     def finish(self) -> None:
@@ -77,13 +77,14 @@ class Outflow:
             who = self._session.component, self._session.rank
             log.warning('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, text)
 
-    def _answered(self, packets: Packets, call: Call) -> None:
-        saved, body = call.reply, call.body
+    def _answered(self, call: Call) -> None:
+        saved, body, packets, self._packets = call.reply, call.body, self._packets, []
         call.body = call.answered = None
         if type(saved) is m.Saved:
             if self._sender.changed and body:
                 packets = self._sender.pack(self._name, call.message.time, body)
-            self._sender.send(packets, saved.outcome == "same")
+            if packets:
+                self._sender.send(packets, saved.outcome == "same")
             self._held_from = saved.held_from
             self.unsaved = max(self.unsaved, call.message.time + self.period)
 

@@ -1,9 +1,9 @@
 """A rank's sockets. Nothing here blocks but `wait`, which serves them all."""
 
-import select
 import socket
 import time
 from collections.abc import Callable
+from select import EPOLLIN, EPOLLOUT, epoll
 from typing import Any
 
 from gridlink.config.spec import RunSpec
@@ -21,6 +21,8 @@ MAX_CALLERS = 256
 
 
 class Line:
+    __slots__ = "_channel", "_port", "backlog", "closed", "file", "handler", "memory", "unanswered"
+
     def __init__(self, port: "Port", channel: Channel | None, handler: Handler) -> None:
         self._port, self._channel, self.handler = port, channel, handler
         self.closed = channel is None
@@ -42,14 +44,14 @@ class Line:
             self._channel.queue(message)
 
     def send(self, message: Message, body: Body | None = None) -> None:
-        if self._channel:
+        if self._channel is not None:
             self._channel.queue(message, body)
             if not self.backlog:
                 self.flush()
 
     def flush(self) -> None:
         channel = self._channel
-        assert channel
+        assert channel is not None
         try:
             backlog = not channel.flush()
         except OSError:
@@ -60,13 +62,14 @@ class Line:
             self._port.watch(channel.sock, backlog)
 
     def read(self) -> None:
-        assert self._channel
+        channel = self._channel
+        assert channel is not None
         try:
-            received = self._channel.receive()
+            received = channel.receive()
         except OSError:
             self.close()
             return self.handler(self, None, None)
-        if self._channel.must_answer:
+        if channel.must_answer:
             self.flush()
         self.unanswered = 0
         for message, body in received:
@@ -92,7 +95,7 @@ class Port:
     def __init__(self, folder: RunFolder, run: RunSpec) -> None:
         self.now = time.monotonic
         self._token, self._channel_of = folder.token(), transport.channels(folder, run)
-        self._epoll = select.epoll()
+        self._epoll = epoll()
         self._lines: dict[int, Line] = {}
         self._listener: tuple[socket.socket, Hello, Handler] | None = None
         self._callers: list[Line] = []
@@ -124,7 +127,7 @@ class Port:
         """Accept lines that ask for this name. Returns the address."""
         listener = sockets.listen(f"{host}:0")
         self._listener = listener, Hello(PROTOCOL, self._token, name), handler
-        self._epoll.register(listener, select.EPOLLIN)
+        self._epoll.register(listener, EPOLLIN)
         return sockets.address_of(listener)
 
     def wait(self, timeout: float) -> bool:
@@ -135,14 +138,14 @@ class Port:
             if line is None:
                 self._accept()
                 continue
-            if event & select.EPOLLOUT:
+            if event & EPOLLOUT:
                 line.flush()
-            if event != select.EPOLLOUT:
+            if event != EPOLLOUT:
                 line.read()
-        return bool(events)
+        return len(events) > 0
 
     def watch(self, sock: socket.socket, writable: bool) -> None:
-        self._epoll.modify(sock, select.EPOLLIN | (select.EPOLLOUT if writable else 0))
+        self._epoll.modify(sock, EPOLLIN | (EPOLLOUT if writable else 0))
         (self.backlogs.add if writable else self.backlogs.discard)(sock.fileno())
 
     def forget(self, sock: socket.socket) -> None:
@@ -165,7 +168,7 @@ class Port:
 
     def _add(self, channel: Channel, handler: Handler) -> Line:
         line = self._lines[channel.sock.fileno()] = Line(self, channel, handler)
-        self._epoll.register(channel.sock, select.EPOLLIN)
+        self._epoll.register(channel.sock, EPOLLIN)
         return line
 
     def _accept(self) -> None:

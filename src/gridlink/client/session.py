@@ -15,6 +15,7 @@ from gridlink.client.port import Line, Port
 from gridlink.wire import messages as m
 from gridlink.wire import segment
 from gridlink.wire.body import Body
+from gridlink.wire.channel import LONG_BODY
 from gridlink.wire.folder import local_address
 from gridlink.wire.records import STOPPED, Placement
 from gridlink.wire.report import Failure
@@ -69,8 +70,8 @@ class Session:
         self._reads: dict[str, int] = {}
         """For each input that this life has read, its next read."""
         self._words: dict[str, int] = {}
-        self._done: dict[str, m.Done] = {}
-        self._watched: dict[str, set[Slots]] = {}
+        self._done: dict[str, int] = {}
+        self._watched: dict[str, list[Slots]] = {}
         """For each input, the segments in which a tail may look for its next read."""
         self._last_put: Call | None = None
         self.pushed: dict[str, tuple[int, Body | None]] = {}
@@ -105,10 +106,12 @@ class Session:
     def put(self, output: str, time: int, slot: int, piece: Body) -> Call:
         """A put through shared memory also asks for the rank's next reads."""
         reads = self._reads.copy() if slot >= 0 and len(self._reads) <= MAX_WORDS else {}
-        if self.slots:
+        if self.slots is not None:
             for input in reads:
-                self._watched.setdefault(input, set()).add(self.slots)
-        if slot >= 0 and self._lines and (file := self._lines[0].file):
+                if self.slots not in (watched := self._watched.setdefault(input, [])):
+                    watched.append(self.slots)
+        long = slot >= 0 and len(piece.data) >= LONG_BODY
+        if long and self._lines and (file := self._lines[0].file):
             piece.source = file, slot
         self._last_put = call = self.submit(m.Put("", 0, 0, output, time, slot, reads), piece)
         return call
@@ -116,29 +119,29 @@ class Session:
     def asked_in_advance(self, input: str, time: int) -> Call | None:
         """The put that has asked for this read, if the tail is still the one that it told."""
         put = self._last_put
-        if put and put.message.reads.get(input) == time and put.attachment == self._attachment:
-            return put if self.slots else None
-        return None
+        if put is None or self.slots is None or put.attachment != self._attachment:
+            return None
+        return put if put.message.reads.get(input) == time else None
 
     def passed(self, input: str, time: int, unread: int, quietly: bool) -> None:
         """A read has been made. If a put asked for it, the tail can be left to find that out."""
         self._reads[input] = unread
         word = self._words.setdefault(input, len(self._words))
-        self._done[input] = done = m.Done("", 0, 0, input, time)
+        self._done[input] = time
         for slots in self._watched.pop(input, ()):
             slots.words[word] = unread  # The tail trusts the word, and a report may die with us.
-        if not (quietly and self.asked_in_advance(input, time)):
-            self.tell(done)
+        if not quietly or self.asked_in_advance(input, time) is None:
+            self.tell_done(input, time)
 
-    def tell(self, done: m.Done) -> None:
-        self._done[done.input] = done
+    def tell_done(self, input: str, time: int) -> None:
+        self._done[input] = time
         if self.attached and self._lines:
-            self._lines[1].send(self._addressed(done))
+            self._lines[1].send(m.Done(self.shard, self._epoch, 0, input, time))
 
     def post_reads(self) -> None:
         """Tell the holders how far the rank has read, with the next call."""
-        for done in self._done.values():
-            self.post(done)
+        for input, time in self._done.items():
+            self.post(m.Done("", 0, 0, input, time))
 
     def post(self, message: m.Call) -> None:
         """Send it with the next call, if it can be."""
@@ -181,7 +184,7 @@ class Session:
         except BaseException:
             self.drop(call)
             raise
-        if isinstance(call.reply, m.Failed):
+        if type(call.reply) is m.Failed:
             raise call.reply.failure.error()
         return call
 
@@ -216,17 +219,17 @@ class Session:
 
     def _send(self, call: Call) -> None:
         message, lines = call.message, self._lines if self.attached else None
-        if isinstance(message, m.Request):
+        if type(message) is not m.Put and isinstance(message, m.Request):
             if not lines and all(guide.closed for guide in self._guides):
                 self._find_guide()
             guides = (guide for guide in reversed(self._guides) if not guide.closed)
             call.line = next(guides, lines[0] if lines else None)
-        elif lines:
-            call.line = lines[not isinstance(message, m.Probe)]
+        elif lines is not None:
+            call.line = lines[type(message) is not m.Probe]
             message.shard, message.epoch = self.shard, self._epoch
             if call.attachment != self._attachment and isinstance(message, m.Put):
                 message.slot, message.reads = -1, {}
-        if call.line:
+        if call.line is not None:
             call.line.send(message, call.body)
 
     def _send_unsent(self) -> None:
@@ -297,10 +300,11 @@ class Session:
         self._send_unsent()
 
     def _receive(self, line: Line, message: Any, body: Body | None) -> None:
-        if isinstance(message, m.Reply):
-            self._answer(line, message, body)
-        elif isinstance(message, m.Pushed):
+        kind = type(message)
+        if kind is m.Pushed:
             self.pushed[message.input] = message.time, body
+        elif kind is m.Saved or isinstance(message, m.Reply):
+            self._answer(line, message, body)
         elif isinstance(message, m.Moved):
             self._move(message.placement)
         elif isinstance(message, m.Checkpointed):
@@ -310,26 +314,27 @@ class Session:
 
     def _answer(self, line: Line, reply: Any, body: Body | None) -> None:
         call = self._calls.get(reply.ticket)
-        if isinstance(reply, m.Saved) and self.slots and self._lines and line is self._lines[0]:
+        kind, slots, lines = type(reply), self.slots, self._lines
+        if kind is m.Saved and slots is not None and lines is not None and line is lines[0]:
             for slot in reply.freed:
-                self.slots.give_back(slot)
+                slots.give_back(slot)
         if call is None:
             if reply.ticket == -1 and line in self._unconfirmed:
                 self._confirmed(line)
             elif reply.ticket == 0 and isinstance(reply, m.Failed):
                 self.fatal = self.fatal or reply.failure
-        elif isinstance(reply, m.Notice):
+        elif kind is m.Notice:
             call.taken, call.why = True, reply.text or call.why
             if reply.aloud:
                 log.warning("%s rank %d: %s", self.component, self.rank, reply.text)
-        elif isinstance(reply, m.Schedule) and body:
+        elif kind is m.Schedule and body:
             self.schedules[reply.input] = body
         else:
             del self._calls[reply.ticket]
             call.reply = reply
-            if body:
+            if body is not None:
                 call.body = body
-            if call.answered:
+            if call.answered is not None:
                 call.answered(call)
 
     def _move(self, placement: Placement) -> None:

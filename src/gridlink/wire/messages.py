@@ -234,9 +234,15 @@ class Lane(Message):
 
 
 class Packet(Message):
-    """The body is one route's bytes for a read. With no body, the holders have them."""
+    """The body is one route's bytes for a read. With no body or draft, the holders have them."""
 
     time: int
+    draft: bytes = b""
+    """The digest of the draft that has those bytes."""
+
+
+class Draft(Message):
+    """The body is a long packet, sent while its piece is being saved. It is not to be read yet."""
 
 
 # Down the chain, and between the two holders.
@@ -272,14 +278,14 @@ class Entry(ToShard):
 
     number: int
     write: RankWrite | Wire | Release | Planned
-    component: str
-    rank: int
-    attachment: tuple[int, int]
     sync: bool
     """Whether both holders must have it on disk before it is answered."""
-    held_from: int
-    size: int
-    digest: bytes
+    component: str = ""
+    rank: int = 0
+    attachment: tuple[int, int] = (0, 0)
+    held_from: int = 0
+    size: int = 0
+    digest: bytes = b""
 
 
 class Synced(ToShard):
@@ -630,9 +636,10 @@ class Retire(Message):
     """The broker is to exit."""
 
 
-def _leaves(kind: type[Message]) -> list[type[Message]]:
+def kinds_of(kind: type[Message]) -> list[type[Message]]:
+    """For a busy path: `isinstance` with a base class of messages is slow."""
     below = kind.__subclasses__()
-    return [leaf for sub in below for leaf in _leaves(sub)] if below else [kind]
+    return [leaf for sub in below for leaf in kinds_of(sub)] if below else [kind]
 
 
-AnyMessage = Union[tuple(_leaves(Message))]  # type: ignore[valid-type]  # noqa: UP007
+AnyMessage = Union[tuple(kinds_of(Message))]  # type: ignore[valid-type]  # noqa: UP007

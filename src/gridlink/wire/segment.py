@@ -69,7 +69,9 @@ class Segment:
 
     def freed(self) -> list[int]:
         """The slots unpinned since the last call. Worker threads may add more meanwhile."""
-        return [self._freed.pop() for _ in range(len(self._freed))]
+        freed = self._freed[:]
+        del self._freed[: len(freed)]
+        return freed
 
 
 def size_for(capacities: Mapping[str, int]) -> int:
