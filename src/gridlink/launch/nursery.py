@@ -48,9 +48,9 @@ def _become(station: Station, folder: RunFolder, turn: int) -> NoReturn:
 
     status = 1
     try:
-        os.setpgid(0, 0) if "g" in os.environ.get("X", "") else os.setsid()
-        if "n" in os.environ.get("X", ""):
-            Path("/proc/self/autogroup").write_text("5")
+        # No session of its own: Linux shares the cores equally among sessions, so each broker
+        # would outweigh all the ranks of a launcher.
+        os.setpgid(0, 0)
         with open(open_log(folder.log_file(station.name)), "ab") as log:
             os.dup2(log.fileno(), sys.stderr.fileno())
         log_as_broker()
