@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 _MIDDLING_BODY = 192 << 10
-_MOST_HANDS = int(__import__("os").environ.get("H", 4))
+_MOST_HANDS = 4
 """One core copies about 6 GB/s out of the kernel, so several read a turn's middling bodies."""
 
 

@@ -19,7 +19,7 @@ from gridlink.plan.schedule import Table
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 
-_DRAFT_FROM = 64 << 10 if "D" not in __import__("os").environ.get("X", "") else 1 << 40
+_DRAFT_FROM = 64 << 10
 _REDIAL = 1.0
 _MAX_SKIPPED = 64
 
