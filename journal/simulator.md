@@ -86,8 +86,6 @@ rot, and lowering the thresholds that only large pieces reach, each brought new 
 - One rotten copy may be `DataLost` if the network also fails in that seed.
 - After a power cut, `max_behind` counts from where a rank's other calls are until its first get.
 - A disk that is full as a registration is sealed refuses that component.
-- A cut between only a producer's and a consumer's machines is not routed round. The read fails
-  with `PeerLost`, and succeeds once the cut has healed.
 
 ## Figures
 

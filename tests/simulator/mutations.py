@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridlink.broker import context, seeding
+from gridlink.broker.bypass import Bypass
 from gridlink.broker.head import Head
 from gridlink.broker.progress import Progress
 from gridlink.broker.sessions import Sessions
@@ -120,6 +121,11 @@ def checkpoints_are_not_synced(real, head, peer, checkpoint, _):
 @_around(Roster, "_shortage")
 def no_storage_check(real, roster, component):
     return ""
+
+
+@_around(Bypass, "pipe")
+def tunnels_lead_nowhere(real, bypass, peer, tunnel):
+    peer.close()
 
 
 def wait_for_packets_alone(monkeypatch):

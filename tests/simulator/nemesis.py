@@ -3,6 +3,7 @@
 from random import Random
 
 from gridlink.wire import messages as m
+from gridlink.wire.sockets import SILENCE
 from tests.simulator import faults
 from tests.simulator.broker import Broker
 from tests.simulator.clock import sleep
@@ -69,8 +70,8 @@ class Nemesis:
             sleep(random.expovariate(1 / gap))
         return random.choice([None, *self._world.network.ends])
 
-    def _seconds(self):
-        seconds = self._random.choice([0.1, 0.5, 2, 2, 3, 10]) * self._random.random()
+    def _seconds(self, least=0):
+        seconds = least + self._random.choice([0.1, 0.5, 2, 2, 3, 10]) * self._random.random()
         self._healed_at = max(self._healed_at, self._world.clock.now + seconds + 0.01)
         return seconds
 
@@ -129,6 +130,14 @@ class Nemesis:
         sides = [[one], random.choice([others, random.sample(others, 1)])]
         random.shuffle(sides)
         faults.partition(world, *sides, self._seconds(), one_way=random.random() < 0.4)
+
+    def strike_link(self, end):
+        """It lasts long enough for a way round to be found, which later faults may then strike."""
+        world, random = self._world, self._random
+        sides = [[self._victim(end, Broker).machine], [world.machine(random.choice(world.names))]]
+        if sides[0] != sides[1]:
+            faults.partition(world, *sides, self._seconds(2 * SILENCE), random.random() < 0.3)
+            sleep(random.choice([0, SILENCE + 1]))
 
     def strike_connection(self, end):
         if end and self._random.random() < 0.5:

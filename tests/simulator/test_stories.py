@@ -8,7 +8,7 @@ from gridlink import errors
 from gridlink.config.spec import RunSpec
 from gridlink.plan import planner
 from gridlink.wire import messages as m
-from tests.simulator import faults
+from tests.simulator import faults, mutations
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import INPUT, component
@@ -103,13 +103,14 @@ def test_a_read_from_a_dead_producer_fails_after_lost_and_names_it(with_its_mach
     play(one_way(run={"lost": 5.0}), story)
 
 
-def test_a_read_fails_when_only_the_way_to_its_producer_is_cut():
+def test_a_read_fails_when_its_producer_is_cut_off_and_there_is_no_way_round(monkeypatch):
     def story(world):
         after(world, AIR, "get", 3)
         faults.partition(world, ["m3"], ["m4"], 25)
         _first_error(world, AIR)
         sleep(25)
 
+    mutations.tunnels_lead_nowhere(monkeypatch)
     play(one_way(run={"lost": 5.0}), story)
 
 

@@ -4,6 +4,7 @@ import gc
 from typing import Literal
 
 from gridlink.broker.blob import Meter
+from gridlink.broker.bypass import Bypass
 from gridlink.broker.relay import Relay
 from gridlink.cluster.view import View
 from gridlink.wire.env import Alarm, Env, Peer
@@ -28,6 +29,7 @@ class Context:
         """An ended epoch's parts refer to each other, and would keep its pieces in memory."""
         self._peers: dict[tuple[int, bool], Peer] = {}
         self.relay = Relay(env, view, me, self.peer)
+        self.bypass = Bypass(env, view, me, lambda holder: self.peer(holder, control=True))
 
     def peer(self, holder: Holder, control: bool = False) -> Peer:
         """Two brokers have a connection for control too, so that heartbeats never wait for data."""
@@ -38,8 +40,10 @@ class Context:
 
     def line(self, shard: str, end: Literal["head", "tail"], relayed: bool = False) -> Line | None:
         placement = self.view.serving(shard)
-        reach = self.relay.detour if relayed else self.peer
-        return (reach(getattr(placement, end)), placement.epoch) if placement else None
+        if placement is None:
+            return None
+        holder, reach = getattr(placement, end), self.relay.detour if relayed else self.peer
+        return self.bypass.choose(holder, reach(holder)), placement.epoch
 
     def forget_closed(self) -> None:
         self._peers = {key: peer for key, peer in self._peers.items() if not peer.closed}

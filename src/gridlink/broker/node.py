@@ -37,6 +37,7 @@ class Node:
         self._env, self._card, self._disk = env, card, disk
         self.view = View(spec)
         self._context = Context(env, self.view, card.holder, card.cores)
+        self._pipes = self._context.bypass.pipes
         self._halting = False
         self._pacemaker = Pacemaker(self.view)
         self._last_beat = m.Beat(Health(), False, "none")
@@ -51,7 +52,9 @@ class Node:
         env.later(0, self._tick)
 
     def receive(self, peer: Peer, message: Any, body: Body | None) -> None:
-        if type(message) in _TO_SHARD:
+        if peer in self._pipes:
+            self._pipes[peer].send(message, body)
+        elif type(message) in _TO_SHARD:
             replica = self.replicas.get(message.shard)
             if replica is None:
                 replica = self._replica(message.shard, {})
@@ -66,6 +69,9 @@ class Node:
             pass
         elif isinstance(message, m.Pong):
             self._watch.heard(message.life)
+            self._context.bypass.heard(message.life)
+        elif isinstance(message, m.Tunnel):
+            self._context.bypass.pipe(peer, message)
         elif isinstance(message, m.Glance):
             ticket, counts = message.ticket, self.view.restarts()
             peer.send(m.Restarted(ticket, counts) if self.view.placements else m.Okay(ticket))
@@ -83,6 +89,7 @@ class Node:
     def closed(self, peer: Peer) -> None:
         if detour := self._context.relay.closed(peer):
             self.closed(detour)
+        self._context.bypass.closed(peer)
         self._watchers.pop(peer, None)
         self._watch.closed(peer)
         for replica in self.replicas.values():
@@ -142,6 +149,9 @@ class Node:
         for name, record in view.components.items():
             if record.checkpoint != checkpoints.get(name, 0):
                 self._checkpointed(name, record.checkpoint)
+        self._review()
+
+    def _review(self) -> None:
         for replica in self.replicas.values():
             if replica.role:
                 replica.role.review()
@@ -219,6 +229,8 @@ class Node:
         self._ticks += 1
         context = self._context
         self._uplink.tick()
+        if context.bypass.tick():
+            self._review()
         partners = []
         for replica in self.replicas.values():
             replica.tick()

@@ -395,6 +395,12 @@ class Inspect(Call):
     name: str
 
 
+class Tunnel(Message):
+    """All that follows on this connection, both ways, is passed on to the broker of this life."""
+
+    life: int
+
+
 # The two-hop exchange.
 
 
