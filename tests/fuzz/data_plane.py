@@ -15,8 +15,9 @@ from gridlink.config.spec import ComponentSpec, FieldSpec, ReadField
 from gridlink.plan import planner
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.footprint import footprint, is_sound
-from gridlink.plan.packing import Packer, Tray
+from gridlink.plan.packing import Packer, Tray, pack_together
 from gridlink.plan.pieces import fold
+from gridlink.plan.summing import summed_early
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
@@ -29,7 +30,8 @@ def _sample(source, target, method="conservative", weight_by="", **settings):
     reads = {name: ReadField(source=name, method=method) for name in FIELDS}
     reads["deep"] = ReadField(source="deep", method=method, weight_by=weight_by)
     coupling = couple(FIELDS, reads, **settings)
-    exchange = Exchange(coupling, source, target, dealt(source, 3, 1), dealt(target, 2))
+    cells = dealt(source, 3, 1), dealt(target, 2)
+    exchange = Exchange(coupling, source, target, *cells, load=lambda intake: intake)
     noise = np.random.default_rng(0).random((4, source.size))
     put = {"f": np.ma.masked_less(noise[0], 0.2), "g": noise[1], "deep": noise[2:]}
     return exchange, put, exchange.pieces([put] * coupling.input.every)
@@ -38,6 +40,8 @@ def _sample(source, target, method="conservative", weight_by="", **settings):
 def _samples():
     warnings.simplefilter("ignore", RuntimeWarning)
     regular, coarse, curved = globe(12, 6, np.arange(72) % 7 > 0), globe(5, 4), tripolar()
+    scattered = _sample(regular, coarse, delivery="bundled")
+    assert summed_early(scattered[0].intakes["s0"]).sums
     return [
         _sample(regular, coarse, delivery="direct"),
         _sample(regular, regular, delivery="direct"),
@@ -45,6 +49,7 @@ def _samples():
         _sample(regular, curved, steps=2, reduce="mean", weight_by="g", budget=True),
         _sample(curved, curved, "bilinear", steps=2, reduce="max", fill="nearest"),
         _sample(curved, regular, strays="nearest"),
+        scattered,
     ]
 
 
@@ -78,10 +83,12 @@ def _contained(work):
 
 def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
     coupling = exchange.coupling
-    tray = Tray(coupling, intake)
+    tray = Tray(coupling, intake := summed_early(intake))
     for shard, table in intake.tables.items():
-        for ranks in [[rank] for rank in table.needs] if alone else [None]:
-            tray.add(shard, ranks, spoil(Packer(coupling, table).pack(pieces, ranks)))
+        packer, asked = Packer(coupling, table), [[r] for r in table.needs] if alone else [None]
+        bundles = pack_together([(packer, pieces, ranks) for ranks in asked])
+        for ranks, bundle in zip(asked, bundles, strict=True):
+            tray.add(shard, ranks, spoil(bundle))
     for rank, part in intake.parts.items():
         finisher = Finisher(coupling, part, exchange.b.ranks[rank])
         frames = [finisher.finish(coupling.first, spoil(tray.take(rank)))]

@@ -9,11 +9,11 @@ from hypothesis import strategies as st
 from msgspec import structs
 
 from gridlink.client.finisher import Finisher
-from gridlink.config.spec import FieldSpec
+from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.packing import Packer, Tray
 from gridlink.plan.pieces import fold
-from gridlink.plan.schedule import Intake
+from gridlink.plan.schedule import Finish, Intake
 from gridlink.plan.summary import reads_kept, summarize, worst_storage
 from tests.plan.exchange import Exchange, couple, dealt, globe
 
@@ -125,3 +125,14 @@ def test_a_damaged_schedule_raises_or_gives_a_frame_but_never_crashes(data):
             0, [packet]
         )
         assert frame["f"].shape == (6,)
+
+
+def test_a_schedule_cannot_make_a_rank_set_aside_memory_for_rows_that_nothing_reads():
+    exchange = Exchange(
+        couple(reads={"f": ReadField(source="f", method="conservative2")}),
+        globe(12, 6),
+        globe(5, 4),
+    )
+    (finish,) = exchange.intakes["s0"].parts[0].finishes
+    with pytest.raises(ValueError, match="nothing reads"):
+        Finish(2**31 - 1, finish.recipe, finish.cover, finish.stages)

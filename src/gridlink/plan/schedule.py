@@ -62,6 +62,13 @@ class Finish(Struct, frozen=True, eq=False):
     """For each position, its fraction when every source is valid."""
     stages: Stages | None = None
 
+    def __post_init__(self) -> None:
+        """`size` may come off the wire, and with stages it says how much memory a rank takes."""
+        if stages := self.stages:
+            neighbours = len(stages.stencil.neighbours) if stages.stencil else 0
+            if self.size > len(stages.sources) + neighbours:
+                raise ValueError("an inbox has rows that nothing reads")
+
 
 class Part(Struct, frozen=True, eq=False):
     """One consumer rank's part of the schedule."""
