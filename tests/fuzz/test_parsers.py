@@ -61,10 +61,12 @@ def test_a_sound_file_in_the_wrong_place_is_not_inherited(tmp_path, source, vict
         heritage(folder, SOUTH)
 
 
-@pytest.mark.parametrize("text", ['"air":', '"ocean":{"ranks"'])
-def test_a_recording_whose_label_has_lost_a_name_is_refused(tmp_path, text):
+def test_a_recordings_label_is_checked_if_it_has_a_digest(tmp_path):
     recordings(tmp_path)
     label = tmp_path / "sound/recording.json"
-    label.write_text(label.read_text().replace(text, '"x' + text[1:]))
+    text, run = label.read_text(), read_label(label.parent).run
+    label.write_text(text.replace('"lag":10', '"lag":20'))
     with pytest.raises(ConfigError, match="damaged"):
         read_label(label.parent)
+    label.write_text(text[: text.rindex(',"digest"')] + "}")
+    assert read_label(label.parent).run == run

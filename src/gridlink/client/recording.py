@@ -17,7 +17,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from gridlink.client.frame import Frame
-from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.coupling import Coupling
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import locate
@@ -34,6 +34,12 @@ class Label(msgspec.Struct, frozen=True, kw_only=True):
     origin: str
     """Tells runs apart. It stays the same along a chain of jobs."""
     run: RunSpec
+    digest: str = ""
+    """Of `run` as it is written. The first release wrote none."""
+
+
+class _Written(msgspec.Struct):
+    run: msgspec.Raw
 
 
 class _Cells(msgspec.Struct):
@@ -43,17 +49,17 @@ class _Cells(msgspec.Struct):
 
 def read_label(path: Path) -> Label:
     try:
-        label = msgspec.json.decode((path / "recording.json").read_bytes(), type=Label)
+        content = (path / "recording.json").read_bytes()
+        label = msgspec.json.decode(content, type=Label)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise ConfigError(
             f"{path} holds no recording ({error}). Make one with `gridlink record`."
         ) from None
     if label.format != _FORMAT:
         raise ConfigError(f"{path} is in format {label.format}. Use the release that wrote it.")
-    try:
-        label.run.components[label.component], couplings(label.run.components)
-    except KeyError as error:
-        raise ConfigError(f"{path}: recording.json is damaged, and lacks {error}.") from None
+    digest = xxhash.xxh3_64_hexdigest(bytes(msgspec.json.decode(content, type=_Written).run))
+    if label.digest not in ("", digest) or label.component not in label.run.components:
+        raise ConfigError(f"{path / 'recording.json'} is damaged. Copy or record it again.")
     return label
 
 
@@ -62,7 +68,8 @@ def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> 
     import hashlib
 
     origin = hashlib.sha256(f"recording {folder.token()}".encode()).hexdigest()
-    label = Label(format=_FORMAT, component=component, origin=origin, run=run)
+    digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(run))
+    label = Label(format=_FORMAT, component=component, origin=origin, run=run, digest=digest)
     path.mkdir(parents=True, exist_ok=True)
     draft = path / f".{os.urandom(8).hex()}"
     write_whole(draft, msgspec.json.encode(label))

@@ -18,7 +18,7 @@ _MAX_ENTRIES = 100_000
 _READ_AHEAD = 1 << 16
 """The library reads a header in blocks, and in memory it fails on one that passes the end."""
 
-Image = mmap.mmap | bytearray
+Image = mmap.mmap | bytes
 
 
 class _Header:
@@ -88,11 +88,9 @@ def check(stream: BinaryIO, version: int, length: int) -> Image | None:
         raise ValueError(f"it has {length:,} of {end:,} bytes")
     if not streamed:
         return None
-    image: Image = mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY)
-    if length < stream.tell() + _READ_AHEAD:
-        image = bytearray(image) + bytes(_READ_AHEAD)
+    image = mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY)
     image[4 : 4 + header.count_bytes] = (records if in_record else 0).to_bytes(header.count_bytes)
-    return image
+    return image[:] + bytes(_READ_AHEAD) if length < stream.tell() + _READ_AHEAD else image
 
 
 def _extents(header: _Header) -> tuple[int, list[tuple[int, int]]]:
