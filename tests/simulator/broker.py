@@ -7,6 +7,7 @@ from unittest.mock import patch
 from gridlink.broker import outlet, seeding
 from gridlink.broker.node import Node
 from gridlink.broker.storage import Unreadable
+from gridlink.client import direct
 from gridlink.cluster import membership
 from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import GridlinkError
@@ -29,6 +30,7 @@ def thresholds(scenario):
             stack.enter_context(patch.object(seeding, "WINDOW", 200))
             stack.enter_context(patch.object(outlet, "_INLINE", 0))
             stack.enter_context(patch.multiple(tiles, SOURCES=2, MOST_LANES=0))
+            stack.enter_context(patch.object(direct, "_DRAFT_FROM", 0))
             stack.enter_context(patch.object(membership, "FEW", 2))
         yield
 

@@ -8,7 +8,7 @@ from gridlink.broker.head import Head
 from gridlink.broker.progress import Progress
 from gridlink.broker.sessions import Sessions
 from gridlink.client import inflow
-from gridlink.client.direct import Sender
+from gridlink.client.direct import Receiver, Sender
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.roster import Roster
 from gridlink.wire import messages as m
@@ -52,6 +52,21 @@ def trust_any_disk(real, placer, placement, state):
 @_around(Sender, "send")
 def send_any_replay_directly(real, sender, packets, saved):
     real(sender, packets, True)
+
+
+@_around(Receiver, "_receive")
+def take_a_draft_at_once(real, receiver, line, message, body):
+    route = receiver._by_line.get(line)
+    if isinstance(message, m.Draft) and route.next is not None:
+        route.packets[route.next] = body.data
+    real(receiver, line, message, body)
+
+
+@_around(Receiver, "_receive")
+def take_a_draft_whatever_its_packet_says(real, receiver, line, message, body):
+    if isinstance(message, m.Packet) and (draft := receiver._by_line[line].draft):
+        message.draft = draft.digest
+    real(receiver, line, message, body)
 
 
 @_around(Head, "_put")

@@ -13,7 +13,7 @@ from tests.simulator.world import STORE, World
 
 _MOMENTS = [
     (m.Put, m.Entry, m.Saved, m.Synced),
-    (m.Ask, m.Done, m.Bundle, m.Delivery, m.Packet, m.Cursors),
+    (m.Ask, m.Done, m.Bundle, m.Delivery, m.Packet, m.Draft, m.Cursors),
     (m.Seed, m.Snapshot, m.Lack, m.Fill, m.Ready),
     (m.Update, m.Moved, m.Lead, m.Enlist, m.Attach),
     (m.Checkpoint, m.Mark, m.Marked, m.Checkpointed, m.Close),

@@ -7,7 +7,7 @@ import msgspec
 from xxhash import xxh3_64
 
 from gridlink.wire.body import Body
-from gridlink.wire.messages import AnyMessage, Packet
+from gridlink.wire.messages import AnyMessage, Draft, Packet
 from gridlink.wire.sockets import SILENCE
 from tests.simulator.clock import Breach
 
@@ -104,7 +104,7 @@ class End:
         text = _encode(message)
         copy = body and Body(body.data.copy())
         if body and copy.digest != body.digest:
-            if isinstance(message, Packet):  # Its slot was reused as it waited, which is allowed.
+            if isinstance(message, Packet | Draft):  # Its slot may be reused as it waits.
                 return self.reset()
             raise Breach("damaged", f"{self.process} sent {message} with another body's digest")
         if copy:

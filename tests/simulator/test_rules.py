@@ -29,7 +29,11 @@ CASES = []
 
 
 def case(scenario, without, breach):
-    return lambda script: CASES.append(Case(script, scenario, without, breach))
+    def register(script):
+        CASES.append(Case(script, scenario, without, breach))
+        return script
+
+    return register
 
 
 @case(one_way(), mutations.seed_from_anyone, "^lost")
@@ -60,6 +64,26 @@ def differing_replay_has_a_direct_route_to_a_consumer_that_lags(world):
     ocean.resume()
     after(world, OCEAN, "put", 3)
     air.resume()
+    world.finish()
+
+
+_DRAFTING = one_way(ocean={"checkpoint_every": 8}, as_if_large=True)
+
+
+@case(_DRAFTING, mutations.take_a_draft_whatever_its_packet_says, "^wrong")
+def differing_replay_is_sent_as_a_draft(world):
+    differing_replay_has_a_direct_route_to_a_consumer_that_lags(world)
+
+
+@case(_DRAFTING, mutations.take_a_draft_at_once, "^unsaved")
+def draft_arrives_and_its_put_is_never_saved(world):
+    world.start()
+    ocean = after(world, OCEAN, "put", 3)
+    with holding(world, m.Put, lambda end, _: end.process is ocean):
+        assert faults.on_message(world, lambda _, sent: isinstance(sent, m.Draft))
+        sleep(1)
+        faults.crash_rank(world, OCEAN, 0, differs=True)
+        sleep(1)
     world.finish()
 
 
