@@ -36,9 +36,13 @@ class Gatherer:
         self._times: dict[str, float] = {}
         self._changed = Condition()
         server = _Server((host, PORT), _Handler, logRequests=False, use_builtin_types=True)
-        for method in (time.time, self.note, self.meet):
+        for method in (time.time, self.admits, self.note, self.meet):
             server.register_function(method)
         Thread(target=server.serve_forever, daemon=True).start()
+
+    def admits(self, machine: int) -> bool:
+        """One that has left is looking for the gatherer of the next benchmark."""
+        return machine not in self.notes["left"]
 
     def note(self, topic: str, machine: int, value: Any) -> bool:
         with self._changed:
@@ -68,8 +72,8 @@ class Machine:
         """What to add to this machine's clock to get the common one."""
         while time.monotonic() < deadline:
             with suppress(OSError):
-                self._compare_clocks()
-                return
+                if self._gatherer.admits(index):
+                    return self._compare_clocks()
             time.sleep(0.5)
         raise TimeoutError(f"{hosts[-1]} does not answer")
 
