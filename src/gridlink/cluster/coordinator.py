@@ -6,6 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from gridlink.cluster import membership
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.records import Records
@@ -226,12 +227,14 @@ class Coordinator:
         return all(record.draining or brokers.named(n) for n, record in brokers.known.items())
 
     def _gathering(self) -> bool:
-        """After a cold start, shards wait a little for their own brokers, so as to move once."""
-        generation = self.view.run.generation
+        """After a cold start, shards wait while brokers keep returning, so as to move once."""
+        generation, brokers = self.view.run.generation, self._brokers
         behind = any(
             p.complete_in < generation and p.complete for p in self.view.placements.values()
         )
-        return behind and self._brokers.ticks < _COLD_TICKS and not self._all_back()
+        large = len(brokers.known) > membership.FEW and brokers.ticks * TICK < self.view.spec.lost
+        quiet = brokers.ticks - (brokers.arrived_at if large else 0)
+        return behind and quiet < _COLD_TICKS and not self._all_back()
 
     def _is_cold(self, waited: bool) -> bool:
         brokers = self._brokers

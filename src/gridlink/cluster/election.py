@@ -102,7 +102,8 @@ class Candidate:
         term, standing, _ = msgspec.msgpack.decode(pulse) if pulse else (0, None, 0)
         if term != self._seen_term:
             self._seen_term, self._term_since = term, now
-        if pulse and term != self._ended_term and now - self._seen_since < self._patience(now):
+        ended = standing is None or term == self._ended_term or self._is_past_life(standing)
+        if not ended and now - self._seen_since < self._patience(now):
             return self._idle()
         ballot = msgspec.msgpack.encode((term + 1, self._card.name, self._card.life))
         store, writes = self._store, {LEADER: ballot, _PULSE_KEY: self._pulse(term + 1, ballot)}
@@ -116,6 +117,11 @@ class Candidate:
                 self._lead(term + 1, ballot, values)
 
         self._env.work("store", stand, counted, self._idle)
+
+    def _is_past_life(self, ballot: bytes) -> bool:
+        """So the next job of a chain does not wait for the last one's coordinator."""
+        _, name, life = msgspec.msgpack.decode(ballot)
+        return bool(name == self._card.name and life != self._card.life)
 
     def _patience(self, now: float) -> float:
         """Many brokers keep a coordinator busy, most of all a new one, to which all come at once.

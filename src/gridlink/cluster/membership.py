@@ -69,6 +69,8 @@ class Membership:
         self.by_peer: dict[Peer, Broker] = {}
         self.by_name: dict[str, Broker] = {}
         self.ticks = 0
+        self.arrived_at = 0
+        """The tick at which a new life of any broker last enlisted."""
         self.changed = True
         self._probed: list[Broker] = []
         self._missed: set[int] = set()
@@ -86,6 +88,7 @@ class Membership:
         if record is None:
             self._grown_at = self.ticks
         if record is None or record.card.life != card.life:
+            self.arrived_at = self.ticks
             past = [*record.past[-7:], record.card.life] if record else []
             record = self.known[card.name] = BrokerRecord(card, generation, past=past)
         self._records.write(f"broker/{card.name}", record)
