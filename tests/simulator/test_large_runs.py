@@ -1,12 +1,14 @@
 """What only a run of many brokers, or with a reader of a large grid, does differently."""
 
+import statistics
 from types import SimpleNamespace
 
 import pytest
 
 from gridlink import errors
 from gridlink.broker.canvass import Canvass
-from gridlink.cluster import membership
+from gridlink.client import control
+from gridlink.cluster import election, membership
 from gridlink.config.spec import RunSpec
 from gridlink.plan import tiles
 from gridlink.wire import messages as m
@@ -125,3 +127,63 @@ def test_heartbeats_grow_rarer_with_the_run_and_a_frozen_broker_is_replaced_as_s
         frozen.resume()
 
     play(daily(steps=60), story)
+
+
+def stop_and_wait(world):
+    control.stop(world.folder, timeout=30)
+    expect(lambda: not any(broker.alive for broker in world.brokers.values()))
+    return world.placements()
+
+
+def test_the_next_job_does_not_wait_for_the_last_one_s_coordinator():
+    def script(world):
+        for name in world.names:
+            world.start_broker(name)
+        stop_and_wait(world)
+        leads = listen(world, m.Lead)
+        for name in world.names:
+            world.start_broker(name)
+        expect(lambda: leads, election.PATIENCE / 2)
+
+    World(daily(), seed=0).play(script)
+
+
+def test_shards_wait_for_their_own_brokers_while_brokers_keep_returning():
+    def script(world):
+        world.start()
+        after(world, OCEAN, "put", 3)
+        for rank in world.ranks.values():
+            rank.kill()
+        before = stop_and_wait(world)[HOME]
+        emptied = [holder.name for holder in world.placements()["b4"].holders]
+        for name in dict.fromkeys([*emptied, *sorted(world.names, key=HOME.__eq__)]):
+            world.start_broker(name)
+            sleep(0.5)
+        expect(lambda: world.placements()[HOME].complete_in == 2)
+        assert world.placements()[HOME].epoch == before.epoch + 1
+        assert world.placements()[HOME].tail.name == HOME
+
+    World(daily(lost=60.0), seed=0).play(script)
+
+
+def test_a_viewer_s_bundles_wait_until_the_models_have_exchanged():
+    components = {
+        "ocean": component(8),
+        "air": component(1, "ocean", delivery="bundled"),
+        "archive": component(1, "ocean", produces=False, delivery="bundled"),
+    }
+    homes = {("ocean", rank): f"b{rank}" for rank in range(8)} | {AIR: "b8", ARCHIVE: "b9"}
+    scenario = Scenario(RunSpec(components=components), homes, brokers=10, steps=12, pace=2.0)
+    sent = {}
+
+    def story(world):
+        def note(_, message):
+            if isinstance(message, m.Bundle):
+                sent[message.coupling, message.origin, message.time] = world.clock.now
+
+        world.network.taps.append(note)
+
+    play(scenario, story)
+    lags = [at - sent["air.in", *read] for (key, *read), at in sent.items() if key == "archive.in"]
+    assert 0.1 < statistics.median(lag for lag in lags if lag > 0.01) < 0.7
+    assert sum(lag > 0.1 for lag in lags) > len(lags) / 8

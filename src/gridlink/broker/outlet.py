@@ -23,6 +23,9 @@ log = logging.getLogger(__name__)
 
 LINGER = 0.1
 """How long consumer ranks that could be served wait, in case one bundle can serve them all."""
+_FUNNEL = 8
+"""This many producer shards for each of a consumer's can fill its machines' links."""
+_AFTER_EXCHANGE = 0.5
 _INLINE = 16 << 20
 """Pieces of more bytes than this are packed on another thread."""
 
@@ -163,15 +166,30 @@ class Outlet:
         self._packer = Packer(coupling, table)
         self._route = offer.way_back()
         self.pulls: dict[int, Pulled] = {}
+        self._sent_at = self._holding.env.now()
+        view = self._holding.view
+        sizes = (view.components.get(name) for name in (coupling.producer, coupling.consumer))
+        senders, receivers = (len(record.shards) if record else 0 for record in sizes)
+        self._yields = (
+            0 < _FUNNEL * receivers <= senders and not view.specs[coupling.consumer].outputs
+        )
+        """A viewer's bundles keep out of the way of the exchange, since no model waits for them."""
 
     def arrived(self, rank: int, time: int) -> None:
         pulled = self.pulls[time]
         if rank in pulled.missing:
             pulled.missing.discard(rank)
-            if not pulled.missing:
+            if self._yields and (pause := self._pause()) > LINGER:
+                pulled.since = self._holding.env.now() + pause - LINGER
+                self._linger(pulled)
+            elif not pulled.missing:
                 self.serve(time, eager=True)
             elif pulled.since is None:
                 self._linger(pulled)
+
+    def _pause(self) -> float:
+        """A small part of the time between reads, so that the consumer falls no further behind."""
+        return min(_AFTER_EXCHANGE, (self._holding.env.now() - self._sent_at) / 8)
 
     def _linger(self, pulled: Pulled) -> None:
         if pulled.since is None:
@@ -240,6 +258,7 @@ class Outlet:
         return frozenset().union(*(self._needs[rank] for rank in ranks))
 
     def _send(self, time: int, served: set[int], ready: dict[int, Blob]) -> None:
+        self._sent_at = self._holding.env.now()
         ranks = None if len(served) == len(self._needs) else sorted(served)
         blobs = {rank: ready[rank] for rank in self._needed_by(served)}
         addresses = {}
