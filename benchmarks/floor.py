@@ -20,7 +20,7 @@ import xxhash
 from scipy import sparse
 
 from benchmarks.result import Result
-from benchmarks.shared import Barrier, shared_zeros
+from benchmarks.shared import Barrier, shared_zeros, tune
 from benchmarks.workload import WARM_UP, Workload
 from gridlink.apps.demo import lattice, synthetic
 from gridlink.apps.demo.processes import fork_ranks
@@ -96,7 +96,7 @@ class Probe:
             link, _ = self.listeners[me].accept()
             links[int.from_bytes(link.recv(4, socket.MSG_WAITALL))] = link
         for link in links.values():
-            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            tune(link)
         return links
 
     def route(self, producer: int, consumer: int) -> tuple[Any, Any]:

@@ -21,6 +21,7 @@ from typing import Any
 import numpy as np
 
 from benchmarks.scale_meeting import Machine, sleep_until
+from benchmarks.shared import tune
 
 _PORT = 7800
 _PATIENCE = 60.0
@@ -52,7 +53,7 @@ class Mesh:
                 link, _ = listener.accept()
                 self._links[int.from_bytes(link.recv(4, socket.MSG_WAITALL))] = link
         for link in self._links.values():
-            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            tune(link)
             link.setblocking(False)
 
     def trade(self, going: Mapping[int, bytes], coming: Mapping[int, int]) -> dict[int, bytearray]:

@@ -1,8 +1,9 @@
-"""Memory and a barrier that forked processes share."""
+"""Memory and a barrier that forked processes share, and the settings of their sockets."""
 
 import ctypes
 import math
 import mmap
+import socket
 
 import numpy as np
 
@@ -14,6 +15,12 @@ _PROCESS_SHARED = 1
 
 def shared_zeros(*shape: int) -> Floats:
     return np.frombuffer(mmap.mmap(-1, 8 * math.prod(shape))).reshape(shape)
+
+
+def tune(link: socket.socket) -> None:
+    """As Gridlink sets its own, so that the host's defaults handicap neither."""
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 class Barrier:
