@@ -64,7 +64,11 @@ def environment(folder: RunFolder) -> dict[str, str]:
 
 
 class Life:
-    """One start of a task, as a process group of its own that writes to the task's log."""
+    """One start of a task, as a process group of its own that writes to the task's log.
+
+    It stays in our session. Where Linux shares the CPU by session, busy ranks then take at most
+    half of it from the broker, however many they are.
+    """
 
     def __init__(self, task: Task, folder: RunFolder, cwd: Path | None) -> None:
         self.task = task
@@ -81,7 +85,7 @@ class Life:
                 stderr=output,
                 cwd=cwd,
                 env={**environment(folder), **who, **task.variables},
-                start_new_session=True,
+                process_group=0,
             )
         self._gone = False
 
