@@ -8,6 +8,7 @@ import pytest
 from gridlink.cluster.etcd_member import find_etcd
 from gridlink.errors import ConfigError
 from gridlink.launch.station import Station, locate, split_address
+from gridlink.wire.folder import RunFolder
 from tests.harness import cli, results, wait_until
 from tests.launch.runs import EVERY_STEP, coupled, free_seeds, reads, start_machine, token_file
 
@@ -87,6 +88,25 @@ def test_a_spare_takes_over_a_lost_machine_and_its_component_restarts(start_run)
     assert "atmosphere 1 begins at 4" in outputs[3]
     assert reads(run, "ocean", 0) == EVERY_STEP
     assert reads(run, "atmosphere", 1) == [*range(6), *EVERY_STEP[4:]]
+
+
+@pytest.mark.parametrize("late", [2, 3], ids=["seed", "other"])
+def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, late):
+    text = coupled(ranks=1).replace('lost = "60s"', 'lost = "10s"')
+    run, seeds = start_run(text, up=False), free_seeds()
+    (hold := run.path / "hold-ocean-6").touch()
+    shares = ["1/4", "3/4", "0/4", "2/4"]  # The last two have no ranks.
+    machines = [start_machine(run, seeds, index, share) for index, share in enumerate(shares)]
+    wait_until((run.path / "ocean.0.held").exists)
+    card = wait_until(lambda: RunFolder(run.path / f"disk{late}").card(f"m{late}"))
+    wait_until(lambda: f"m{late}" in cli("status", "--json", "--dir", run.path / "disk0").stdout)
+    broker, straggler = psutil.Process(card.pid), machines.pop(late)
+    broker.suspend()
+    hold.unlink()
+    results(machines)
+    broker.kill()  # Whatever the others sent it last is lost, as it is behind a cut.
+    assert "the seeds are gone" in straggler.result()
+    assert reads(run, "atmosphere") == EVERY_STEP
 
 
 def test_down_ends_every_machine_and_the_next_job_resumes(start_run):

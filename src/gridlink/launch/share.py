@@ -3,6 +3,7 @@
 import logging
 import re
 import secrets
+import socket
 import time
 from contextlib import suppress
 
@@ -14,7 +15,7 @@ from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.launch.keeper import Keeper
 from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.sites import Site
-from gridlink.launch.station import Station
+from gridlink.launch.station import Station, split_address
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import Card, RunFolder
 
@@ -24,6 +25,8 @@ SPARE = "spare"
 _LOOK_SECONDS = 1.0
 _STANDBY_SECONDS = 0.1
 """Short enough to hear that the run is stopping, before its brokers are gone."""
+_KNOCKS = 6
+"""How often, in `timeouts.lost`, a machine whose ranks have finished looks for the seeds."""
 
 
 def parse_share(text: str) -> tuple[int, int]:
@@ -71,6 +74,8 @@ class Share(Site):
         }
         self._next_look = self._next_glance = 0.0
         self._last_activity = time.monotonic()
+        self._next_knock = 0.0
+        self._unanswered_knocks = 0
 
     def tasks(self) -> list[Task]:
         """Producers fill the machines in blocks. Each pure consumer is spread over all of them."""
@@ -130,7 +135,7 @@ class Share(Site):
                     control.stop(self.folder)
             now = time.monotonic()
             self._next_look = now + max(_LOOK_SECONDS, 10 * (now - asked))
-        return not self._keeper.watch()
+        return not self._keeper.watch() or self._is_left_behind()
 
     def await_stop(self) -> None:
         self._keeper.wait()
@@ -161,6 +166,17 @@ class Share(Site):
         for component in sorted(self._checkpointing):
             self.announce_restart(component)
 
+    def _is_left_behind(self) -> bool:
+        """A broker that was cut off or starved while the run stopped will never be told."""
+        if time.monotonic() > self._next_knock:
+            self._next_knock = time.monotonic() + self.run.lost / _KNOCKS
+            seeds = enumerate(self.folder.manifest().seeds)
+            answered = any(_listens(seed) for at, seed in seeds if at != self._station.seed)
+            self._unanswered_knocks = 0 if answered else self._unanswered_knocks + 1
+        if left := self._unanswered_knocks > _KNOCKS:
+            log.warning("Leaving: the ranks here have finished, and the seeds are gone.")
+        return left
+
     def _all_finished(self) -> bool:
         ranks = control.status(self.folder).ranks
         states = [rank.state for rank in ranks if rank.component in self.run.components]
@@ -169,3 +185,9 @@ class Share(Site):
             self._last_activity = time.monotonic()
             return False
         return "lost" not in states or time.monotonic() - self._last_activity > self.run.lost
+
+
+def _listens(seed: str) -> bool:
+    with suppress(OSError), socket.create_connection(split_address(seed), _LOOK_SECONDS):
+        return True
+    return False
