@@ -1,11 +1,13 @@
 """The demo's dense layout on many brokers of this host, with bundles by one hop or by two.
 
 The brokers share the host's cores, so their CPU time says more about separate machines than the
-exchange time does.
+exchange time does. They also take turns, so that a relay's short wait ends before its senders
+have run. `--stretch` lengthens the waits by the number of brokers that share a core.
 """
 
 import argparse
 import json
+import os
 import sys
 import tempfile
 import time
@@ -22,6 +24,17 @@ from gridlink.launch import claims
 
 _WARM_UP = 3
 """Exchanges that do not count."""
+_STRETCH = """
+import sys
+
+if "gridlink.launch.nursery" in sys.orig_argv:
+    from gridlink.broker import dispatch, freight, gathering
+
+    gathering.HOLD *= {0}
+    freight.LEISURE *= {0}
+    dispatch.LEAST_PATIENCE *= {0}
+    dispatch.MOST_PATIENCE *= {0}
+"""
 
 
 def scenario(options: argparse.Namespace) -> Scenario:
@@ -63,6 +76,10 @@ def measure(wanted: Scenario, delivery: str, directory: Path) -> dict[str, Any]:
         "exchange_p50_ms": round(np.median(exchange)),
         "exchange_worst_ms": round(max(exchange)),
         "broker_cpu_ms_a_step": round(1e3 * each, 1),
+        "overdue_receipts": sum(
+            log.read_text().count("gave no receipt") for log in directory.glob("logs/*.log")
+        ),
+        "setup_s": round(summary.setup_seconds),
         "broker_mb": round(summary.broker_resident_mb),
     }
 
@@ -75,10 +92,15 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=12)
     parser.add_argument("--step-seconds", type=float, default=1.0)
     parser.add_argument("--delivery", nargs="+", default=["bundled", "relayed"])
+    parser.add_argument("--stretch", action="store_true")
     parser.add_argument("--dir", type=Path, help="keep the runs here")
     options = parser.parse_args()
     for turn, delivery in enumerate(options.delivery):
         with tempfile.TemporaryDirectory() as scratch:
+            if options.stretch:
+                sharing = max(1, options.machines / len(os.sched_getaffinity(0)))
+                Path(scratch, "sitecustomize.py").write_text(_STRETCH.format(sharing))
+                os.environ["PYTHONPATH"] = scratch
             directory = (options.dir or Path(scratch)) / f"{turn}-{delivery}"
             print(json.dumps(measure(scenario(options), delivery, directory)), flush=True)
 
