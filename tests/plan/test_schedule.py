@@ -10,6 +10,7 @@ from msgspec import structs
 
 from gridlink.client.finisher import Finisher
 from gridlink.config.spec import FieldSpec, ReadField
+from gridlink.plan import delivery
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.packing import Packer, Tray
 from gridlink.plan.pieces import fold
@@ -21,7 +22,7 @@ FINE, COARSE = globe(16, 8), globe(4, 2)
 
 
 def summary(exchange):
-    return summarize(exchange.coupling, exchange.intakes.values())
+    return summarize(exchange.coupling, exchange.intakes.values(), len(exchange.intakes))
 
 
 def test_whole_cells_are_finished_at_the_producer_and_coarse_sources_travel_raw():
@@ -59,6 +60,37 @@ def test_only_ranks_with_few_partners_exchange_directly(producers, consumers, se
     cells = dealt(FINE, producers), dealt(FINE, consumers)
     exchange = Exchange(couple(**settings), FINE, FINE, *cells, (4, 4))
     assert {intake.direct for intake in exchange.intakes.values()} == {direct}
+
+
+@pytest.mark.parametrize(
+    ("producers", "consumers", "size", "relayed"),
+    [
+        (24, 32, 3_900_000, False),
+        (300, 402, 200_000, False),
+        (400, 536, 3_900_000, False),
+        (4000, 5360, 3_900_000, True),
+        (4000, 5360, 100_000_000, False),
+        (4000, 1, 100_000, False),
+    ],
+)
+def test_two_hops_are_for_small_bundles_among_thousands_of_machines(
+    producers, consumers, size, relayed
+):
+    assert delivery.two_hops_pay(producers, consumers, size) == relayed
+
+
+@pytest.mark.parametrize(
+    ("forced", "dear", "shards"),
+    [("auto", False, 0), ("auto", True, 4), ("bundled", True, 0), ("relayed", False, 4)],
+)
+def test_the_cost_of_messages_chooses_two_hops_unless_the_run_file_does(
+    forced, dear, shards, monkeypatch
+):
+    if dear:
+        monkeypatch.setattr(delivery, "MESSAGE", 1e-3)
+    cells = dealt(FINE, 64, 1), dealt(FINE, 4)
+    found = summary(Exchange(couple(delivery=forced), FINE, FINE, *cells, (4, 1)))
+    assert (found.bundled, found.relayed) == (4, shards)
 
 
 def test_a_tray_takes_whole_bundles_and_partial_ones_together():

@@ -9,7 +9,8 @@ The four at the lower right relay the ocean's bundles. Each has a bystander, and
 
 import itertools
 
-from tests.harness import wait_until
+from gridlink.client import control
+from tests.harness import PATIENCE, wait_until
 from tests.runs.stories import INDEX, Pending, model, put, read
 
 HOMES = {"ocean": ["b3", "b6"], "air": ["b1", "b2"], "bystander": ["b0", "b4", "b5", "b7", "b8"]}
@@ -49,6 +50,7 @@ def test_every_value_arrives_while_one_relay_is_frozen_and_another_killed(story)
 
     threads = [Pending(load, rank) for rank in range(2)]
     goes_on()
+    assert control.plan(run.folder, PATIENCE).inputs["air.ocean"].relayed == 2
     busy = {name for part in ("ocean", "air") for r in range(2) for name in run.holders(part, r)}
     frozen = next(name for name in RELAYS if name not in busy)
     run.pause_broker(frozen)

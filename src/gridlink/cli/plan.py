@@ -62,7 +62,9 @@ def _show(report: "PlanReport") -> None:
         if row is None:
             table.add_row(key, *["-"] * len(figures), "unplanned")
             continue
-        delivery = "mixed" if row.direct and row.bundled else "direct" if row.direct else "bundled"
+        ways = {"direct": row.direct, "bundled": row.bundled - row.relayed, "relayed": row.relayed}
+        used = [way for way, shards in ways.items() if shards]
+        delivery = used[0] if len(used) == 1 else "mixed"
         counts = [f"{count:,}" for count in (row.pairs, row.messages, row.border, row.uncovered)]
         table.add_row(key, *counts[:2], decimal(row.bytes), *counts[2:], delivery)
     console = Console(markup=False, highlight=False)

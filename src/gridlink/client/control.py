@@ -76,7 +76,7 @@ def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
     for key, coupling in view.couplings.items():
         bodies = _inspect(folder, view, coupling.consumer, "intake", key, timeout)
         intakes = (codec.decode(body.data, Intake) for body in bodies or ())
-        report.inputs[key] = summarize(coupling, intakes) if bodies else None
+        report.inputs[key] = summarize(coupling, intakes, len(bodies)) if bodies else None
     for component, footprints in view.footprints.items():
         fed = [coupling for coupling in view.couplings.values() if coupling.producer == component]
         for shard, footprint in footprints.items():

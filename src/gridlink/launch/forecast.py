@@ -59,7 +59,9 @@ def forecast(run: RunSpec, count: int) -> PlanReport:
             own[shard] += worst_storage(run.components[name].outputs, each.piece_bytes, readers)
     return PlanReport(
         inputs={
-            key: summarize(coupling, _intakes(coupling, components))
+            key: summarize(
+                coupling, _intakes(coupling, components), len(components[coupling.consumer].shards)
+            )
             if {coupling.producer, coupling.consumer} <= components.keys()
             else None
             for key, coupling in inputs.items()

@@ -1,13 +1,17 @@
-"""The choice between direct packets and bundles, for one coupling at one consumer shard.
+"""The choice between direct packets, bundles and relays, for one coupling at one consumer shard.
 
 Lanes cost each rank a few system calls apiece, but ranks work side by side, as far as they have
-cores. Bundles cost two more hops, and all of a shard's bytes pass through one broker.
+cores. Bundles cost two more hops, and all of a shard's bytes pass through one broker. Relays
+save a broker with very many partners most of its system calls, but move every byte twice.
 """
 
+import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from gridlink.config.coupling import Coupling
-from gridlink.plan.schedule import Intake
+from gridlink.plan.schedule import Intake, Table
+from gridlink.plan.strands import strands
 
 MOST_LANES = 32
 
@@ -20,6 +24,20 @@ DELIVERY = 100e-6
 """For a broker to hand one rank its delivery."""
 BYTE = 0.3e-9
 """For a broker to pack one byte of a piece."""
+
+# A broker's CPU seconds, from `benchmarks.two_hops_costs`.
+MESSAGE = 16e-6
+"""To send one small message by one hop, and to receive one."""
+PARCEL = 8e-6
+"""To send, relay and receive one inside freights."""
+FREIGHT = 55e-6
+"""To send and receive a freight, and its receipt."""
+RELAYED_BYTE = 1.5e-9
+"""Beyond what a byte costs by one hop."""
+_EACH_READ = 3
+"""The messages between two shards: a pull, a bundle and the cursors."""
+_MARGIN = 0.75
+"""Whole runs fill their freights less well than that probe does."""
 
 
 class Traffic(NamedTuple):
@@ -49,5 +67,21 @@ def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
 
 
 def is_relayed(coupling: Coupling, intake: Intake, shards: int) -> bool:
-    """Whether bundles go by two hops. `shards` is how many the consumer has."""
-    return coupling.input.delivery == "relayed"
+    """`shards` is how many the consumer has, which a producer shard is taken to serve."""
+    if coupling.input.delivery != "auto":
+        return coupling.input.delivery == "relayed"
+    size = value_bytes(coupling, intake.tables.values())
+    return not intake.direct and two_hops_pay(len(intake.tables), shards, size)
+
+
+def two_hops_pay(producers: int, consumers: int, size: int) -> bool:
+    """For shards that all talk to each other, where one consumer's bundles add up to `size`."""
+    partners, freights = min(producers, consumers), 2 * math.sqrt(producers + consumers)
+    one_hop = _EACH_READ * partners * MESSAGE
+    two_hops = _EACH_READ * (partners * PARCEL + freights * FREIGHT) + size * RELAYED_BYTE
+    return two_hops < _MARGIN * one_hop
+
+
+def value_bytes(coupling: Coupling, tables: Iterable[Table]) -> int:
+    widths = [strand.row_bytes for strand in strands(coupling)]
+    return sum(len(table.routes[k].recipe) * w for table in tables for k, w in enumerate(widths))

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import OutputSpec
+from gridlink.plan.delivery import is_relayed, value_bytes
 from gridlink.plan.schedule import Intake
 from gridlink.plan.strands import planes_of, strands, width_of
 
@@ -25,26 +26,27 @@ class Summary(Struct, frozen=True):
     direct: int
     """Consumer shards that take packets directly."""
     bundled: int
+    relayed: int = 0
+    """Those of the bundled ones whose bundles go by two hops."""
 
 
-def summarize(coupling: Coupling, intakes: Iterable[Intake]) -> Summary:
+def summarize(coupling: Coupling, intakes: Iterable[Intake], shards: int) -> Summary:
     """Sums the intakes of a coupling's consumer shards, one at a time."""
-    widths = [strand.row_bytes for strand in strands(coupling)]
     totals = [0] * len(Summary.__struct_fields__)
     for intake in intakes:
         sent = list(intake.tables.values())
         pairs = sum(len(producers) for table in sent for producers in table.needs.values())
         if intake.direct:
             sent = [lane for part in intake.parts.values() for lane in part.lanes.values()]
-        size = sum(len(table.routes[k].recipe) * w for table in sent for k, w in enumerate(widths))
         own = (
             pairs,
             len(sent),
-            size,
+            value_bytes(coupling, sent),
             intake.border,
             intake.uncovered,
             intake.direct,
             not intake.direct,
+            is_relayed(coupling, intake, shards),
         )
         totals = [total + figure for total, figure in zip(totals, own, strict=True)]
     return Summary(*totals)
