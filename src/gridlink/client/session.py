@@ -15,7 +15,6 @@ from gridlink.client.port import Line, Port
 from gridlink.wire import messages as m
 from gridlink.wire import segment
 from gridlink.wire.body import Body
-from gridlink.wire.channel import LONG_BODY
 from gridlink.wire.folder import local_address
 from gridlink.wire.records import STOPPED, Placement
 from gridlink.wire.report import Failure
@@ -25,6 +24,8 @@ log = logging.getLogger("gridlink")
 
 TICK = 0.25
 """Patience is counted in ticks that were really waited, so a rank that was frozen loses none."""
+_SEND_FROM_FILE = 128 << 10
+"""A piece this long is sent from its segment, which spares the kernel a copy."""
 _PING_TICKS = 4
 _GUIDE_TICKS = 8
 _GUIDES = 3
@@ -110,7 +111,7 @@ class Session:
             for input in reads:
                 if self.slots not in (watched := self._watched.setdefault(input, [])):
                     watched.append(self.slots)
-        long = slot >= 0 and len(piece.data) >= LONG_BODY
+        long = slot >= 0 and len(piece.data) >= _SEND_FROM_FILE
         if long and self._lines and (file := self._lines[0].file):
             piece.source = file, slot
         self._last_put = call = self.submit(m.Put("", 0, 0, output, time, slot, reads), piece)

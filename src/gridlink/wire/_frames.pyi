@@ -8,7 +8,7 @@ MAX_HELLO: int
 MAX_MESSAGE: int
 MAX_BODY: int
 LONG_BODY: int
-"""A body this long is sent without a copy if it can be, and a broker reads it on a thread."""
+"""A broker reads a body this long on a thread."""
 
 class Refused(ConnectionError):
     """The other end broke the protocol."""
