@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from gridlink.broker.holding import Holding
-from gridlink.broker.planning import Planning
+from gridlink.broker.planning import Loaded, Planning, load
 from gridlink.broker.progress import Progress
 from gridlink.broker.registry import Registry, as_failure
 from gridlink.broker.sessions import Session, Waiting
@@ -19,7 +19,6 @@ from gridlink.plan import codec
 from gridlink.plan.delivery import is_relayed
 from gridlink.plan.packing import Tray
 from gridlink.plan.schedule import Intake
-from gridlink.plan.summing import summed_early
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.report import Failure
@@ -79,7 +78,7 @@ class Inlet:
             holding.compute(
                 "plan",
                 [blob],
-                lambda buffers: summed_early(codec.decode(buffers[0], Intake)),
+                lambda buffers: load(buffers[0]),
                 self._subscribe,
                 lambda error: self._give_up(as_failure(error, coupling.consumer)),
             )
@@ -280,8 +279,8 @@ class Inlet:
             for time in {at for rank, at in self._position.items() if not members[rank].closed}:
                 self._pull(time, [])
 
-    def _subscribe(self, intake: Intake) -> None:
-        holding, coupling = self._holding, self.coupling
+    def _subscribe(self, loaded: Loaded) -> None:
+        holding, coupling, (intake, offers) = self._holding, self.coupling, loaded
         if coupling.key not in holding.ledger.couplings:
             return
         self._intake, self._planning = intake, None
@@ -292,7 +291,7 @@ class Inlet:
         for shard in holding.view.producers_for(coupling, holding.shard):
             table = intake.tables.get(shard)
             self._subscriptions[shard] = Subscription(
-                holding, coupling, shard, table, intake.direct, relayed
+                holding, coupling, shard, table, intake.direct, relayed, offers.get(shard)
             )
             for rank in table.needs if table else ():
                 self._shards_of[rank].append(shard)

@@ -25,7 +25,7 @@ LINGER = 0.1
 """How long consumer ranks that could be served wait, in case one bundle can serve them all."""
 _FUNNEL = 8
 """This many producer shards for each of a consumer's can fill its machines' links."""
-_AFTER_EXCHANGE = 0.5
+_AFTER_EXCHANGE = 0.25
 _INLINE = 16 << 20
 """Pieces of more bytes than this are packed on another thread."""
 

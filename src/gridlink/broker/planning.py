@@ -5,7 +5,7 @@ starts it again. Its result goes down the chain like any write, and the first on
 """
 
 from collections.abc import Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from gridlink.broker.canvass import Canvass
 from gridlink.broker.context import Line
@@ -15,11 +15,27 @@ from gridlink.config.coupling import Coupling
 from gridlink.plan import codec, planner, tiles
 from gridlink.plan.schedule import Intake
 from gridlink.plan.splicing import splice
+from gridlink.plan.summing import summed_early
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
 
 T = TypeVar("T")
+
+
+class Loaded(NamedTuple):
+    intake: Intake
+    offers: dict[str, Body]
+    """A large plan's tables, compressed, or they would fill this machine's link for seconds."""
+
+
+def load(stored: Buffer) -> Loaded:
+    intake = summed_early(codec.decode(stored, Intake))
+    routes = (route for table in intake.tables.values() for route in table.routes)
+    if sum(len(route.recipe.sources) for route in routes) <= 2 * tiles.SOURCES:
+        return Loaded(intake, {})
+    tables = intake.tables.items()
+    return Loaded(intake, {s: Body.of(codec.encode(table, compact=True)) for s, table in tables})
 
 
 class Planning:

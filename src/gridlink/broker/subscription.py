@@ -21,10 +21,12 @@ class Subscription:
         table: Table | None,
         direct: bool,
         relayed: bool,
+        encoded: Body | None,
     ) -> None:
         """Without a table, the shard is only told that nothing of it is needed."""
         self._holding, self._coupling, self.shard = holding, coupling, shard
         self._table, self._direct, self._relayed = table, direct, relayed
+        self._encoded = encoded
         self.needs = table.needs if table else {}
         self._origin = holding.shard, holding.epoch, coupling.key
         self._head: Line | None = None
@@ -50,7 +52,7 @@ class Subscription:
             return False
         self._tail = line
         offer = m.Offer(self.shard, line[1], *self._origin, self._direct)
-        line[0].send(offer, Body.of(codec.encode(self._table)))
+        line[0].send(offer, self._encoded or Body.of(codec.encode(self._table)))
         return True
 
     def report(self, members: Mapping[int, Member], unread: Mapping[int, int]) -> None:
