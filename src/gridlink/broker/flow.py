@@ -19,7 +19,7 @@ from gridlink.wire.report import Holdup
 _AHEAD = 16
 """The most steps of credit given at once, so that a consumer that attaches is soon heeded."""
 _GATHER = 0.01
-"""How long cursors are collected before they are acted on, if no put is held."""
+"""The longest that cursors are collected before they are acted on, if no put is held."""
 _LEISURE = 0.3
 
 
@@ -47,6 +47,8 @@ class Flow:
         self._expected: dict[str, list[str]] = {}
         self._limits: dict[tuple[str, int, str], tuple[int, int]] = {}
         """For each stream, the first put held for any consumer, and for one that is not closed."""
+        self._awaited: dict[str, set[str]] = {}
+        """For each coupling whose cursors are coming in, the shards that have yet to send theirs."""
         self._held: dict[Session, None] = {}
         self._stale = True
         self._alarm = holding.alarm(self._settle)
@@ -56,9 +58,9 @@ class Flow:
             m.Sound: self._sound,
         }
 
-    def stir(self) -> None:
+    def stir(self, at_once: bool = False) -> None:
         self._stale = True
-        self._alarm.set(0 if self._held else _GATHER)
+        self._alarm.set(0 if self._held or at_once else _GATHER)
 
     def after_put(self, component: str, rank: int, output: str) -> int:
         """The credit that rides on a put's acknowledgement."""
@@ -113,7 +115,12 @@ class Flow:
         if stamp >= follower.stamp and len(cursors.unread) == len(follower.ranks):
             columns = list(zip(cursors.unread, cursors.kept, cursors.closed, strict=True))
             follower.positions, follower.distinct, follower.stamp = columns, set(columns), stamp
-            self.stir()
+            awaited = self._awaited.get(cursors.coupling)
+            if awaited is None:
+                followers = self._followers[cursors.coupling].items()
+                awaited = self._awaited[cursors.coupling] = {s for s, f in followers if f.ranks}
+            awaited.discard(cursors.origin)
+            self.stir(at_once=not awaited)
 
     def _sound(self, peer: Peer, sound: m.Sound, _: None) -> None:
         oldest = 0
@@ -163,7 +170,7 @@ class Flow:
         return {rank: positions | shared for rank, positions in found.items()}
 
     def _settle(self) -> None:
-        self._stale = False
+        self._stale, self._awaited = False, {}
         ledger = self._ledger
         limits = {
             (component, rank, output): (m.ANY, m.ANY)
