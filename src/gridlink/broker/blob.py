@@ -47,4 +47,5 @@ class Blob:
             self._meter.used -= self.size
             self.data = None
 
-    __del__ = evict
+    def __del__(self) -> None:
+        self.evict()

@@ -171,5 +171,5 @@ class Connection:
         if isinstance(error, Refused):
             log.warning("closed a connection that sent %s", error)
         elif isinstance(error, OSError) and error.errno == errno.ETIMEDOUT:
-            self.silent_for = sockets.SILENCE
+            self.silent_for = float(sockets.SILENCE)
         self.close()

@@ -165,14 +165,14 @@ class Session:
         now = port.now()
         tick_at, ticks, unserved = now + TICK, 0, 0
         try:
-            while call.reply is None and not (until and until()):
+            while not _answered(call) and not (until and until()):
                 if self.fatal:
                     raise self.fatal.error()
                 if now >= deadline:
                     because = f": {call.why}" if call.why else "."
                     raise Failure("Timeout", f"the timeout ran out{because}").error()
                 port.wait(min(tick_at, deadline) - now)
-                if call.reply is None and (now := port.now()) >= tick_at:
+                if (now := port.now()) >= tick_at and not _answered(call):
                     tick_at, ticks = now + TICK, ticks + 1
                     self.tend(ping=ticks % _PING_TICKS == 0)
                     unserved = 0 if call.taken and not self._uneasy else unserved + 1
@@ -355,3 +355,7 @@ class Session:
         )
         kind = "PeerLost" if isinstance(message, m.Ask | m.Probe) else "NotSaved"
         return Failure(kind, text, self.component, self.rank, getattr(message, "time", None))
+
+
+def _answered(call: Call) -> bool:
+    return call.reply is not None

@@ -9,6 +9,8 @@ from xxhash import xxh3_128_digest
 from gridlink.regrid.blocks import Buffer as Buffer
 
 
+from mypy_extensions import mypyc_attr
+@mypyc_attr(native_class=False)
 class SharedFile:
     """An open file descriptor, closed when nothing refers to it."""
 

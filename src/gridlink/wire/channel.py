@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import msgspec
+from mypy_extensions import mypyc_attr
 import numpy as np
 from xxhash import xxh3_128, xxh3_128_digest
 
@@ -42,6 +43,7 @@ _decode = msgspec.msgpack.Decoder(AnyMessage).decode
 Received = tuple[Any, Body | None]
 
 
+@mypyc_attr(native_class=False)
 class Refused(ConnectionError):
     """The other end broke the protocol."""
 
