@@ -66,9 +66,54 @@ Reader threads at first gained almost nothing (37 ms to take 166 MB, against 48 
 each 100 KB cost three hand-overs of the interpreter's lock. Blocking reads of 1 MiB cut those. A bare
 program with the same threads takes 13 ms.
 
+## The second pass
+
+The first pass left blocks 18% behind YAC. Two kinds of 32-core machine were used from here on: an EPYC
+Milan that ran nothing else, for the figures below, and a faster, shared Genoa for profiles. Figures are
+medians of three runs, and those of one row were taken in turns.
+
+A system-wide profile of the timed span alone gave 860 ms of processor time a step: 410 in the
+interpreter, 240 in the kernel and 210 in copies, kernels and hashes. That is 27 ms on 32 cores, so a
+quarter of the exchange was cores standing idle while others had queues.
+
+| Change | blocks | small |
+| --- | --- | --- |
+| Framing in C, turns, drafts, and `type(x) is` for `isinstance` (`d375c7a`, `a61143b`) | 46.2 → 42.8 | 6.9 → 6.6 |
+| One session for a host's brokers (`6ee80b5`) | 42.8 → 38.7 | |
+| `sendfile` from 128 KiB (`6e62559`) | 38.2 → 37.3 | 6.4 → 5.5 |
+| Drafts, once `sendfile` was there | | 5.6 → 5.2 |
+
+**Sessions.** `nice` on the brokers changed nothing, not even their count of wake-ups, and that was the clue.
+With autogroups, Linux shares the cores among sessions first. Each broker had called `setsid`, and so
+weighed as much as all 896 ranks together. Lowering the brokers' common group further cut their processor
+time from 295 to 217 ms, by larger batches, but the exchange was no quicker (40.5).
+
+**`sendfile`** had been measured as a loss for middling pieces, in single runs on a busy host. That was noise,
+or the cost of its Python path. It spares the kernel clearing and filling fresh pages.
+
+**Drafts** bend the rule that nothing leaves before it is saved, so they were held to the same end: a draft is
+unusable until a later message names its digest. The simulator catches a consumer that takes one at once.
+
+**Several cores for middling bodies** had failed before because the loop's thread then hashed bytes that were in
+another core's cache. Each thread now hashes what it read. On the Genoa, one, two and four threads gave
+7.0, 5.8 and 5.3 for the small case. On the Milan they gave 5.1, 4.9 and 5.2, and eight 5.7. Four are kept.
+Pinning them changed nothing.
+
+### Compiling the path with mypyc
+
+Commit `2674f97` compiles the 29 modules of a step. We expected the interpreter's half to shrink to a third.
+Time in the evaluation loop did fall by three quarters, but all processor time only by 11%, and p50 by 3%
+(38.9 → 37.8, two pairs on the Genoa). The misses had moved into dictionary and attribute lookups: it is the objects that are
+cold, not the bytecode. It also brought two run-time errors that only compiled code has, and the
+simulator, which substitutes classes, could not have tested what shipped. It was dropped for 440 lines of C
+in the framing alone.
+
+Huge pages for a broker's heap (by `MADV_COLLAPSE`), longer and shorter time slices, and leaving
+`SCHED_BATCH` out were all within the noise, or worse.
+
 ## What is left
 
-A rank and its share of two brokers cost about 1.3 ms of processor time a step, where YAC's whole step
-is 1.4. Half of YAC's time would need the whole path from put to get in C, in ranks and brokers, and
-we keep the system in Python. With few ranks the second copy is itself the gap: a bare
-program needs 3 ms to move the small case's pieces to one other process, and YAC's step takes 1.2.
+A rank and its share of two brokers cost about 0.9 ms of processor time a step, of which the benchmark's
+own barrier and loop are a part. The bare-sockets floor is 29 ms on the Milan, so half of YAC's time is out
+of reach for anything that makes a second copy there. With few ranks that copy is itself the gap: one
+broker has to take 10 MB out of the kernel, in about 2 ms, and YAC's whole step takes 1.5.

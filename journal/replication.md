@@ -62,3 +62,18 @@ All of these were found by the simulator, the chaos run or the acceptance tests,
 - After a power cut, one input's old cursor could hold a put that the same rank's other input needed,
   and that was reported as a deadlock.
 - A cold start preferred a newer damaged disk to an older sound one.
+- A blob was dropped from memory because the disk had it, although that copy had rotted since. It is now
+  read back first. Only a copy that was written a moment ago is trusted unread.
+- Credit went straight from the head to the rank, ahead of the release that made room for it. Each
+  failover that lost such a release let the holders keep one more read. Credit now follows it down the chain.
+
+## A cold start with one holder absent
+
+The design let a cold start wait `lost` for a missing holder and then go on from the other disk. A seed
+showed the price: two brokers restart, one with a damaged disk, while the third is merely cut off. That
+cannot be told from a power cut after which one machine stays away, and an acknowledged put was lost.
+
+The first proposal was to state this as a limit, and let the referee allow it. Instead a synced shard now
+waits for both holders without limit. It needed no new command, since starting an empty broker under the
+missing name already says that its disk is gone. Shards in memory still go on after `lost`: a power cut
+takes their last puts anyway, every rank is fenced, and the checkpoint record shows a disk that is too old.

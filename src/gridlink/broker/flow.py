@@ -48,7 +48,7 @@ class Flow:
         self._limits: dict[tuple[str, int, str], tuple[int, int]] = {}
         """For each stream, the first put held for any consumer, and for one that is not closed."""
         self._awaited: dict[str, set[str]] = {}
-        """For each coupling whose cursors are coming in, the shards that have yet to send theirs."""
+        """For each coupling whose cursors are coming in, the shards yet to send theirs."""
         self._held: dict[Session, None] = {}
         self._stale = True
         self._alarm = holding.alarm(self._settle)
