@@ -55,7 +55,7 @@ def _samples():
 
 def _spoilt(dice, struct):
     spoil = spoil_encoded if dice.random() < 0.9 else spoil_bytes
-    return decode(spoil(dice, encode(struct)), type(struct))
+    return decode(spoil(dice, encode(struct, compact=dice.random() < 0.2)), type(struct))
 
 
 def _spoilt_block(dice, block):

@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 import pytest
 from msgspec import DecodeError, msgpack
 
+from gridlink.broker.freight import Parcel
 from gridlink.broker.heritage import registration_in
 from gridlink.client import control, joining
 from gridlink.errors import GridlinkError
@@ -146,6 +147,36 @@ def test_senseless_messages_from_a_stranger_harm_nobody(live, seed):
             message = invent(dice, dice.choice(allowed), ("out", "x"), shard="b0", epoch=epoch)
             with closing(Caller(live.run, dice.choice(live.run.folder.cards()))) as caller:
                 caller.say(message, invent_body(dice))
+        live.step()
+    live.finish()
+
+
+def test_senseless_freight_detours_and_tunnels_harm_nobody(live, seed):
+    """They name real brokers, so that they are passed on, and hold messages that decode."""
+    dice, lives = random.Random(seed), [card.life for card in live.run.folder.cards()]
+
+    def text():
+        inner = invent(dice, dice.choice(kinds(m.FromShard)), ("out",), shard="b0", epoch=epoch)
+        content = msgpack.encode(inner)
+        return spoil_bytes(dice, content) if dice.random() < 0.1 else content
+
+    def parcel():
+        numbers = dice.choice((*lives, 0)), dice.choice((-7, -7, 7)), dice.choice((-1, 1, 1, 2, 99))
+        return Parcel(*numbers, text(), dice.choice((None, memoryview(dice.randbytes(40)))))
+
+    for _ in range(10):
+        epoch = live.placement().epoch
+        for _ in range(20):
+            with closing(Caller(live.run, dice.choice(live.run.folder.cards()))) as caller:
+                if dice.random() < 0.3:
+                    caller.say(m.Tunnel(dice.choice((*lives, 0))))
+                caller.say(invent(dice, m.Divert, (), key=7))
+                for _ in range(4):
+                    content = msgpack.encode([parcel() for _ in range(dice.randrange(4))])
+                    if dice.random() < 0.1:
+                        content = spoil_encoded(dice, content)
+                    caller.say(invent(dice, m.Freight, ("", "Pull air.ocean")), Body.of(content))
+                    caller.say(m.Numbered(dice.randrange(4), text()), invent_body(dice))
         live.step()
     live.finish()
 

@@ -1,16 +1,23 @@
 """The first seeds of each target, and the run file as editors and mail programs leave it."""
 
 import shutil
+import tracemalloc
+import zlib
 
 import pytest
+from msgspec import inspect
+from msgspec.structs import replace
 
 from gridlink.client.recording import read_label
 from gridlink.config.runfile import load, parse
 from gridlink.errors import ConfigError, DataLost
+from gridlink.plan.footprint import expand
+from gridlink.plan.registration import register
+from gridlink.wire.messages import AnyMessage
 from tests.fuzz.__main__ import TARGETS
 from tests.fuzz.cage import fuzz
 from tests.fuzz.files import RUN_FILE, heirs, recordings
-from tests.runs.stories import SOUTH
+from tests.runs.stories import GRID, SOUTH, pair
 
 
 @pytest.mark.parametrize("name", TARGETS)
@@ -70,3 +77,23 @@ def test_a_recordings_label_is_checked_if_it_has_a_digest(tmp_path):
         read_label(label.parent)
     label.write_text(text[: text.rindex(',"digest"')] + "}")
     assert read_label(label.parent).run == run
+
+
+def test_compressed_bits_are_inflated_no_further_than_their_grid():
+    bomb = zlib.compress(b"\xff" * (64 << 20))
+    share = replace(
+        register(parse(pair()).components["air"], {"": GRID}, {}, {}).grids[""], mask_bits=bomb
+    )
+    tracemalloc.start()
+    try:
+        assert expand(bomb).all() and len(share.all_unmasked()) <= GRID.size + 8
+        assert tracemalloc.get_traced_memory()[1] < 16 << 20
+    finally:
+        tracemalloc.stop()
+
+
+def test_no_message_keeps_a_view_of_the_buffer_that_it_came_in():
+    """The framing decodes from memory that it frees, or that is on its stack."""
+    described = repr(inspect.type_info(AnyMessage))
+    assert "BytesType" in described
+    assert "MemoryViewType" not in described and "RawType" not in described

@@ -36,7 +36,7 @@ class Footprint(Struct, frozen=True):
 
 
 def expand(cover: bytes, rows: int = COARSE) -> Bools:
-    bits = np.frombuffer(zlib.decompress(cover), np.uint8)
+    bits = np.frombuffer(zlib.decompressobj().decompress(cover, rows * rows), np.uint8)
     return np.unpackbits(bits, count=2 * rows * rows).view(bool).reshape(rows, 2 * rows)
 
 

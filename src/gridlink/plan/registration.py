@@ -1,5 +1,6 @@
 """What one rank tells its holders when it joins: its cells on each grid, and their geometry."""
 
+import math
 import zlib
 from collections.abc import Iterator, Mapping
 from functools import cached_property
@@ -78,7 +79,9 @@ class Share(Struct, frozen=True, eq=False, dict=True, kw_only=True):
         return self.cells.index[self.piece_places]
 
     def all_unmasked(self) -> Ints:
-        return np.flatnonzero(np.unpackbits(np.frombuffer(zlib.decompress(self.mask_bits), BYTE)))
+        most = math.prod(self.cells.shape) // 8 + 1
+        bits = zlib.decompressobj().decompress(self.mask_bits, most)
+        return np.flatnonzero(np.unpackbits(np.frombuffer(bits, BYTE)))
 
     def whole_grid(self) -> Cells:
         """All unmasked cells, for a grid that takes strays."""
