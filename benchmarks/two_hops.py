@@ -56,20 +56,23 @@ def measure(wanted: Scenario, delivery: str, directory: Path) -> dict[str, Any]:
     driver.prepare(wanted, directory)
     file = directory / driver.RUN_FILE
     file.write_text(file.read_text().replace("\nfrom = ", f'\ndelivery = "{delivery}"\nfrom = '))
-    cpu: dict[int, float] = {}
+    samples: list[tuple[int, float]] = []
+    due = [_WARM_UP, wanted.steps]
 
     def watch(job: driver.Job) -> None:
-        if (done := job.exchanges) in (_WARM_UP, wanted.steps) and done not in cpu:
+        while due and (done := job.exchanges) >= due[0]:
+            del due[0]
             time.sleep(wanted.step_seconds / 3)  # The cursors have gone back by then.
             brokers = claims.processes(job.folder).values()
-            cpu[done] = sum(sum(broker.cpu_times()[:2]) for broker in brokers)
+            samples.append((done, sum(sum(broker.cpu_times()[:2]) for broker in brokers)))
 
     driver.run_here(directory, watch)
     summary = summarize(directory)
     if summary.faults:
         sys.exit("FAILED: " + "; ".join(summary.faults))
     exchange = summary.exchange_ms[_WARM_UP - 1 :]
-    each = (cpu[wanted.steps] - cpu[_WARM_UP]) / (wanted.steps - _WARM_UP) / wanted.machines
+    steps, cpu = np.subtract(samples[1], samples[0])
+    each = cpu / max(steps, 1) / wanted.machines
     return {
         "machines": wanted.machines,
         "delivery": delivery,

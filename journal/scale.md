@@ -59,8 +59,7 @@ broker at once, the coordinator's too, and `down` never got its answer. It now w
 
 ## Two hops
 
-It was not built. A relay is a third party to each read, so it needs its own failover and its own place in
-the search for root causes. The bare-sockets probe was to say first whether that could pay.
+They have [a page of their own](two-hops.md).
 
 ## No separate machines
 

@@ -6,7 +6,9 @@ import sys
 
 import numpy as np
 import pytest
+import uvloop
 
+from benchmarks import two_hops_costs
 from benchmarks.result import Result
 from benchmarks.workload import WARM_UP, Workload
 from tests.harness import PATIENCE, REPOSITORY
@@ -39,6 +41,23 @@ def test_a_tiny_case_is_measured_with_no_wrong_value(command):
     result = json.loads(done.stdout)
     assert result["wrong_values"] == 0
     assert result["p99_ms"] >= result["p50_ms"] > 0
+
+
+def test_the_dense_demo_is_measured_by_two_hops():
+    options = "--machines 9 --steps 5 --step-seconds 0.2 --delivery relayed"
+    done = subprocess.run(
+        [sys.executable, "-m", "benchmarks.two_hops", *options.split()],
+        cwd=REPOSITORY,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE,
+    )
+    assert done.returncode == 0, done.stderr
+    assert json.loads(done.stdout)["exchange_p50_ms"] > 0
+
+
+def test_the_probe_of_unit_costs_gets_all_its_bundles_through_a_relay():
+    assert uvloop.run(two_hops_costs.measure(row=2, size=16, relayed=True)) > 0
 
 
 def test_an_exchange_lasts_from_the_first_start_to_the_last_end():
