@@ -80,6 +80,89 @@ Tried and dropped:
 
 The ranges are over prefetch distances. Sums wait for memory, not for instructions.
 
-Packing a round-robin ocean still takes 180 ms, five times as long as blocks. Each consumer shard's
-table uses about one value of each cache line, so a broker reads its pieces eight times over.
-Packing all of a broker's tables in one pass should cure that, and has not been tried.
+## Dense schedules
+
+We expected that packing all of a broker's tables in one pass over its pieces would cure the dense
+case. It gave little. The gain came from elsewhere: `dense` happens to put the 16 sources of each
+atmosphere cell in one shard, but with land, as in the demo, they straddle shards and travel raw. The
+consumer's broker then handed its ranks 103 MB a step, which they summed to 7. It now sums them itself
+(`plan/summing.py`). That is derived when a plan is loaded, so stored plans gain too.
+
+| p50 in ms, two runs each, in turns | Before | Both changes (`6be8c77`) |
+| --- | --- | --- |
+| `dense` | 55.9, 60.6 | 54.8, 55.0 |
+| `dense --land` | 70.2, 76.2 | 62.1, 65.1 |
+
+Tables take turns in the kernel, four planes each, so any set of them can be packed together with
+nothing compiled for the set. Two refinements were switches in `a7597d5`. The figures are the brokers'
+CPU for a step of `dense --land`, in ms, from two runs each:
+
+| | Packing | Deliveries |
+| --- | --- | --- |
+| Turns of four planes (kept) | 83, 83 | 79, 79 |
+| Turns of a quarter of those, to fit the second-level cache | 80, 85 | 77, 81 |
+| Prefetching each turn's source planes in order | 82, 81 | 80, 79 |
+| Both | 81, 79 | 77, 75 |
+
+Kernels are now an eighth of a broker's time in that case. The interpreter has two fifths and the
+operating system a third, mostly for the 1,536 pairs of shards. Packing plain `dense` still takes three
+times as long as blocks, since each value is fetched in a cache line of its own. One program for all
+tables, in the order of its sources, has not been tried.
+
+## The step with the daily means
+
+A broker folded 0.15 s after a piece came, to keep out of the exchange. But half the demo's ranks
+finish up to 0.4 s early, so their folds fell into the other half's exchange. That happened at every
+fourth step, and the end of a day is one of those. A broker now folds when its shard's puts have paused.
+
+| `demo --full`, one run each, in ms | p50 | At each end of a day |
+| --- | --- | --- |
+| Dense, 100 steps of 1 s, before | 79 | 109, 104 |
+| Dense, 145 steps of 1 s | 58 | 69, 66, 70 |
+| Dense, 50 steps of 2 s | 74 | 102 |
+| Blocks, 145 steps of 1 s | 15 | 10, 62, 86 |
+| Blocks, 150 steps of 1 s, with means of 12 steps | 29 | Median 37 of twelve; 15 to 76 |
+
+Each figure is the longer of the day's last step and the next. The first row also lacks other gains in
+the brokers, and other work shared the host in all five. The run with 2 s steps had 2.74% overhead.
+
+Blocks is not settled. Its ranks drift apart, so ordinary steps range from 6 to 120 ms, and a few ends of
+day cannot be told from those. With means of 12 steps, the fifth and sixth steps after each mean had
+medians of 60 and 57 ms. The cause of that was not found.
+
+The first steps are still slow: 110 and 91 ms in the second row. In a profile, the ranks used three
+times their usual CPU in step 1. The likely cause is the lagged ice input, which is first read then, so
+that each rank fetches and compiles a schedule.
+
+## Few, large ranks
+
+In `fat`, writing a piece takes 2.3 ms, hashing it 1.2 and finishing a frame 1.0. Packing overlaps the
+transfer to the head, which took 13 ms although each reader thread was busy for only 6. The threads were
+queueing for the interpreter's lock, which they need twice for each stride that they read and hash.
+
+| p50 in ms, two runs each | `fat` |
+| --- | --- |
+| Strides of 256 KiB | 48.4, 51.3 |
+| 1 MiB | 23.5, 22.9 |
+| 4 MiB | 17.9, 19.2 |
+| The whole piece | 18.1, 19.9 |
+| 1 MiB, with `SO_RCVLOWAT` | 24.7, 25.0 |
+| 1 MiB, with socket buffers of 4 MiB | 25.1, 24.8 |
+| 1 MiB, sending all before packing | 23.3, 25.6 |
+
+A stride of 4 MiB cost `many-fields` 7%, as its hashing then misses the cache. A quarter of the body,
+and at least 1 MiB, is kept. Seven ocean ranks with land and 30 fields gain nothing from longer
+strides. Hashing each plane as it is written could save at most 1 ms more, and was not built.
+
+The worst steps of `fat` are those that first touch another slot, at 14 ms or more for each 14 MB.
+`MADV_POPULATE_WRITE` and `fallocate` were no quicker.
+
+## YAC in strips
+
+Open MPI aborted with "bind on local address (127.0.0.1:0) failed". It binds each socket before it
+connects, so every connection needs a port of its own, and this run makes 175,000. With
+`IP_BIND_ADDRESS_NO_PORT` preloaded, it runs. Its namespace also had the host's BBR, and now has Reno.
+
+In one run each, YAC's p50 was 206 ms (p99 279) and Gridlink's 33.5 (48.2). An earlier run of YAC, on a
+busier host, had 306. At 96 + 120 ranks, YAC's mappings took 36.7 (`st`, the default here), 42.1 (`ss`)
+and 52.7 ms (`tt`).
