@@ -15,7 +15,7 @@ import msgspec
 import gridlink
 from tests.chaos import checker, disks, network, record, workload
 from tests.chaos.cluster import Breakdown, Cluster
-from tests.chaos.nemesis import KINDS, Nemesis
+from tests.chaos.nemesis import EXTRAS, KINDS, Nemesis
 from tests.chaos.summary import report
 
 
@@ -25,17 +25,26 @@ def parse():
     add("--seed", type=int, default=1, help="chooses the faults and the storage settings")
     add("--seconds", type=float, help="strike for this long (default: 45)")
     add("--faults", type=int, default=0, help="strike at least this often")
-    add("--only", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND", help="%(choices)s")
+    kinds = {"nargs": "+", "metavar": "KIND", "help": "%(choices)s"}
+    add("--only", choices=KINDS | EXTRAS, default=list(KINDS), **kinds)
+    add("--also", choices=EXTRAS, default=[], **kinds)
     add("--failovers", type=int, metavar="N", help="instead, time each kind of failover N times")
     add("--machines", type=int, choices=range(5, 251), metavar="N", help="default: 5, or 60")
     add("--loopback", action="store_true", help="no namespaces, etcd or network faults")
     add("--tls", action="store_true", help="set network.tls")
     add("--fortran", nargs="+", default=[], metavar="COMPONENT", help="these use that client")
+    add("--relayed", action="store_true", help="bundles go by two hops")
+    add("--guests", action="store_true", help="two guests come and go")
     add("--dir", type=Path, help="a new folder to keep logs and records in")
     load = parser.add_mutually_exclusive_group().add_argument
     load("--grids", type=Path, metavar="FOLDER", help="use the real grids in this folder")
     load("--halvard", action="store_true", help="the full load: 960 model ranks")
-    return parser.parse_args()
+    load("--bulky", action="store_true", help="pieces of up to 4 MB, and one fine grid")
+    options = parser.parse_args()
+    options.guests |= "abandon_guest" in options.only + options.also
+    options.redecomposes = "down_and_redecompose" in options.only + options.also
+    options.loopback |= options.redecomposes
+    return options
 
 
 def choose_workload(options):
@@ -43,12 +52,13 @@ def choose_workload(options):
         return workload.halvard(options.seed, options.machines or 60)
     if options.grids:
         return workload.real(options.seed, options.machines or 5, options.grids)
-    return workload.small(options.seed, options.machines or 5)
+    make = workload.bulky if options.bulky else workload.small
+    return make(options.seed, options.machines or 5)
 
 
 def strike(cluster, options):
     """Returns the breaches that no record of calls would show."""
-    nemesis, found = Nemesis(cluster, options.only), {}
+    nemesis, found = Nemesis(cluster, options.only + options.also), {}
     seconds = (0 if options.faults else 45) if options.seconds is None else options.seconds
     try:
         if options.failovers:
@@ -72,6 +82,9 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     os.environ["PATH"] += os.pathsep + os.pathsep.join(["/usr/sbin", "/sbin"])
     load = choose_workload(options).in_fortran(options.fortran)
+    load = load.redecomposable() if options.redecomposes else load
+    load = load.with_guests() if options.guests else load
+    load = load.relayed() if options.relayed else load
     load = replace(load, tls=options.tls, naps=not options.failovers)
     namespaces = not options.loopback and network.leave_host_network()
     own_disks = namespaces and disks.leave_host_mounts()

@@ -35,7 +35,7 @@ class Answers:
         by_rank = [cells[workload.sampled(len(cells))] for cells in by_rank]
         ends = np.cumsum([len(cells) for cells in by_rank])
         self.rows = [slice(end - len(cells), end) for cells, end in zip(by_rank, ends, strict=True)]
-        cells = np.concatenate(by_rank)
+        self.cells = cells = np.concatenate(by_rank)
         self._exact = isinstance(source.mesh, Lattice)
         found = (_overlaps if self._exact else _neighbours)(source.mesh, target.mesh, cells)
         maybe, surely = (

@@ -12,11 +12,13 @@ import numpy as np
 
 from tests.chaos import record
 from tests.chaos.answers import Answers
-from tests.chaos.record import clock
+from tests.chaos.guests import (
+    guests_begin_with_the_next_window,
+    guests_get_every_step,
+    guests_hold_their_producers,
+)
+from tests.chaos.record import CLOCKS, clock
 from tests.chaos.workload import OUTPUT, PATTERNS, STEP, Workload
-
-CLOCKS = 0.1
-"""Seconds by which the machines' clocks may disagree."""
 
 
 class History:
@@ -24,7 +26,9 @@ class History:
         self.workload, self.faults, self.end = workload, faults, end
         self.lives = {rank: lives.get(rank, []) for rank in workload.ranks}
         self.joined = {r: [life for life in found if life.join] for r, found in self.lives.items()}
-        self.answers = cache(lambda consumer, name: Answers(workload, consumer, name))
+        self.layouts = sorted({life.birth.layout for found in lives.values() for life in found})
+        dealt = cache(workload.dealt)
+        self.answers = cache(lambda consumer, name, layout: Answers(dealt(layout), consumer, name))
 
     @classmethod
     def load(cls, records):
@@ -36,9 +40,9 @@ class History:
         ranks = range(self.workload.components[component].ranks)
         return [self.joined[component, rank] for rank in ranks]
 
-    def inputs(self):
+    def inputs(self, guest=(False, True)):
         for consumer, component in self.workload.components.items():
-            for name, use in component.inputs.items():
+            for name, use in component.inputs.items() if component.guest in guest else ():
                 yield consumer, name, use
 
     def producers(self):
@@ -49,15 +53,14 @@ class History:
         return next((life for life in reversed(lives) if self._unsaved[id(life)] <= step), None)
 
     def reads(self, consumer, name):
-        """The frames of an input, by the power cuts before them and their step."""
+        """The frames of an input, by the power cuts before them, their layout and their step."""
         found = {}
         for lives in self.of(consumer):
             for life in lives:
                 for call in life.made("get", name):
                     if call.seen:
-                        found.setdefault((life.birth.power_cuts, call.step), []).append(
-                            (life, call)
-                        )
+                        key = life.birth.power_cuts, life.birth.layout, call.step
+                        found.setdefault(key, []).append((life, call))
         return found
 
     @cached_property
@@ -67,24 +70,30 @@ class History:
 
 
 def acknowledged_puts_survive(history):
-    """A later life finds every acknowledged put saved. That also fences off earlier lives."""
+    """A later life finds every acknowledged put saved. That also fences off earlier lives.
+
+    A redecomposition keeps the steps that all ranks had put.
+    """
     synced = history.workload.durability == "disk"
     for name in history.producers():
-        for lives in history.of(name):
-            saved, power_cuts = 0, 0
-            for life in lives:
-                if life.birth.power_cuts > power_cuts and not synced:
-                    saved, power_cuts = life.join.restart, life.birth.power_cuts
-                if (unsaved := life.join.next[OUTPUT]) < saved:
-                    yield f"{life} found step {unsaved} unsaved, but {saved - 1} was acknowledged"
+        ranks = history.of(name)
+        saved, power_cuts = [0] * len(ranks), [0] * len(ranks)
+        for layout in history.layouts:
+            saved = [min(saved)] * len(ranks)
+            for life in (x for lives in ranks for x in lives if x.birth.layout == layout):
+                rank = life.birth.rank
+                if life.birth.power_cuts > power_cuts[rank] and not synced:
+                    saved[rank], power_cuts[rank] = life.join.restart, life.birth.power_cuts
+                if (unsaved := life.join.next[OUTPUT]) <= (last := saved[rank] - 1):
+                    yield f"{life} found step {unsaved} unsaved, but {last} was acknowledged"
                 puts = [call.step + 1 for call in life.made("put") if call.returned]
-                saved = max([unsaved, *puts])
+                saved[rank] = max([unsaved, *puts])
 
 
 def reads_hold_their_own_step(history):
     """Every cell of every level comes from the read's window, and from nothing else."""
     for consumer, name, use in history.inputs():
-        for (_, step), reads in history.reads(consumer, name).items():
+        for (_, _, step), reads in history.reads(consumer, name).items():
             window = use.window(step)
             stamp = sum(window) / len(window)
             for life, call in reads:
@@ -99,7 +108,7 @@ def reads_hold_their_own_step(history):
 def reads_hold_the_first_saved_values(history):
     """Values, missing cells and fractions are those of the puts that were saved first."""
     for consumer, name, use in history.inputs():
-        answers, producers = history.answers(consumer, name), history.of(use.producer)
+        producers = history.of(use.producer)
 
         @cache
         def variants(power_cuts, step, producers=producers):
@@ -107,7 +116,8 @@ def reads_hold_the_first_saved_values(history):
             authors = [history.author(lives, step) for lives in so_far]
             return np.array([life.birth.variant if life else -1 for life in authors])
 
-        for (power_cuts, step), reads in history.reads(consumer, name).items():
+        for (power_cuts, layout, step), reads in history.reads(consumer, name).items():
+            answers = history.answers(consumer, name, layout)
             window = {put: variants(power_cuts, put) for put in use.window(step)}
             for field, dtype in PATTERNS.items():
                 answer = answers.answer(field, dtype, window)
@@ -137,16 +147,42 @@ def repeated_reads_have_the_same_bits(history):
     """Only a power cut can make a producer that drifts put a step anew."""
     for consumer, name, use in history.inputs():
         drifts, first = history.workload.components[use.producer].drifts, {}
-        for (power_cuts, step), reads in history.reads(consumer, name).items():
+        for (power_cuts, layout, step), reads in history.reads(consumer, name).items():
             for life, call in reads:
-                key = life.birth.rank, step, power_cuts * drifts
+                key = life.birth.rank, layout, step, power_cuts * drifts
                 if first.setdefault(key, call.seen.digest) != call.seen.digest:
                     yield f"{life}: {name} at {step} differs from an earlier read of it"
 
 
+def a_redecomposition_changes_no_bit(history):
+    """A cell that is read again, perhaps by another rank, has the same value."""
+    for consumer, name, _ in history.inputs():
+        by_step = {}
+        for (_, layout, step), reads in history.reads(consumer, name).items():
+            by_step.setdefault(step, {})[layout] = reads
+        for step, layouts in ((s, found) for s, found in by_step.items() if len(found) > 1):
+            first = {}
+            for life, call in (read for reads in layouts.values() for read in reads):
+                answers = history.answers(consumer, name, life.birth.layout)
+                cells = answers.cells[answers.rows[life.birth.rank]]
+                columns = *call.seen.values.values(), *call.seen.fractions.values()
+                rows = zip(cells, *(np.frombuffer(c, np.int64) for c in columns), strict=True)
+                if changed := [row[0] for row in rows if first.setdefault(row[0], row) != row]:
+                    yield f"{life}: {name} at {step} has other bits now in cell {changed[0]}"
+
+
+def kept_frames_do_not_change(history):
+    """Whatever is put or read later."""
+    for life in (life for lives in history.lives.values() for life in lives):
+        got = {(call.name, call.step): call.seen for call in life.made("get") if call.seen}
+        for call in life.made("recall"):
+            if call.seen.digest != got[call.name, call.step].digest:
+                yield f"{life}: the frame of {call.name} at {call.step} has changed"
+
+
 def no_read_is_skipped_or_doubled(history):
     """A read that was under way at a kill counts as made if Gridlink says so to the next life."""
-    for consumer, name, use in history.inputs():
+    for consumer, name, use in history.inputs(guest=[False]):
         for rank, lives in enumerate(history.of(consumer)):
             made, begun = set(), set()
             for life in lives:
@@ -180,18 +216,20 @@ def replays_are_told_apart(history):
 
 def puts_wait_for_slow_consumers(history):
     """A step is saved only once all who need it have asked for the read `max_behind` before."""
-    for consumer, name, use in history.inputs():
-        needs, needed_by = history.answers(consumer, name).needs, {}
+    for consumer, name, use in history.inputs(guest=[False]):
+        needed_by = {}
         for rank, lives in enumerate(history.of(consumer)):
             asked = {}
             for call in (call for life in lives for call in life.made("get", name)):
                 asked[call.step] = min(call.began, asked.get(call.step, np.inf))
-            for producer in needs[rank]:
-                needed_by.setdefault(producer, []).append((rank, asked))
+            for layout in history.layouts:
+                for producer in history.answers(consumer, name, layout).needs[rank]:
+                    needed_by.setdefault((producer, layout), []).append((rank, asked))
         for producer, lives in enumerate(history.of(use.producer)):
             for life, call in ((x, c) for x in lives for c in x.made("put") if c.returned):
-                due = ((call.step + use.lag) // use.every - use.max_behind) * use.every
-                for rank, asked in needed_by.get(producer, ()) if use.window(due) else ():
+                due = use.due_before(call.step)
+                readers = needed_by.get((producer, life.birth.layout), ())
+                for rank, asked in readers if use.window(due) else ():
                     if asked.get(due, np.inf) > call.ended + CLOCKS:
                         yield f"{life} put {call.step} before {consumer} rank {rank} read {due}"
 
@@ -248,7 +286,8 @@ def _is_warranted(history, lives, life, call):
     if call.error == "PeerLost" and _was_dead(history, call.culprit, call.ended - lost, call.began):
         return True
     if call.error in ("PeerLost", "NotSaved"):
-        return any(f.began < call.ended - lost + 1 and f.kind != "abandon_rank" for f in during)
+        outages = [fault for fault in during if not fault.kind.startswith("abandon")]
+        return any(fault.began < call.ended - lost + 1 for fault in outages)
     return call.error in ("ReplayMismatch", "Timeout")
 
 
@@ -259,6 +298,8 @@ def _successor(lives, life):
 def _was_dead(history, rank, since, until):
     """Whether a life made its last call before `since`, and the next joined after `until`."""
     lives = history.joined.get(rank, [])
+    if lives and history.workload.components[rank[0]].guest:
+        return False
     return any(
         life.calls[-1].began < since + CLOCKS and (not after or after.join.ended > until - 1)
         for life, after in zip(lives, [*lives[1:], None], strict=False)
@@ -292,6 +333,8 @@ CHECKS = [
     reads_hold_their_own_step,
     reads_hold_the_first_saved_values,
     repeated_reads_have_the_same_bits,
+    a_redecomposition_changes_no_bit,
+    kept_frames_do_not_change,
     no_read_is_skipped_or_doubled,
     replays_are_told_apart,
     puts_wait_for_slow_consumers,
@@ -299,6 +342,9 @@ CHECKS = [
     errors_have_a_cause,
     a_dead_producer_is_named,
     every_rank_finishes,
+    guests_begin_with_the_next_window,
+    guests_get_every_step,
+    guests_hold_their_producers,
 ]
 
 

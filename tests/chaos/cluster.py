@@ -42,7 +42,7 @@ class Cluster:
         self.machines = range(workload.machines)
         self.names = broker_names(workload.machines)
         self.where = {rank: m for m in self.machines for rank in workload.share(m)}
-        self.power_cuts = 0
+        self.power_cuts = self.layout = 0
         self.brokers = {}
         """Those that should be running."""
         self._supervisors = {machine: [] for machine in self.machines}
@@ -94,6 +94,7 @@ class Cluster:
         self.where.update(dict.fromkeys(ranks, machine))
         words = ["tests.chaos.machine", self.records, self.folders[machine].path]
         words += [*(f"{name}:{rank}" for name, rank in ranks), f"--power-cuts={self.power_cuts}"]
+        words.append(f"--layout={self.layout}")
         log = self.path / "logs" / f"{self.names[machine]}-ranks.log"
         self._supervisors[machine].append(self._start(machine, words, log))
 
@@ -144,6 +145,11 @@ class Cluster:
 
     def progress(self):
         return {rank: record.read_progress(self.records, *rank) for rank in self.where}
+
+    def furthest(self):
+        """The step of the foremost rank among the models that are coupled both ways."""
+        models = [name for name, c in self.workload.components.items() if c.produces and c.inputs]
+        return max(p.step for (name, _), p in self.progress().items() if name in models)
 
     def rank_processes(self, *ranks):
         """Of those that have joined."""

@@ -11,8 +11,14 @@ import time
 from itertools import product
 
 from gridlink.client import control
+from gridlink.config.runfile import load
+from gridlink.launch import claims
 from gridlink.launch.local import is_alive
+from gridlink.launch.redecompose import carry_over
 from tests.chaos.cluster import PATIENCE, SEEDS, send
+
+_BEYOND = 20
+"""More steps than the models can take on what they have already been sent or allowed."""
 
 
 class Faults:
@@ -107,6 +113,37 @@ class Faults:
             self._both_ways([machine, *others[1:half]], [others[0], *others[half:]])
         )
 
+    def lasting_cut(self, machine):
+        """Two machines stay cut from each other until the run has found a way round."""
+        cluster = self._cluster
+        spared = machine, cluster.coordinator()
+        pair = machine, self._chance.choice([m for m in cluster.machines if m not in spared])
+        paths = self._both_ways(pair[:1], pair[1:])[: self._chance.choice([1, 2])]
+        cluster.network.cut(paths)
+        beyond = cluster.furthest() + _BEYOND
+        yield
+        cluster.wait(
+            f"the run to go round the cut of {paths}",
+            lambda: cluster.furthest() > beyond or self._has_no_way_round(pair),
+        )
+        print(f"    {paths} were cut, {cluster.furthest() - beyond + _BEYOND} steps", flush=True)
+        cluster.network.heal(paths)
+
+    def _has_no_way_round(self, pair):
+        """None is promised to the coordinator, or from a rank that has moved to its holders."""
+        cluster = self._cluster
+        if (status := cluster.status()) is None:
+            return False
+        names = {cluster.names[machine] for machine in pair}
+        if any(broker.coordinator and broker.name in names for broker in status.brokers):
+            return True
+        holders = {(r.component.split("-")[0], r.rank): set(r.holders) for r in status.ranks}
+        return any(
+            holders.get(rank, set()) & names - {cluster.names[machine]}
+            for rank, machine in cluster.where.items()
+            if machine in pair and rank not in cluster.workload.share(machine)
+        )
+
     # Faults of ranks.
 
     def kill_rank(self, rank):
@@ -150,14 +187,28 @@ class Faults:
         )
         cluster.start_ranks(cluster.where[rank], [rank])
 
+    def abandon_guest(self, rank):
+        """A guest stays dead until the run has dropped it, which must fail nobody's call."""
+        cluster = self._cluster
+        send(cluster.wait("a guest", lambda: cluster.rank_processes(rank)), signal.SIGTERM)
+        beyond = cluster.furthest() + _BEYOND
+        yield
+        cluster.wait(f"the run to go on without {rank}", lambda: cluster.furthest() > beyond)
+        cluster.start_ranks(cluster.where[rank], [rank])
+
     # Faults of the whole run. The machine given may get another disk meanwhile.
 
     def down_and_up(self, machine):
-        cluster = self._cluster
-        self._down()
-        cluster.wait("the ranks to hear of the stop", lambda: not cluster.ranks_running())
-        yield
-        self._change_disk(machine)
+        yield from self._between_jobs(machine)
+        self._cluster.start_all()
+
+    def down_and_redecompose(self, machine):
+        """As `gridlink up --redecompose` does before it starts the brokers."""
+        cluster, folder = self._cluster, self._cluster.folders[0]
+        yield from self._between_jobs(machine)
+        with claims.turn(folder):
+            carry_over(load(cluster.records / "run.toml"), folder, new_cells=True)
+        cluster.layout += 1
         cluster.start_all()
 
     def down_in_failover(self, machine):
@@ -189,6 +240,13 @@ class Faults:
             pass
         time.sleep(self._chance.uniform(0, 3))
         yield from self.power_cut(None)
+
+    def _between_jobs(self, machine):
+        cluster = self._cluster
+        self._down()
+        cluster.wait("the ranks to hear of the stop", lambda: not cluster.ranks_running())
+        yield
+        self._change_disk(machine)
 
     def _lose_first(self, machine):
         self._cluster.kill(machine, ranks=False)

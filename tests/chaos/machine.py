@@ -46,8 +46,9 @@ def main():
     parser.add_argument("ranks", nargs="*", metavar="COMPONENT:RANK")
     parser.add_argument("--share", type=int, help="run the ranks that begin on this machine")
     parser.add_argument("--power-cuts", type=int, default=0, help="of all machines, so far")
+    parser.add_argument("--layout", type=int, default=0, help="redecompositions, so far")
     options = parser.parse_args()
-    workload = Workload.load(options.records)
+    workload = Workload.load(options.records).dealt(options.layout)
     ranks = [(name, int(rank)) for name, rank in (text.split(":") for text in options.ranks)]
     ranks += workload.share(options.share)
     supervise(workload, options.records, options.run, ranks, options.power_cuts)

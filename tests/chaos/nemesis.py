@@ -25,6 +25,8 @@ SOLOS |= {
 }
 """These wait for the run to act, so nothing else strikes meanwhile."""
 KINDS = LOSSES | PAUSES | CUTS | RANKS | SOLOS
+EXTRAS = {"lasting_cut": 5, "abandon_guest": 2, "down_and_redecompose": 12}
+"""These are drawn only on request, and strike alone too."""
 _LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
 """In seconds: on both sides of each of Gridlink's own timeouts, but short of `lost`."""
 _ROLES = "broker", "coordinator", "both_leaders"
@@ -36,7 +38,11 @@ _BUSY = "ocean", "atmosphere"
 class Nemesis:
     def __init__(self, cluster, kinds):
         self._cluster, self._chance = cluster, random.Random(cluster.workload.seed)
-        self._kinds = {k: KINDS[k] for k in kinds if cluster.network or k not in CUTS}
+        self._kinds = {
+            kind: (KINDS | EXTRAS)[kind]
+            for kind in kinds
+            if cluster.network or kind not in (*CUTS, "lasting_cut")
+        }
         self.faults = []
 
     def run(self, seconds, count):
@@ -108,7 +114,7 @@ class Nemesis:
         cluster, faults = self._cluster, Faults(self._cluster, random.Random(chance.random()))
         kinds = kinds or self._draw(chance)
         targets = [self._target(kind, chance) for kind in kinds]
-        if kinds[0] in SOLOS or any(target in SEEDS for target, _ in targets):
+        if kinds[0] in SOLOS | EXTRAS or any(target in SEEDS for target, _ in targets):
             self._await_etcd()
         if chance.random() < 0.3:
             cluster.copy_disk(chance.choice(cluster.machines))
@@ -133,7 +139,8 @@ class Nemesis:
 
         kinds = [one_of(list(self._kinds))]
         harmless = [kind for kind in self._kinds if kind in PAUSES | CUTS | RANKS]
-        while kinds[0] not in SOLOS and harmless and len(kinds) < 4 and chance.random() < 0.45:
+        alone = kinds[0] in SOLOS | EXTRAS
+        while not alone and harmless and len(kinds) < 4 and chance.random() < 0.45:
             kinds.append(one_of(harmless))
             harmless.remove(kinds[-1])
         chance.shuffle(kinds)
@@ -141,8 +148,11 @@ class Nemesis:
 
     def _target(self, kind, chance):
         cluster = self._cluster
+        components = cluster.workload.components
+        if kind == "abandon_guest":
+            name = chance.choice([name for name, c in components.items() if c.guest])
+            return (name, 0), f"{name}:0"
         if kind in RANKS or kind == "abandon_rank":
-            components = cluster.workload.components
             name = chance.choice([n for n, c in components.items() if c.produces or kind in RANKS])
             rank = chance.randrange(components[name].ranks)
             return (name, rank), f"{name}:{rank}"
@@ -158,9 +168,7 @@ class Nemesis:
     def _settle(self):
         """Wait until every rank has got further than any had, and two copies are back."""
         cluster = self._cluster
-        components = cluster.workload.components
-        models = [name for name, c in components.items() if c.produces and c.inputs]
-        furthest = max(p.step for (name, _), p in cluster.progress().items() if name in models)
+        furthest = cluster.furthest()
 
         def moved_on():
             progress = cluster.progress()

@@ -25,21 +25,26 @@ class Rank:
         self._workload, self._records, self._name, self._rank = workload, records, name, rank
         self._component = workload.components[name]
         self._cells = self._component.cells(rank)
-        self._offsets = level_offsets(workload.levels)
+        self._offsets = level_offsets(self._component.levels or workload.levels)
         self._chance = random.Random()
         self._variant = self._chance.randrange(3) if self._component.drifts else 0
         self._progress = record.ProgressFile(records, name, rank)
-        birth = Birth(name, rank, time.time(), power_cuts, self._variant)
+        birth = Birth(name, rank, time.time(), power_cuts, self._variant, workload.layout)
         self._file = record.begin_life(records, birth)
-        self._link = None
+        self._link, self._kept = None, None
 
     def live(self, run, grid):
+        """False if a guest has closed before the end."""
         first = self._call("join", "", 0, lambda call: self._join(call, run, grid))
         component, progress = self._component, self._progress
+        visit = self._chance.choice([1, 5, 20, 60]) if component.guest else np.inf
         with self._link as link:
-            for step in count(min(first.values())):
+            for step in count(start := min(first.values())):
                 if step >= (end := record.read_end(self._records) or step + 1):
                     break
+                if step >= start + visit:
+                    self._call("close", "", step, lambda _: link.close())
+                    return False
                 progress.now.step, progress.now.error = step, ""
                 progress.write()
                 if component.checkpoint_every and step % component.checkpoint_every == 0:
@@ -51,12 +56,14 @@ class Rank:
                         progress.now.reads[name] = step
                         progress.write()
                         self._call("get", name, step, self._get)
+                self._recall()
                 self._compute()
             if not component.produces:
-                self._read_past(end)
+                self._read_past(max(end, first["atmosphere"]) if component.guest else end)
             self._call("close", "", end, lambda _: link.close())
         progress.now.closed = True
         progress.write()
+        return True
 
     def _call(self, kind, name, step, action):
         while True:
@@ -92,6 +99,10 @@ class Rank:
         if component.fortran:
             link = FortranLink(self._workload, self._records, self._name, self._rank, run)
             progress.now.pid = link.pid
+        elif component.guest:
+            inputs = {name: use.settings() for name, use in component.inputs.items()}
+            link = gridlink.attach(self._name, inputs, grid=grid, cells=self._cells, run=run)
+            call.name = link.component
         else:
             link = gridlink.join(self._name, self._rank, grid, self._cells, run=run)
         self._link = link
@@ -102,7 +113,7 @@ class Rank:
         if component.checkpoint_every:
             first = dict.fromkeys([*first, *component.inputs], link.restart_time // STEP)
         else:
-            forgetful = self._chance.random() < 0.3
+            forgetful = component.guest or self._chance.random() < 0.3
             for name in component.inputs:
                 if forgetful or name not in progress.now.reads:
                     call.next[name] = progress.now.reads[name] = link.next_time(name) // STEP
@@ -130,6 +141,18 @@ class Rank:
     def _get(self, call):
         timeout = self._chance.random() * 0.03 if self._chance.random() < 0.05 else None
         frame = self._link.get(call.name, call.step * STEP, timeout)
+        call.seen = self._look(frame)
+        if self._kept is None:
+            self._kept = call, frame
+
+    def _recall(self):
+        """A frame is the caller's to keep, although its memory may have come from a pool."""
+        if self._kept and self._chance.random() < 0.1:
+            (get, frame), self._kept, now = self._kept, None, time.time()
+            recall = Call("recall", get.name, get.step, now, now, seen=self._look(frame))
+            record.append(self._file, recall)
+
+    def _look(self, frame):
         sampled = self._workload.sampled(len(self._cells))
         seen, digest = Seen(frame.window, "", (None, None), {}, {}), xxhash.xxh3_64()
         for name in PATTERNS:
@@ -139,13 +162,14 @@ class Rank:
             digest.update(data.tobytes() + fraction.tobytes())
         present = ~np.ma.getmaskarray(frame["smooth"])
         if present.any():
-            stamps = frame["stamp"].filled(np.nan)[:, present] - self._offsets
+            stamps = frame["stamp"].filled(np.nan)[:, present]
+            stamps -= level_offsets(len(stamps))
             digest.update(stamps.tobytes())
             seen.stamps = tuple(
                 float(np.nan_to_num(s, nan=-1)) for s in (stamps.min(), stamps.max())
             )
         seen.digest = digest.hexdigest()
-        call.seen = seen
+        return seen
 
     def _read_past(self, end):
         use = self._component.inputs["atmosphere"]
@@ -164,7 +188,9 @@ def main(workload, records, run, grid, name, rank, power_cuts):
     """Never returns. A rank that ends by itself has status 0 if it closed."""
     status = 1
     try:
-        Rank(workload, records, name, rank, power_cuts).live(run, grid)
+        while not Rank(workload, records, name, rank, power_cuts).live(run, grid):
+            if record.read_progress(records, name, rank).pid != os.getpid():
+                break
         status = 0
     except gridlink.GridlinkError:
         pass

@@ -13,6 +13,9 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+CLOCKS = 0.1
+"""Seconds by which the machines' clocks may disagree."""
+
 
 class Birth(Struct):
     component: str
@@ -22,6 +25,8 @@ class Birth(Struct):
     """How many the whole run had had."""
     variant: int
     """Lives with different variants put different values."""
+    layout: int = 0
+    """How often the run had been redecomposed."""
 
 
 class Seen(Struct):
@@ -39,10 +44,14 @@ class Seen(Struct):
 
 
 class Call(Struct, omit_defaults=True):
-    """It is written when the call begins, and again if it ends."""
+    """It is written when the call begins, and again if it ends.
 
-    call: Literal["join", "put", "get", "checkpoint", "close"]
+    A `recall` is no call of Gridlink's, but another look at the frame of an earlier get.
+    """
+
+    call: Literal["join", "put", "get", "recall", "checkpoint", "close"]
     name: str
+    """An input or output. For a join, the name that the rank was given."""
     step: int
     began: float
     ended: float | None = None

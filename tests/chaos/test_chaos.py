@@ -60,6 +60,15 @@ def test_every_promise_holds_for_fortran_models(chaos):
     assert chaos("--seed", 6, "--faults", 4, "--fortran", "ice", "river", "viewer").wait() == 0
 
 
+def test_every_promise_holds_for_large_pieces_and_guests(chaos):
+    assert chaos("--seed", 7, "--faults", 4, "--bulky", "--guests", "--relayed").wait() == 0
+
+
+def test_every_promise_holds_across_redecompositions(chaos):
+    kinds = "down_and_redecompose", "kill_broker"
+    assert chaos("--seed", 8, "--faults", 3, "--only", *kinds).wait() == 0
+
+
 def test_a_chaos_run_that_is_killed_takes_its_cluster_along(chaos, tmp_path):
     run = chaos("--seconds", 600, "--only", "pause_machine")
     wait_until(lambda: record.read_progress(tmp_path / "records", "viewer", 0).step > 0)

@@ -1,5 +1,7 @@
 """Each check passes a faultless history, and fails on one that breaks its promise."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -20,12 +22,14 @@ from tests.chaos.workload import (
 )
 
 END = 8
+VIEWER = Component(1, Lattice(6, 1), {"sea": Input("ocean", max_behind=2)}, False)
 WORKLOAD = Workload(
     seed=0,
     machines=5,
     components={
         "ocean": Component(1, Lattice(12, 1), checkpoint_every=2, drifts=True),
-        "viewer": Component(1, Lattice(6, 1), {"sea": Input("ocean", max_behind=2)}, False),
+        "viewer": VIEWER,
+        "probe": replace(VIEWER, guest=True),
     },
 )
 
@@ -49,7 +53,8 @@ class Story:
     """The ocean dies after step 4, and stays dead until the viewer has been told.
 
     It comes back with other values, and replays from its checkpoint at 4. The viewer is then
-    killed, and repeats its last read. Step s happens at second s, or at 100 + s.
+    killed, and repeats its last read. A guest attaches before step 1, and is killed after step 2.
+    Step s happens at second s, or at 100 + s.
     """
 
     def __init__(self):
@@ -76,20 +81,29 @@ class Story:
             Life(Birth("viewer", 0, -2, 0, 0), first),
             Life(Birth("viewer", 0, 105.6, 0, 0), [*second, call("close", "", END, 110)]),
         ]
+        self.recall = call("recall", "sea", 1, 3.6, seen=frame(1, 0))
+        self.viewer[0].calls.insert(5, self.recall)
+        self.attach = call("join", "probe", 0, 0.6, next={"sea": 1})
+        self.attach_again = call("join", "probe", 0, 3.3, next={"sea": 3})
+        second = [self.attach_again, get(3), get(4), *(get(step, 100) for step in range(5, END))]
+        second += [call("get", "sea", END, 109, error="EndOfStream"), call("close", "", END, 110)]
+        self.probe = [
+            Life(Birth("probe", 0, 0.5, 0, 0), [self.attach, get(1), get(2)]),
+            Life(Birth("probe", 0, 3.2, 0, 0), second),
+        ]
         self.faults = [Fault("abandon_rank", "ocean:0", 4.5, 99, 106)]
 
     def read(self, step):
         return next(c for life in self.viewer for c in life.calls if c.seen and c.step == step)
 
-    def change(self, part, field, cell, value):
-        """In the read at step 3."""
-        columns = getattr(self.read(3).seen, part)
+    def change(self, part, field, cell, value, step=3):
+        columns = getattr(self.read(step).seen, part)
         column = np.frombuffer(columns[field]).copy()
         column[cell] = value(column[cell])
         columns[field] = column.tobytes()
 
     def breaches(self):
-        lives = {("ocean", 0): self.ocean, ("viewer", 0): self.viewer}
+        lives = {("ocean", 0): self.ocean, ("viewer", 0): self.viewer, ("probe", 0): self.probe}
         return breaches(History(WORKLOAD, lives, self.faults, END))
 
 
@@ -104,6 +118,10 @@ def fail(call, error, text=""):
 SPOILERS = {
     checker.acknowledged_puts_survive: {
         "an acknowledged step is gone": lambda s: s.join.next.update({OUTPUT: 4}),
+        "a redecomposition loses a step that all had put": lambda s: (
+            setattr(s.ocean[1].birth, "layout", 1),
+            s.join.next.update({OUTPUT: 4}),
+        ),
         "a replaced life saves a step": lambda s: s.ocean[0].calls.append(call("put", "", 5, 101)),
         "a power cut goes back past the checkpoint": lambda s: (
             setattr(s.ocean[1].birth, "power_cuts", 1),
@@ -125,6 +143,15 @@ SPOILERS = {
     checker.repeated_reads_have_the_same_bits: {
         "the bits differ": lambda s: setattr(s.repeat.seen, "digest", "other"),
     },
+    checker.a_redecomposition_changes_no_bit: {
+        "the last bit differs": lambda s: (
+            setattr(s.viewer[1].birth, "layout", 1),
+            s.change("values", "smooth", 1, lambda v: np.nextafter(v, 0), step=5),
+        ),
+    },
+    checker.kept_frames_do_not_change: {
+        "a later read overwrites one": lambda s: setattr(s.recall, "seen", frame(3, 0)),
+    },
     checker.no_read_is_skipped_or_doubled: {
         "a gap in a life": lambda s: s.viewer[0].calls.remove(s.read(2)),
         "a gap between lives": lambda s: (s.viewer[0].calls.pop(), s.viewer[1].calls.pop(1)),
@@ -144,6 +171,10 @@ SPOILERS = {
     checker.errors_have_a_cause: {
         "PeerLost comes early": lambda s: setattr(s.lost, "ended", 10),
         "PeerLost names a live rank": lambda s: setattr(s.lost, "culprit", ("viewer", 0)),
+        "PeerLost names a dead guest": lambda s: (
+            s.probe.pop(),
+            setattr(s.lost, "culprit", ("probe", 0)),
+        ),
         "NotSaved with no outage": lambda s: fail(s.replay, "NotSaved"),
         "RunStopped with no stop": lambda s: fail(s.replay, "RunStopped"),
         "EndOfStream before the end": lambda s: fail(s.repeat, "EndOfStream"),
@@ -157,6 +188,17 @@ SPOILERS = {
     checker.every_rank_finishes: {
         "a close hangs": lambda s: setattr(s.ocean[1].calls[-1], "ended", None),
         "the stream never ends": lambda s: fail(s.beyond, "Timeout"),
+    },
+    checker.guests_begin_with_the_next_window: {
+        "it passes a step": lambda s: s.attach.next.update(sea=2),
+        "it gets an old step": lambda s: s.attach.next.update(sea=0),
+    },
+    checker.guests_get_every_step: {
+        "a gap in a visit": lambda s: s.probe[1].calls.pop(2),
+        "a gap after a death": lambda s: s.probe[0].calls.pop(),
+    },
+    checker.guests_hold_their_producers: {
+        "a put passes a guest": lambda s: setattr(s.probe[1].calls[3], "began", 107.2),
     },
 }
 

@@ -34,6 +34,21 @@ class Input:
         first = last - self.every + 1 if self.mean else last
         return range(first, last + 1) if first >= 0 and step % self.every == 0 else range(0)
 
+    def due_before(self, put):
+        """The read that must have been made before this step is saved."""
+        return ((put + self.lag) // self.every - self.max_behind) * self.every
+
+    def settings(self):
+        """As the run file and `attach` take them."""
+        return {
+            "from": f"{self.producer}.{OUTPUT}",
+            "every": self.every * STEP,
+            "lag": self.lag * STEP,
+            "reduce": "mean" if self.mean else "instant",
+            "max_behind": self.max_behind,
+            "delivery": self.delivery,
+        }
+
 
 @dataclass(frozen=True)
 class Component:
@@ -47,6 +62,10 @@ class Component:
     """Whether a restarted rank may put other values than it did before."""
     blocks_a_rank: int = 1
     fortran: bool = False
+    levels: int = 0
+    """Instead of the workload's."""
+    guest: bool = False
+    """It is not in the run file. It attaches, reads for a while, closes, and attaches again."""
 
     @cached_property
     def owner(self):
@@ -75,6 +94,7 @@ class Workload:
     tls: bool = False
     naps: bool = True
     """Whether pure consumers sometimes hold the others up, which would pass for a slow failover."""
+    layout: int = 0
 
     @property
     def ranks(self):
@@ -89,6 +109,46 @@ class Workload:
         changed = {name: replace(self.components[name], fortran=True) for name in names}
         return replace(self, components=self.components | changed)
 
+    def relayed(self):
+        """Every input that is not set to go directly goes by two hops."""
+
+        def relay(use):
+            return use if use.delivery == "direct" else replace(use, delivery="relayed")
+
+        components = {
+            name: replace(c, inputs={key: relay(use) for key, use in c.inputs.items()})
+            for name, c in self.components.items()
+        }
+        return replace(self, components=components)
+
+    def with_guests(self):
+        mesh, air = self.components["viewer"].mesh, Input("atmosphere", max_behind=2)
+        inputs = {
+            "notebook": {"atmosphere": air, "ocean": Input("ocean", every=2, delivery="direct")},
+            "probe": {
+                "atmosphere": replace(air, every=3, lag=1, mean=True),
+                "surface": Input("land" if "land" in self.components else "ice", every=3),
+            },
+        }
+        guests = {name: Component(1, mesh, inputs[name], False, guest=True) for name in inputs}
+        return replace(self, components=self.components | guests)
+
+    def redecomposable(self):
+        """All ranks can restart at one step, and a cell's value does not depend on its owner."""
+        components = {
+            name: replace(c, drifts=False, checkpoint_every=c.checkpoint_every or 6 * (c.ranks > 1))
+            for name, c in self.components.items()
+        }
+        return replace(self, components=components)
+
+    def dealt(self, layout):
+        """After this many redecompositions."""
+        components = {
+            name: replace(c, blocks_a_rank=c.blocks_a_rank + layout % 4)
+            for name, c in self.components.items()
+        }
+        return replace(self, components=components, layout=layout) if layout else self
+
     def sampled(self, count):
         """The places, among a rank's `count` cells, of those that are recorded."""
         return np.linspace(0, count - 1, min(count, self.sample)).round().astype(int)
@@ -100,6 +160,8 @@ class Workload:
             f"network.tls = {str(self.tls).lower()}",
         ]
         for name, component in self.components.items():
+            if component.guest:
+                continue
             lines += [f"[components.{name}]", f"ranks = {component.ranks}"]
             if component.checkpoint_every:
                 lines.append(f"checkpoint_every = {component.checkpoint_every * STEP}")
@@ -108,19 +170,12 @@ class Workload:
                     f'replay = "{component.replay}"',
                     f"[components.{name}.outputs.{OUTPUT}]",
                     f"every = {STEP}",
-                    f"fields.stamp.levels = {self.levels}",
+                    f"fields.stamp.levels = {component.levels or self.levels}",
                     *(f'fields.{f}.dtype = "{dtype.__name__}"' for f, dtype in PATTERNS.items()),
                 ]
             for key, use in component.inputs.items():
-                lines += [
-                    f"[components.{name}.inputs.{key}]",
-                    f'from = "{use.producer}.{OUTPUT}"',
-                    f"every = {use.every * STEP}",
-                    f"lag = {use.lag * STEP}",
-                    f'reduce = "{"mean" if use.mean else "instant"}"',
-                    f"max_behind = {use.max_behind}",
-                    f'delivery = "{use.delivery}"',
-                ]
+                lines.append(f"[components.{name}.inputs.{key}]")
+                lines += [f"{setting} = {value!r}" for setting, value in use.settings().items()]
         return "\n".join(lines) + "\n"
 
     def save(self, records: Path):
@@ -224,6 +279,34 @@ def real(seed, machines, folder: Path):
         for name, component in base.components.items()
     }
     return replace(base, components=components, levels=2, step_seconds=0.08)
+
+
+def bulky(seed, machines=5):
+    """Sizes at which the data takes other paths.
+
+    Pieces of 0.4 to 4 MB are sent from their slots and read by several threads, direct packets go
+    ahead as drafts, the ice gets the ocean's whole pieces, and the land is planned in tiles.
+    """
+    base, sea = small(seed, machines), Lattice(96, 56, west=-3.0, islands=True)
+    ocean, atmosphere, river, ice, archiver, viewer = base.components.values()
+    components = {
+        "ocean": replace(ocean, mesh=sea, drifts=True),
+        "atmosphere": replace(atmosphere, mesh=Lattice(68, 44, west=10.0)),
+        "river": river,
+        "ice": replace(
+            ice, mesh=sea, inputs=ice.inputs | {"sea": Input("ocean", delivery="direct")}
+        ),
+        "land": Component(2, Lattice(800, 400), checkpoint_every=14, drifts=True, levels=2),
+        "archiver": replace(
+            archiver,
+            ranks=1,
+            mesh=Lattice(72, 36),
+            inputs=archiver.inputs | {"land": Input("land", every=7, mean=True, max_behind=2)},
+        ),
+        "viewer": replace(viewer, mesh=Lattice(50, 30, west=-180.0)),
+    }
+    memory = "2GiB" if base.memory == "2GiB" else "32MiB"
+    return replace(base, components=components, levels=64, memory=memory, step_seconds=0.1)
 
 
 def halvard(seed, machines=60):
