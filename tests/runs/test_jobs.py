@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import gridlink
-from tests.harness import results
+from tests.harness import cli, gridlink_command, results, wait_until
 from tests.runs.stories import (
     Pending,
     blames,
@@ -257,3 +257,22 @@ def test_down_with_a_frozen_broker_and_puts_in_flight_keeps_all_that_was_acknowl
     with pytest.raises(gridlink.RunStopped):
         producer.result()
     read(run.up().link("air"), *saved)
+
+
+def test_synced_steps_wait_for_a_holder_that_stays_away_until_it_is_replaced(story):
+    run = story(table("timeouts", lost=2) + table("storage", durability="disk") + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    put(ocean, 0, 10)
+    missing = run.holders("ocean")[1]
+    cut_power(run, [ocean, air])
+    shutil.rmtree(run.folder.data_dir(missing))
+
+    def start(name):
+        words = ["broker", run.file, "--dir", run.dir, "--name", name, "--machine", name]
+        run.start(gridlink_command(*words))
+
+    for name in {"b0", "b1", "b2"} - {missing}:
+        start(name)
+    wait_until(lambda: f"the disk of broker {missing}" in cli("status", "--dir", run.dir).stdout)
+    start(missing)
+    read(run.link("air"), 0, 10)

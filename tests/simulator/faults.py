@@ -173,7 +173,7 @@ def drain(world, name):
 def power_cut(world, seconds, spare_ranks=False, bad_disk=None, missing=None):
     """Every broker dies at once. `bad_disk` is a broker and what becomes of its disk.
 
-    The broker `missing` does not come back.
+    The machine of the broker `missing` does not come back.
     """
     over = world.trouble(f"power cut, spare_ranks={spare_ranks}, bad_disk={bad_disk}")
     _end_generation(world, spare_ranks)
@@ -230,6 +230,10 @@ def _next_job(world, seconds, missing):
             world.start_rank(key, world.scenario.differing and world.random.random() < 0.3)
     if missing:
         until(world.whole, world.scenario.run.lost + 5, 0.1)
+        if any(missing in placement.awaits for placement in world.placements().values()):
+            world.disks[missing].become("empty")  # The operator does as the status says.
+            world.start_broker(missing)
+            until(world.whole, 5, 0.1)
 
 
 def on_message(world, wanted, seconds=5.0):

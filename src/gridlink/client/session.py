@@ -16,7 +16,7 @@ from gridlink.wire import messages as m
 from gridlink.wire import segment
 from gridlink.wire.body import Body
 from gridlink.wire.folder import local_address
-from gridlink.wire.records import STOPPED, Placement
+from gridlink.wire.records import STOPPED, Placement, not_back
 from gridlink.wire.report import Failure
 from gridlink.wire.segment import MAX_WORDS, Slots
 
@@ -359,5 +359,7 @@ class Session:
             f"{who} not answered for {seconds:.0f} s. Fewer than two brokers may be running, or a "
             "disk may be full: see `gridlink status`, and start missing brokers with `gridlink up`."
         )
+        if placement and placement.awaits:
+            text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."
         kind = "PeerLost" if isinstance(message, m.Ask | m.Probe) else "NotSaved"
         return Failure(kind, text, self.component, self.rank, getattr(message, "time", None))

@@ -18,7 +18,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Alarm, Env, Peer
 from gridlink.wire.folder import Card
-from gridlink.wire.records import NEVER, STOPPED, Placement
+from gridlink.wire.records import NEVER, STOPPED, Placement, not_back
 from gridlink.wire.report import Failure
 
 log = logging.getLogger(__name__)
@@ -216,6 +216,8 @@ class Coordinator:
             if new := placer.review(old, broken is not None):
                 if new.lost:
                     log.error("shard %s is lost: %s", shard, new.lost)
+                elif new.awaits:
+                    log.warning("shard %s waits: %s", shard, not_back(new.awaits))
                 elif old.complete:
                     log.info("shard %s moves to %s", shard, [holder.name for holder in new.holders])
                 self._place(new)

@@ -29,6 +29,9 @@ def overview(
     status = Status(run=view.spec.name, generation=view.run.generation, causes=causes)
     names = sorted(brokers.known, key=natural_order)
     status.brokers = [_broker(brokers, name, name == coordinator) for name in names]
+    awaited = {name for placement in view.placements.values() for name in placement.awaits}
+    for broker in status.brokers:
+        broker.awaited = broker.name in awaited
     holders = {
         shard: [holder.name for holder in placement.complete if brokers.alive(holder)]
         for shard, placement in view.placements.items()

@@ -31,7 +31,7 @@ class Placer:
         self._view, self._brokers, self._waited = view, brokers, waited
         placements = view.placements.values()
         self._load = Counter(h.name for p in placements for h in _guests(p))
-        self._moving = sum(not p.active and not p.lost for p in placements)
+        self._moving = sum(not (p.active or p.lost or p.awaits) for p in placements)
 
     def review(self, old: Placement, broken: bool) -> Placement | None:
         """The shard's next epoch, if it needs one and one can be had."""
@@ -46,9 +46,9 @@ class Placer:
             return None
         start, sources = self._sources(old)
         if isinstance(sources, str):
-            generation = self._view.run.generation
-            gone = replace(old, head=None, tail=None, source=None, active=False, lost=sources)
-            return replace(gone, epoch=old.epoch + 1, generation=generation)
+            return replace(self._without_holders(old), lost=sources)
+        if (awaits := () if sources else self._awaits(old)) not in ((), old.awaits):
+            return replace(self._without_holders(old), awaits=awaits)
         for source in sources:
             if partner := self._partner(old, source):
                 if working and {source, partner} == set(old.holders):
@@ -63,6 +63,15 @@ class Placer:
             if self._suit(source, partner):
                 return self._next(old, source, partner, start)
         return None
+
+    def _without_holders(self, old: Placement) -> Placement:
+        idle = replace(old, head=None, tail=None, source=None, active=False, awaits=())
+        return replace(idle, epoch=old.epoch + 1, generation=self._view.run.generation)
+
+    def _awaits(self, old: Placement) -> tuple[str, ...]:
+        if not (old.synced and old.complete_in < self._view.run.generation):
+            return ()
+        return tuple(holder.name for holder in old.complete if not self._brokers.named(holder.name))
 
     def _works(self, placement: Placement) -> bool:
         holders = placement.holders
@@ -139,7 +148,9 @@ class Placer:
         back = all(brokers.gone(holder) and brokers.named(holder.name) for holder in old.complete)
         if newest is not None and newest >= old.closed_at:
             return "disk", sources
-        if not back and not (cold and self._waited):
+        # One disk may be old or damaged, and a holder that seems dead may only be cut off. Ranks
+        # are not rolled back for a synced shard, so it waits for both, however long that takes.
+        if not back and (old.synced or not (cold and self._waited)):
             return "disk", []
         if sources and (old.synced or cold):
             return "disk" if old.synced else "rollback", sources
@@ -216,6 +227,7 @@ class Placer:
             active=False,
             durable=self._view.spec.durability == "disk" or head.machine == tail.machine,
             lost="",
+            awaits=(),
         )
         self._load.subtract(holder.name for holder in _guests(old))
         self._load.update(holder.name for holder in _guests(new))

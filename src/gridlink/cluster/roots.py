@@ -6,6 +6,7 @@ from math import inf
 from gridlink.cluster.roster import Roster
 from gridlink.cluster.view import View
 from gridlink.config.coupling import Coupling
+from gridlink.wire.records import not_back
 from gridlink.wire.report import Failure, Holdup, RankReport
 from gridlink.wire.status import CauseKind
 
@@ -86,6 +87,9 @@ class Judge:
             return _failing("brokers", key, time, f"has lost its steps: {why}", "DataLost", 0)
         placement, lost = self._view.placements[shard], self._view.spec.lost
         left = lost - self._unserved.get(shard, -inf)
+        if placement.awaits:
+            state = f"cannot go on: {not_back(placement.awaits)}"
+            return _failing("brokers", key, time, state, "PeerLost", left)
         starting = not placement.complete or placement.complete_in < self._view.run.generation
         if starting and lost - left < self.grace:
             return Root("absent", *key, time, "is joining, and is being given its two brokers")

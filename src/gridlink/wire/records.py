@@ -1,5 +1,6 @@
 """The coordinator's records that every broker follows."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
@@ -57,6 +58,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     """Where `down` left the shard. A state on disk that is this new lacks nothing."""
     lost: str = ""
     """Why no copy is left, if none is."""
+    awaits: tuple[str, ...] = ()
+    """The brokers without which a synced shard cannot go on after a cold start."""
 
     @property
     def holders(self) -> tuple[Holder, ...]:
@@ -66,6 +69,15 @@ class Placement(Struct, frozen=True, kw_only=True):
     def last_resort(self) -> bool:
         """Whether the source is known to be damaged, so that no better copy is to be had."""
         return self.source is not None and self.source.life in self.damaged
+
+
+def not_back(names: Sequence[str]) -> str:
+    """Why a shard waits for these brokers, and the remedy."""
+    return (
+        f"the disk of broker {' or '.join(names)}, which has not come back, may have the last "
+        "saved steps. Start it. If its disk is lost, start a broker of that name on "
+        "any machine, with `gridlink up` or `gridlink broker --name`"
+    )
 
 
 class RunRecord(Struct, frozen=True, kw_only=True):

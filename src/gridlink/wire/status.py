@@ -32,6 +32,8 @@ class BrokerStatus(Struct, kw_only=True):
     memory_bytes: int = 0
     disk_bytes: int = 0
     disk_error: str = ""
+    awaited: bool = False
+    """It is down, and its disk may have the last saved steps of a shard, which waits for it."""
 
 
 class RankStatus(Struct, kw_only=True):

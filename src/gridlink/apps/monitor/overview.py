@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from gridlink.apps.dates import DAY, time_label, year_seconds
 from gridlink.config.spec import RunSpec
+from gridlink.wire.records import not_back
 from gridlink.wire.status import (
     BrokerStatus,
     Cause,
@@ -186,6 +187,8 @@ def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Fin
     if failing := [broker for broker in status.brokers if broker.disk_error]:
         text = f"Broker {failing[0].name} cannot write to its disk: {failing[0].disk_error}"
         found.append(Finding("fault", text + _others(failing, "broker")))
+    if awaited := [broker.name for broker in status.brokers if broker.awaited]:
+        found.append(Finding("fault", f"The run cannot go on: {not_back(awaited[:4])}."))
     if down := [broker for broker in status.brokers if broker.state == "down"]:
         found.append(Finding("fault", f"Broker {down[0].name} is down{_others(down, 'broker')}"))
     if exposed:
