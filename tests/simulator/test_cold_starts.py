@@ -4,12 +4,13 @@ from dataclasses import replace
 
 import pytest
 
+from gridlink import errors
 from gridlink.client import control
 from gridlink.config.spec import RunSpec
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import component
-from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, one_way, play
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, one_way, play
 
 
 @pytest.mark.parametrize("away", [3, 9, 30])
@@ -56,3 +57,20 @@ def test_calls_and_the_status_name_a_machine_that_stays_away_until_it_is_replace
         over()
 
     play(one_way(run={"durability": "disk", "lost": 4.0}), story)
+
+
+def test_a_rank_that_lives_on_is_told_in_its_get_that_both_disks_went_back_in_time():
+    def story(world):
+        after(world, OCEAN, "put", 1)
+        holders = [HOME, head(world)]
+        old = {name: dict(world.disks[name].content) for name in holders}
+        air = after(world, AIR, "put", 4, pause=True)
+        ocean = after(world, OCEAN, "put", 5)
+        for name in holders:
+            faults.crash_broker(world, name, 0.1, "old")
+            world.disks[name].content = old[name]
+        expect(lambda: not ocean.alive)
+        assert ocean.error is errors.DataLost
+        air.resume()
+
+    play(one_way(ocean={"source": "air"}, run={"durability": "disk"}), story)

@@ -138,12 +138,7 @@ class Head:
         if not put.reads.keys() <= member.cursors.keys():
             put.reads = {}
         if put.time > stream.next:
-            text = (
-                f"the steps from t={stream.next} were saved, but no broker has them any more. "
-                "Restart the component from its last checkpoint."
-            )
-            failure = Failure("DataLost", text, session.component, session.rank, stream.next)
-            return session.fail(put.ticket, failure)
+            return session.fail(put.ticket, vanished(session.component, session.rank, stream.next))
         self._order(put, session, body, self._durable or self._meter.used > self._meter.budget)
         self._folding.notice(session.rank, stream)
 
@@ -177,6 +172,14 @@ class Head:
         ledger = self._ledger
         if planned.coupling in ledger.couplings and planned.coupling not in ledger.intakes:
             self._order(planned, body=body, sync=self._durable)
+
+
+def vanished(component: str, rank: int, time: int) -> Failure:
+    text = (
+        f"the steps from t={time} were saved, but no broker has them any more. "
+        "Restart the component from its last checkpoint."
+    )
+    return Failure("DataLost", text, component, rank, time)
 
 
 def detached(component: str) -> Failure:

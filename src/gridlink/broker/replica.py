@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from gridlink.broker.context import Context
-from gridlink.broker.head import Head
+from gridlink.broker.head import Head, vanished
 from gridlink.broker.holding import Handlers, Holding, send_blobs
 from gridlink.broker.ledger import Ledger, freeze
 from gridlink.broker.seeding import Newcomer, Source, begin_epoch
@@ -167,6 +167,7 @@ class Replica:
     def _attach(self, peer: Peer, attach: m.Attach, _: None) -> None:
         assert self.ledger is not None
         member = self.ledger.member(attach.component, attach.rank)
+        streams = member.streams.items() if member else ()
         if failure := self._context.view.run.refusal(attach.generation):
             peer.send(m.Failed(0, failure))
         elif attach.component not in self._context.view.specs:
@@ -175,6 +176,8 @@ class Replica:
             peer.close()
         elif member and member.life > attach.life:
             peer.send(m.Failed(0, FENCED))
+        elif lacking := [s.next for n, s in streams if s.next <= attach.saved.get(n, -1)]:
+            peer.send(m.Failed(0, vanished(attach.component, attach.rank, min(lacking))))
         elif self.sessions.attach(peer, attach):
             peer.send(m.Okay(attach.ticket))
 

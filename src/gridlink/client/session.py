@@ -74,6 +74,7 @@ class Session:
         self._done: dict[str, int] = {}
         self._watched: dict[str, list[Slots]] = {}
         """For each input, the segments in which a tail may look for its next read."""
+        self._saved: dict[str, int] = {}
         self._last_put: Call | None = None
         self.pushed: dict[str, tuple[int, Body | None]] = {}
 
@@ -278,7 +279,7 @@ class Session:
         who = self.component, self.rank, self.life, self._attachment, self.generation
         for line in self._lines:
             line.post(m.Locate(self.shard))
-            line.send(m.Attach(self.shard, self._epoch, -1, *who))
+            line.send(m.Attach(self.shard, self._epoch, -1, *who, self._saved))
 
     def _confirmed(self, line: Line) -> None:
         self._unconfirmed.discard(line)
@@ -333,6 +334,8 @@ class Session:
         else:
             del self._calls[reply.ticket]
             call.reply = reply
+            if kind is m.Saved:
+                self._saved[call.message.output] = call.message.time
             if body is not None:
                 call.body = body
             if call.answered is not None:

@@ -61,6 +61,8 @@ class Attach(Call):
     life: int
     attachment: int
     generation: int
+    saved: dict[str, int] = {}
+    """The last put of each output that this life has had acknowledged."""
 
 
 class Join(Call):
