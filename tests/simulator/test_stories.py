@@ -169,6 +169,22 @@ def test_a_put_does_not_wait_for_ever_for_a_consumer_whose_plan_failed(closes, m
     assert World(one_way(), seed=0).play(script).ranks[OCEAN].error is errors.ConfigError
 
 
+def test_two_components_whose_plans_failed_do_not_wait_for_ever_in_their_puts(monkeypatch):
+    def refuse(*_):
+        raise errors.ConfigError("the map file is for another grid")
+
+    def script(world):
+        world.foreseen = errors.ConfigError
+        world.start()
+        expect(lambda: world.ranks[OCEAN].error and world.ranks[AIR].error)
+
+    monkeypatch.setattr(planner, "build", refuse)
+    monkeypatch.setattr(Rank, "_get", lambda *_: None)
+    run = RunSpec(components={"ocean": component(1, "air"), "air": component(1, "ocean")})
+    world = World(replace(one_way(), run=run), seed=0).play(script)
+    assert {rank.error for rank in world.ranks.values()} == {errors.ConfigError}
+
+
 def test_shards_come_to_rest_when_the_least_loaded_broker_cannot_take_them():
     def story(world):
         sleep(1)

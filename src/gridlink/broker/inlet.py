@@ -159,10 +159,8 @@ class Inlet:
         self.review()
 
     def abandoned(self) -> Failure | None:
-        """Why there is no plan, if no rank is left whose get would try again."""
-        if self._given_up and all(member.closed for member in self.progress.members.values()):
-            return self._given_up
-        return None
+        """Why there is no plan, if only a get would try again."""
+        return self._given_up
 
     def is_sounding(self, rank: int) -> bool:
         return self._intake is not None and self._soundings.missing(rank) is not None

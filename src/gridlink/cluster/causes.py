@@ -99,7 +99,9 @@ class Inquest:
         seconds = max(self._waits[waiter].seconds for waiter in waiters)
         time = holdup.time if puts else coupling.window(holdup.time)[1]
         needs: list[object] = [
-            key if key in self._waits else self._root(key, coupling, puts, time, seconds)
+            key
+            if key in self._waits and not (puts and coupling.name in self._ranks[key].unplanned)
+            else self._root(key, coupling, puts, time, seconds)
             for key in self._blockers(coupling, holdup, time)
         ]
         if not needs and not holdup.blockers:
@@ -162,7 +164,11 @@ class Inquest:
             key
             for key, report in self._ranks.items()
             if key[0] == coupling.consumer and report.registered
-            if (coupling.name in report.unplanned if report.closed else report.away != 0)
+            if (
+                coupling.name in report.unplanned
+                if report.closed or report.wait
+                else report.away != 0
+            )
         ]
 
     def _link_shards(self, key: Rank, wait: Wait) -> None:

@@ -60,9 +60,9 @@ class Judge:
         if report is None or not report.joined:
             return _failing("absent", key, time, "has not joined", "PeerStalled", inf)
         where = f"process {report.pid} on {report.host}"
-        if report.closed and puts and (why := report.unplanned.get(coupling.name)):
-            state = f'closed with no plan for "{coupling.name}": {why.text.rstrip(".")}'
-            return _failing("closed", key, time, state, why.kind, 0)
+        if puts and (report.closed or report.wait) and (why := report.unplanned.get(coupling.name)):
+            state = f'has no plan for "{coupling.name}": {why.text.rstrip(".")}'
+            return _failing("brokers", key, time, state, why.kind, 0)
         if report.closed:
             return Root("closed", *key, time, "has closed")
         if report.away != 0:

@@ -61,7 +61,7 @@ class RankReport(Struct, array_like=True):
     reason: str = ""
     """Why it makes no calls, if it has said so or its process is stopped."""
     unplanned: dict[str, Failure] = {}
-    """The inputs whose plans have failed, if all its component's ranks in its shard have closed."""
+    """The inputs whose plans have failed in its shard."""
 
 
 class Holdup(Struct, array_like=True):
