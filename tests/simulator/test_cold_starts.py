@@ -7,10 +7,12 @@ import pytest
 from gridlink import errors
 from gridlink.client import control
 from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import component
-from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, one_way, play
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way, play
+from tests.simulator.world import STORE
 
 
 @pytest.mark.parametrize("away", [3, 9, 30])
@@ -74,3 +76,25 @@ def test_a_rank_that_lives_on_is_told_in_its_get_that_both_disks_went_back_in_ti
         air.resume()
 
     play(one_way(ocean={"source": "air"}, run={"durability": "disk"}), story)
+
+
+def test_a_shard_that_is_still_recovering_is_no_sign_of_another_power_cut():
+    """A seed that has met nobody becomes the coordinator, and for a while hears of no other."""
+
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        others = [world.machine(name) for name in world.names[1:]]
+        faults.partition(world, ["m0"], others, 20)
+        faults.partition(world, ["m0"], [STORE], 12)
+        with holding(world, m.Ready, lambda _, ready: ready.shard == HOME):
+            began = world.clock.now
+            faults.power_cut(world, 0.1)
+            sleep(began + 11 - world.clock.now)
+            assert world.records("run").run.generation == 2
+            faults.partition(world, others, [STORE], 9)
+            sleep(9)
+            assert world.brokers["b0"].node.candidate.coordinator
+        sleep(2)
+        assert world.records("run").run.generation == 2
+
+    play(one_way(), story)

@@ -242,8 +242,9 @@ class Coordinator:
         brokers = self._brokers
         if self._all_back():
             return True
-        pairs = [p.complete for p in self.view.placements.values() if p.complete]
-        emptied = not pairs or any(all(map(brokers.gone, pair)) for pair in pairs)
+        used = [p for p in self.view.placements.values() if p.complete]
+        pairs = [p.complete for p in used if p.complete_in == self.view.run.generation]
+        emptied = not used or any(all(map(brokers.gone, pair)) for pair in pairs)
         return brokers.ticks >= _COLD_TICKS and (emptied or waited)
 
     def _begin_generation(self) -> None:
