@@ -83,7 +83,6 @@ rot, and lowering the thresholds that only large pieces reach, each brought new 
 
 - If both disks of a durable shard go back in time, only a rank that lived on can show it, and it
   gets `DataLost` as it attaches. A restarted rank may put a step again with other values.
-- One rotten copy may be `DataLost` if the network also fails in that seed.
 - After a power cut, `max_behind` counts from where a rank's other calls are until its first get.
 - A disk that is full as a registration is sealed refuses that component.
 

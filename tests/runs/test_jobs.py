@@ -273,6 +273,6 @@ def test_synced_steps_wait_for_a_holder_that_stays_away_until_it_is_replaced(sto
 
     for name in {"b0", "b1", "b2"} - {missing}:
         start(name)
-    wait_until(lambda: f"the disk of broker {missing}" in cli("status", "--dir", run.dir).stdout)
+    wait_until(lambda: f"broker {missing} has not" in cli("status", "--dir", run.dir).stdout)
     start(missing)
     read(run.link("air"), 0, 10)

@@ -39,3 +39,19 @@ def test_a_registration_with_no_sound_copy_is_data_lost():
     scenario = one_way(run={"memory": 100}, guest=component(1, "air", produces=False))
     with pytest.raises(Breach, match=r"DataLost: .* schedule are damaged"):
         play(scenario, story)
+
+
+def test_a_damaged_copy_does_not_displace_a_sound_one_that_is_cut_off():
+    def story(world):
+        air = after(world, AIR, "get", 0, pause=True)
+        after(world, OCEAN, "put", 4)
+        sleep(1)
+        rot_everything(world, head(world))
+        others = [world.machine(name) for name in world.names if name != HOME]
+        faults.partition(world, [world.machine(HOME)], others, 15)
+        sleep(14)
+        assert world.placements()[HOME].awaits == (HOME,)
+        sleep(3)
+        air.resume()
+
+    assert not play(one_way(air={"delivery": "bundled"}, run={"memory": 100}), story).beyond

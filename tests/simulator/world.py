@@ -203,9 +203,6 @@ class World:
             self.beyond |= "full" in self.faults  # as the registration was sealed
             return self.beyond
         if "damaged" in str(error):
-            # One copy has rotted, and the other could not be reached to take its place.
-            cut = not {"partition", "one-way", "reset"}.isdisjoint(self.faults)
-            self.beyond |= cut and self.rotted
             return self.beyond
         if isinstance(error, errors.RunStopped | errors.DataLost):
             return self.beyond or (0 < self.fenced >= rank.generation)

@@ -205,10 +205,6 @@ class Membership:
         broker = self.named(holder.name)
         return broker is not None and broker.holder.life == holder.life
 
-    def connected(self, holder: Holder) -> bool:
-        broker = self.by_name.get(holder.name)
-        return broker is not None and broker.holder == holder
-
     def fit(self, holder: Holder) -> bool:
         """Whether it should be given shards."""
         if not self.alive(holder) or self.known[holder.name].draining:

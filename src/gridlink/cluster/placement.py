@@ -69,7 +69,9 @@ class Placer:
         return replace(idle, epoch=old.epoch + 1, generation=self._view.run.generation)
 
     def _awaits(self, old: Placement) -> tuple[str, ...]:
-        if not (old.synced and old.complete_in < self._view.run.generation):
+        """For a shard with no source. One whose holders have only gone quiet is left as it is."""
+        cold = old.synced and old.complete_in < self._view.run.generation
+        if not (cold or any(map(self._brokers.alive, old.complete))):
             return ()
         return tuple(holder.name for holder in old.complete if not self._brokers.named(holder.name))
 
@@ -127,8 +129,8 @@ class Placer:
         if not old.complete:
             return "empty", self._any_two(old)
         if alive := [holder for holder in old.complete if brokers.alive(holder)]:
-            # A damaged copy does not displace a sound one whose broker has only gone quiet.
-            intact = [h for h in old.complete if h.life not in old.damaged and brokers.connected(h)]
+            # A damaged copy does not displace a sound one whose broker may only be cut off.
+            intact = [h for h in old.complete if h.life not in old.damaged and not brokers.gone(h)]
             return "memory", self._best_first(old, (h for h in alive if h in intact or not intact))
         copies = {
             broker.holder: state.stamp

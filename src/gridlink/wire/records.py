@@ -59,7 +59,7 @@ class Placement(Struct, frozen=True, kw_only=True):
     lost: str = ""
     """Why no copy is left, if none is."""
     awaits: tuple[str, ...] = ()
-    """The brokers without which a synced shard cannot go on after a cold start."""
+    """The absent brokers that may have the shard's only sound and whole copy."""
 
     @property
     def holders(self) -> tuple[Holder, ...]:
@@ -74,9 +74,9 @@ class Placement(Struct, frozen=True, kw_only=True):
 def not_back(names: Sequence[str]) -> str:
     """Why a shard waits for these brokers, and the remedy."""
     return (
-        f"the disk of broker {' or '.join(names)}, which has not come back, may have the last "
-        "saved steps. Start it. If its disk is lost, start a broker of that name on "
-        "any machine, with `gridlink up` or `gridlink broker --name`"
+        f"broker {' or '.join(names)} has not come back, and may have the only sound copy of some "
+        "saved steps. Start it. If its disk is lost, start a broker of that name on any machine, "
+        "with `gridlink up` or `gridlink broker --name`"
     )
 
 

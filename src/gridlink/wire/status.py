@@ -33,7 +33,7 @@ class BrokerStatus(Struct, kw_only=True):
     disk_bytes: int = 0
     disk_error: str = ""
     awaited: bool = False
-    """It is down, and its disk may have the last saved steps of a shard, which waits for it."""
+    """It is down, and may have the only sound copy of a shard, which waits for it."""
 
 
 class RankStatus(Struct, kw_only=True):
