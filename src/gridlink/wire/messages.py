@@ -11,7 +11,7 @@ from gridlink.wire.records import DiskState, Holder, Placement
 from gridlink.wire.report import Failure, Health, Holdup, Pace, RankReport
 from gridlink.wire.status import Status, Timing
 
-PROTOCOL = 1
+PROTOCOL = 2
 ANY = 1 << 62
 """A model time later than every other."""
 Time = Annotated[int, Meta(ge=0, le=ANY)]
