@@ -1,6 +1,7 @@
 """`gridlink broker`, with a folder and a loopback address for each machine, and real etcd."""
 
 import socket
+import time
 
 import psutil
 import pytest
@@ -33,13 +34,17 @@ def test_one_command_on_each_machine_runs_the_whole_run_and_ends(start_run):
     assert reads(run, "ocean", 1) == reads(run, "atmosphere", 1) == EVERY_STEP
 
 
-def test_the_users_own_etcd_replaces_the_seeds_members(start_run):
-    run = start_run(coupled(), up=False)
+def start_etcd(run):
     clients, peers, _ = (f"http://{address}" for address in free_seeds().split(","))
     etcd = [find_etcd(), "--listen-client-urls", clients, "--advertise-client-urls", clients]
     run.start([*etcd, "--listen-peer-urls", peers])
     wait_until(lambda: is_listening(clients) and is_listening(peers))
-    results(start_machines(run, "--etcd", clients))
+    return clients
+
+
+def test_the_users_own_etcd_replaces_the_seeds_members(start_run):
+    run = start_run(coupled(), up=False)
+    results(start_machines(run, "--etcd", start_etcd(run)))
     assert reads(run, "atmosphere", 1) == EVERY_STEP
     assert not list(run.path.glob("disk*/data/*/etcd"))
 
@@ -106,6 +111,18 @@ def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, late)
     results(machines)
     broker.kill()  # Whatever the others sent it last is lost, as it is behind a cut.
     assert "the seeds are gone" in straggler.result()
+    assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_an_only_seed_whose_ranks_have_finished_stays_for_the_others(start_run):
+    text = coupled(ranks=1).replace('lost = "60s"', 'lost = "6s"')
+    run, seed = start_run(text, up=False), free_seeds().split(",")[0]
+    (hold := run.path / "hold-ocean-6").touch()
+    machines = start_machines(run, "--etcd", start_etcd(run), seeds=seed)  # The seed has no ranks.
+    wait_until((run.path / "ocean.0.held").exists)
+    time.sleep(8)
+    hold.unlink()
+    assert "the seeds are gone" not in results(machines)[0]
     assert reads(run, "atmosphere") == EVERY_STEP
 
 

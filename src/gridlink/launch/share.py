@@ -133,6 +133,7 @@ class Share(Site):
             with suppress(Timeout):
                 if self._all_finished():
                     control.stop(self.folder)
+                self._unanswered_knocks = 0  # There is a coordinator, perhaps this very seed.
             now = time.monotonic()
             self._next_look = now + max(_LOOK_SECONDS, 10 * (now - asked))
         return not self._keeper.watch() or self._is_left_behind()
