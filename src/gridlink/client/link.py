@@ -16,6 +16,7 @@ from gridlink.client.inflow import Inflow
 from gridlink.client.keeper import Keeper
 from gridlink.client.outflow import Outflow
 from gridlink.client.session import Call, Session
+from gridlink.client.stopwatch import Stopwatch
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import (
     Deadlock,
@@ -33,7 +34,6 @@ from gridlink.wire.report import Failure
 from gridlink.wire.status import Timing
 
 _PASSED_ON = ("PeerLost", "PeerStalled", "Deadlock", "EndOfStream", "DataLost", "ConfigError")
-_TIMING_EVERY = 1.0
 
 
 class Receipt:
@@ -65,9 +65,8 @@ class Link:
         self._session, self._port = session, session.port
         self._outputs, self._inputs, self._initial = outputs, inputs, initial
         self._closed = False
-        self._in_calls = self._timed_at = 0.0
-        self._first: tuple[float, int] | None = None
-        self._last = 0.0, 0
+        self._stopwatch = Stopwatch(session, [*inputs.values(), *outputs.values()])
+        self._account = self._stopwatch.account
         self._keeper = Keeper(session, self._busy)
         self._lock = self._keeper.lock
         _links.add(self)
@@ -147,9 +146,7 @@ class Link:
                 frame = inflow.get(time, timeout, out)
             except GridlinkError as error:
                 raise self._placed(error, "get", input, t) from None
-            if self._first is None:  # It waited for the run to begin, not for a step.
-                began, inflow.waited = self._port.now(), 0.0
-            self._account(began, time)
+            self._account(began, time, inflow)
         if self._port.backlogs:
             self._keeper.wake()
         return frame
@@ -203,12 +200,7 @@ class Link:
 
     @property
     def timing(self) -> Timing:
-        if self._first is None:
-            return Timing()
-        flows: list[Inflow | Outflow] = [*self._inputs.values(), *self._outputs.values()]
-        waiting = min(self._in_calls, sum(flow.waited for flow in flows))
-        computing = self._last[0] - self._first[0] - self._in_calls
-        return Timing(computing, waiting, self._in_calls - waiting, self._last[1] - self._first[1])
+        return self._stopwatch.timing()
 
     def close(self) -> None:
         """This rank makes no more calls. What it saved stays readable."""
@@ -278,15 +270,6 @@ class Link:
         if owed and min(owed)[0] < time:
             first, call, name = min(owed)
             raise UsageError(f'{call}("{name}", t={first}) has to come first.')
-
-    def _account(self, began: float, time: int) -> None:
-        now = self._port.now()
-        self._in_calls += now - began
-        self._last = now, time
-        if now >= self._timed_at:
-            self._first = self._first or (began, time)
-            self._timed_at = now + _TIMING_EVERY
-            self._session.post(m.Timed("", 0, 0, self.timing))
 
     def _find(self, name: str, known: Mapping[str, Any], kind: str) -> Any:
         if self._closed:

@@ -23,6 +23,7 @@ from gridlink.errors import ConfigError, GridlinkError, UsageError
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.status import Timing
 
 
 def recorder(
@@ -105,7 +106,7 @@ class ReplayLink(Link):
         }
         self._restart_time = int(os.environ.get(REPLAY_FROM, 0))
         self._next: dict[str, int] = {}
-        self._closed, self._first, self._lock = False, None, threading.RLock()
+        self._closed, self._lock = False, threading.RLock()
 
     def put(self, output: str, t: Any, fields: Any, wait: bool = True) -> Any:
         with self._step("put", output, t, self._outputs, "output") as (sink, _):
@@ -124,6 +125,10 @@ class ReplayLink(Link):
     @property
     def restart_time(self) -> int:
         return self._restart_time
+
+    @property
+    def timing(self) -> Timing:
+        return Timing()
 
     def next_time(self, name: str) -> int:
         if name in self._next:
