@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from gridlink.broker import outlet
+from gridlink.broker import outlets
 from gridlink.broker.folding import BATCH, Folding
 from gridlink.broker.ledger import Feed, Stream
 from gridlink.config.spec import ComponentSpec
@@ -65,7 +65,7 @@ def test_bundles_that_cannot_be_packed_together_are_packed_apart(monkeypatch):
         refused.extend(orders)
         raise ValueError("a block has a damaged header")
 
-    monkeypatch.setattr(outlet, "pack_together", refuse)
+    monkeypatch.setattr(outlets, "pack_together", refuse)
     world = play(one_way(air={"ranks": 2, "delivery": "bundled"}), lambda _: None)
     assert refused
     assert not any(rank.error for rank in world.ranks.values())

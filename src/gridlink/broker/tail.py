@@ -13,7 +13,7 @@ from gridlink.broker.folding import Folding
 from gridlink.broker.head import detached
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.inlet import Inlet
-from gridlink.broker.outlet import Outlets
+from gridlink.broker.outlets import Outlets
 from gridlink.broker.registry import Registry
 from gridlink.broker.sessions import Session
 from gridlink.wire import messages as m
