@@ -58,12 +58,13 @@ def test_pieces_that_never_stop_coming_do_not_starve_a_fold():
     assert len(begun) == 50
 
 
-def test_bundles_that_cannot_be_packed_together_are_packed_apart(monkeypatch):
+@pytest.mark.parametrize("error", [ValueError("a block has a damaged header"), MemoryError()])
+def test_bundles_that_cannot_be_packed_together_are_packed_apart(monkeypatch, error):
     refused = []
 
     def refuse(orders):
         refused.extend(orders)
-        raise ValueError("a block has a damaged header")
+        raise error
 
     monkeypatch.setattr(outlets, "pack_together", refuse)
     world = play(one_way(air={"ranks": 2, "delivery": "bundled"}), lambda _: None)

@@ -40,7 +40,7 @@ class Outlets:
         unpacked, self._unpacked = self._unpacked, []
         try:
             bundles = pack_together([each.order for each in unpacked])
-        except ValueError:  # One malformed piece or table must not hold up the others.
+        except Exception:  # Their pulls are gone, so each must be sent or fail by itself.
             for each in unpacked:
                 each.pack_apart()
         else:
