@@ -58,7 +58,7 @@ def test_pieces_that_never_stop_coming_do_not_starve_a_fold():
     assert len(begun) == 50
 
 
-@pytest.mark.parametrize("error", [ValueError("a block has a damaged header"), MemoryError()])
+@pytest.mark.parametrize("error", [ValueError, MemoryError])
 def test_bundles_that_cannot_be_packed_together_are_packed_apart(monkeypatch, error):
     refused = []
 
