@@ -98,3 +98,29 @@ def test_a_shard_that_is_still_recovering_is_no_sign_of_another_power_cut():
         assert world.records("run").run.generation == 2
 
     play(one_way(), story)
+
+
+@pytest.mark.parametrize("durability", ["auto", "disk"])
+def test_restarting_each_coordinator_in_turn_is_no_power_cut(durability):
+    """Each new life leads at once, and enlists before it has heard of an old one."""
+
+    def restart_as_coordinator(world, name):
+        others = [world.machine(other) for other in world.names if other != name]
+        faults.partition(world, others, [STORE], 4)
+        with holding(world, m.Enlist, lambda end, _: end.process.name != name):
+            faults.crash_broker(world, name, 0.01)
+            expect(lambda: world.records("run").run.waking)
+            sleep(0.1)
+        sleep(5)
+        expect(world.whole)
+
+    def story(world):
+        ocean = after(world, OCEAN, "put", 2, pause=True)
+        for name in world.names:
+            restart_as_coordinator(world, name)
+            run = world.records("run").run
+            assert (run.generation, run.waking) == (1, False)
+        ocean.resume()
+
+    run = RunSpec(components={"ocean": component(1)}, durability=durability)
+    play(replace(one_way(brokers=3), run=run, homes={OCEAN: "b0"}), story)

@@ -46,6 +46,8 @@ class Coordinator:
         self._tick_alarm = Alarm(env, self._tick)
         self._tick_alarm.set(TICK)
         records.publish = self._broadcast
+        if not self.view.run.waking:
+            self._brokers.stay_in(self.view.run.generation)
         own = self._brokers.known.get(card.name)
         if self._brokers.known and (own is None or own.card.life != card.life):
             self._publish("run", replace(self.view.run, waking=True))
@@ -113,6 +115,7 @@ class Coordinator:
             return peer.send(m.Retire())
         if run.waking and self._brokers.known[broker.holder.name].generation <= run.generation:
             self._publish("run", replace(run, waking=False))
+            self._brokers.stay_in(run.generation)
         self._records.pace = len(self._brokers.known) * 5e-5
 
         def admit() -> None:

@@ -101,6 +101,13 @@ class Membership:
         self.changed = True
         return broker
 
+    def stay_in(self, generation: int) -> None:
+        """There was no cold start, so those that enlisted for the next generation are of this."""
+        for name, record in self.known.items():
+            if record.generation > generation:
+                record.generation = generation
+                self._records.write(f"broker/{name}", record)
+
     def closed(self, peer: Peer) -> None:
         if broker := self.by_peer.pop(peer, None):
             del self.by_name[broker.holder.name]
