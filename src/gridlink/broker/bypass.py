@@ -88,7 +88,8 @@ class Bypass:
             return False
         doubt.tries += 1
         via = thirds[(self._me.life + holder.life + doubt.tries) % len(thirds)]
-        log.warning("broker %s does not answer; trying by way of %s", holder.name, via.name)
+        if doubt.tries == 1:
+            log.warning("broker %s does not answer; trying by way of others", holder.name)
         if doubt.tunnel:
             doubt.tunnel.close()
         doubt.via, doubt.tunnel = via.life, self._env.dial(via.address)
