@@ -173,7 +173,7 @@ class Rank:
 
     def _read_past(self, end):
         use = self._component.inputs["atmosphere"]
-        step = next(step for step in count(end) if use.window(step))
+        step = next(step for step in count(end + use.lag) if use.window(step))
         self._call("get", "atmosphere", step, self._get)
 
     def _compute(self):
