@@ -41,5 +41,5 @@ class Pacer:
             closed = sum(rank.state == "closed" for rank in ranks)
             if producer.detached or closed == producer.ranks:
                 raise EndOfStream(f"{producer.name} has ended before t={last}.", producer.name)
-            time.sleep(pause)
-            pause = min(2 * pause, max(_LONGEST_PAUSE, len(status.ranks) / RANKS_A_SECOND))
+            time.sleep(max(pause, len(status.ranks) / RANKS_A_SECOND))
+            pause = min(2 * pause, _LONGEST_PAUSE)
