@@ -1,0 +1,24 @@
+"""Every message of the protocol. Bulk bytes travel beside a message, as its body."""
+# ruff: noqa: F403
+
+from typing import Union
+
+from gridlink.wire.messages.answers import *
+from gridlink.wire.messages.base import *
+from gridlink.wire.messages.base import Message
+from gridlink.wire.messages.calls import *
+from gridlink.wire.messages.chain import *
+from gridlink.wire.messages.coordination import *
+from gridlink.wire.messages.direct import *
+from gridlink.wire.messages.relaying import *
+from gridlink.wire.messages.requests import *
+from gridlink.wire.messages.shards import *
+
+
+def kinds_of(kind: type[Message]) -> list[type[Message]]:
+    """For a busy path: `isinstance` with a base class of messages is slow."""
+    below = kind.__subclasses__()
+    return [leaf for sub in below for leaf in kinds_of(sub)] if below else [kind]
+
+
+AnyMessage = Union[tuple(kinds_of(Message))]  # type: ignore[valid-type]  # noqa: UP007

@@ -1,0 +1,106 @@
+"""Between a broker and the coordinator."""
+
+from msgspec import Struct
+
+from gridlink.wire.folder import Card
+from gridlink.wire.messages.base import Message
+from gridlink.wire.records import DiskState
+from gridlink.wire.report import Failure, Health, Holdup, Pace, RankReport
+
+
+class Seek(Message):
+    """Asks a seed to say so whenever it is the coordinator."""
+
+
+class Lead(Message):
+    """The sender is the coordinator of this term."""
+
+    term: int
+
+
+class Enlist(Message):
+    card: Card
+    disks: dict[str, DiskState]
+    health: Health
+
+
+class Update(Message):
+    """Its body holds records, packed once for all the brokers."""
+
+
+class Beat(Message):
+    health: Health
+    waiting: bool
+    pace: Pace = "overdue"
+
+
+class Ready(Message):
+    """The sender has the whole shard for this epoch."""
+
+    shard: str
+    epoch: int
+    stored: bool
+
+
+class Broken(Message):
+    """This epoch cannot go on, though both holders may live."""
+
+    shard: str
+    epoch: int
+    damaged: int = 0
+    """The life of a holder whose copy has rotted, if that is why."""
+
+
+class Suspect(Message):
+    life: int
+
+
+class Sketch(Message):
+    """A shard's footprint of one component."""
+
+    component: str
+    shard: str
+    footprint: bytes
+
+
+class Fault(Message):
+    component: str
+    text: str
+    kind: str = "ConfigError"
+
+
+class Survey(Message):
+    round: int
+
+
+class Surveyed(Message):
+    round: int
+    health: Health
+    ranks: list[RankReport]
+    holdups: list[Holdup]
+
+
+class Verdict(Struct, array_like=True):
+    calls: list[tuple[str, int, int, int]]
+    """Component, rank, life and ticket."""
+    text: str
+    aloud: bool
+    failure: Failure | None
+
+
+class Verdicts(Message):
+    verdicts: list[Verdict]
+
+
+class AllWell(Message):
+    """Stands in for a survey and its verdicts, while every producer keeps putting."""
+
+
+class Stored(Message):
+    """The sender has stopped serving, and its disk has this."""
+
+    disks: dict[str, DiskState]
+
+
+class Retire(Message):
+    """The broker is to exit."""

@@ -1,0 +1,22 @@
+"""From rank to rank."""
+
+from gridlink.config.coupling import Coupling
+from gridlink.wire.messages.base import Message
+
+
+class Lane(Message):
+    """The body is the table by which the producer is to pack this consumer's packets."""
+
+    coupling: Coupling
+
+
+class Packet(Message):
+    """The body is one route's bytes for a read. With no body or draft, the holders have them."""
+
+    time: int
+    draft: bytes = b""
+    """The digest of the draft that has those bytes."""
+
+
+class Draft(Message):
+    """The body is a long packet, sent while its piece is being saved. It is not to be read yet."""

@@ -1,0 +1,106 @@
+"""Requests for the coordinator, which any broker relays, and their answers."""
+
+from gridlink.config.spec import ComponentSpec
+from gridlink.wire.messages.base import Message, Reply
+from gridlink.wire.status import Status
+
+
+class Request(Message):
+    ticket: int
+
+
+class Claim(Request):
+    """Begins a life of a rank, if its last life is `after`."""
+
+    component: str
+    rank: int
+    home: str
+    after: int
+
+
+class Claimed(Reply):
+    granted: bool
+    life: int
+    shard: str
+    generation: int
+    restart_time: int
+
+
+class Admit(Request):
+    """Adds a consumer that is not in the run file."""
+
+    name: str
+    spec: ComponentSpec
+
+
+class Admitted(Reply):
+    component: str
+
+
+class Mark(Request):
+    component: str
+    rank: int
+    life: int
+    time: int
+
+
+class Marked(Reply):
+    restart_time: int
+
+
+class Detach(Request):
+    component: str
+
+
+class Drain(Request):
+    broker: str
+    command: int = 0
+    """Random, and the same in every copy that one command sends."""
+
+
+class Standby(Request):
+    """A spare machine asks whether it is needed. `Okay` means that it is not."""
+
+    spare: int
+
+
+class Vacancy(Reply):
+    broker: str
+    share: str
+
+
+class Restart(Request):
+    """A machine restarts its ranks of a component, and knows of `seen` earlier restarts."""
+
+    component: str
+    seen: int
+    broker: str
+    machine: str
+
+
+class Glance(Request):
+    """The one request that any broker answers itself. `Okay` means that it cannot yet."""
+
+
+class Restarted(Reply):
+    counts: dict[str, int]
+
+
+class Stop(Request):
+    pass
+
+
+class Inquire(Request):
+    pass
+
+
+class Told(Reply):
+    status: Status
+
+
+class Browse(Request):
+    pass
+
+
+class Browsed(Reply):
+    records: dict[str, bytes]
