@@ -4,10 +4,11 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
+from gridlink.client.call import Call
 from gridlink.client.direct import Receiver
 from gridlink.client.finisher import Finisher
 from gridlink.client.frame import Frame, Out
-from gridlink.client.session import Call, Session
+from gridlink.client.session import Session
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
 from gridlink.plan import codec

@@ -129,7 +129,7 @@ def enter(
         sender, address = Sender(rank), ""
         if writers:
             name = callee(component, rank, session.life)
-            address = port.listen(session.local_host(), name, sender.receive)
+            address = port.listen(session.guides.local_host(), name, sender.receive)
         join = m.Join("", 0, 0, socket.gethostname(), os.getpid(), address, heritage is not None)
         call = session.submit(join, heritage or Body.of(codec.encode(registration)))
         joined = session.wait(call, patience=patience).reply

@@ -11,11 +11,12 @@ from weakref import WeakSet
 from numpy.typing import ArrayLike
 
 from gridlink.client import conversions
+from gridlink.client.call import Call
 from gridlink.client.frame import Frame, Out
 from gridlink.client.inflow import Inflow
 from gridlink.client.keeper import Keeper
 from gridlink.client.outflow import Outflow
-from gridlink.client.session import Call, Session
+from gridlink.client.session import Session
 from gridlink.client.stopwatch import Stopwatch
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import (

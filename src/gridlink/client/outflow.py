@@ -6,8 +6,9 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import ArrayLike
 
+from gridlink.client.call import Call
 from gridlink.client.direct import Packets, Sender
-from gridlink.client.session import Call, Session
+from gridlink.client.session import Session
 from gridlink.errors import DataLost, ReplayMismatch, UsageError
 from gridlink.plan.pieces import PieceWriter
 from gridlink.wire import messages as m

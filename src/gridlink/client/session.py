@@ -10,13 +10,15 @@ from itertools import count
 from math import inf
 from typing import Any
 
+from gridlink.client.call import Call
 from gridlink.client.environment import Directory
+from gridlink.client.guides import Guides
 from gridlink.client.port import Line, Port
 from gridlink.wire import messages as m
 from gridlink.wire import segment
 from gridlink.wire.body import Body
 from gridlink.wire.folder import local_address
-from gridlink.wire.records import STOPPED, Placement, not_back
+from gridlink.wire.records import STOPPED, Placement
 from gridlink.wire.report import Failure
 from gridlink.wire.segment import MAX_WORDS, Slots
 
@@ -28,21 +30,7 @@ _SEND_FROM_FILE = 128 << 10
 """A piece this long is sent from its segment, which spares the kernel a copy."""
 _PING_TICKS = 4
 _GUIDE_TICKS = 8
-_GUIDES = 3
 _LEAST_PATIENCE = 3.0
-
-
-class Call:
-    __slots__ = ("answered", "attachment", "body", "line", "message", "reply", "taken", "why")
-
-    def __init__(self, message: Any, body: Body | None, attachment: int) -> None:
-        self.message, self.body, self.attachment = message, body, attachment
-        self.line: Line | None = None
-        self.reply: Any = None
-        self.taken = False
-        """A broker has said that it is in hand."""
-        self.why = ""
-        self.answered: Callable[[Call], None] | None = None
 
 
 class Session:
@@ -62,9 +50,7 @@ class Session:
         """To the tail and the head."""
         self._unconfirmed: set[Line] = set()
         self._former: tuple[Line, ...] = ()
-        self._guides: list[Line] = []
-        """Lines to any brokers, to learn where the shard is."""
-        self._guide_attempts = count()
+        self.guides = Guides(port, directory, self._receive)
         self._uneasy = 0
         self._tickets = count(1)
         self._calls: dict[int, Call] = {}
@@ -91,12 +77,7 @@ class Session:
             claim = m.Claim(0, component, rank, claim.home, claimed.life)
         self.life, self.shard, self.generation = claimed.life, claimed.shard, claimed.generation
         self.restart_time = claimed.restart_time
-        for guide in self._guides:
-            guide.send(m.Locate(self.shard))
-
-    def local_host(self) -> str:
-        """This machine's address, as the brokers see it."""
-        return next((line.local_host for line in self._guides if not line.closed), "127.0.0.1")
+        self.guides.locate(self.shard)
 
     def submit(self, message: m.Call | m.Request, body: Body | None = None) -> Call:
         message.ticket = next(self._tickets)
@@ -182,7 +163,8 @@ class Session:
                     self.tend(ping=ticks % _PING_TICKS == 0)
                     unserved = 0 if call.taken and not self._uneasy else unserved + 1
                     if unserved * TICK > (patience or self.patience):
-                        raise self._unserved(call, unserved * TICK).error()
+                        who, folder = (self.component, self.rank), self._directory.folder.path
+                        raise call.unserved(unserved * TICK, who, self._placement, folder).error()
         except BaseException:
             self.drop(call)
             raise
@@ -201,13 +183,15 @@ class Session:
                 line.send(m.Ping())
         if self.attached and all(line.unanswered < 2 for line in lines):
             self._uneasy = 0
-            return self._dismiss_guides()
+            if self.guides.dismiss():
+                self._send_unsent()
+            return
         self._uneasy += 1
         if self._directory.stopped():
             self.fatal = STOPPED
             return
-        if self._uneasy % _GUIDE_TICKS == 0 or all(guide.closed for guide in self._guides):
-            self._find_guide()
+        if self._uneasy % _GUIDE_TICKS == 0 or not self.guides.newest():
+            self.guides.add()
             for call in self._calls.values():
                 if isinstance(call.message, m.Request):
                     call.line = None  # The broker that has it may be frozen: ask the new one too.
@@ -222,10 +206,9 @@ class Session:
     def _send(self, call: Call) -> None:
         message, lines = call.message, self._lines if self.attached else None
         if type(message) is not m.Put and isinstance(message, m.Request):
-            if not lines and all(guide.closed for guide in self._guides):
-                self._find_guide()
-            guides = (guide for guide in reversed(self._guides) if not guide.closed)
-            call.line = next(guides, lines[0] if lines else None)
+            if not lines and not self.guides.newest():
+                self.guides.add()
+            call.line = self.guides.newest() or (lines[0] if lines else None)
         elif lines is not None:
             call.line = lines[type(message) is not m.Probe]
             message.shard, message.epoch = self.shard, self._epoch
@@ -239,22 +222,6 @@ class Session:
             if call.line is None or call.line.closed:
                 call.line, call.taken = None, False
                 self._send(call)
-
-    def _find_guide(self) -> None:
-        self._guides = [guide for guide in self._guides if not guide.closed]
-        if len(self._guides) == _GUIDES:
-            self._guides.pop(0).close()
-        if address := self._directory.address(next(self._guide_attempts)):
-            self._guides.append(guide := self.port.dial(address, self._receive))
-            if self.shard:
-                guide.send(m.Locate(self.shard))
-
-    def _dismiss_guides(self) -> None:
-        if self._guides:
-            for guide in self._guides:
-                guide.close()
-            self._guides = []
-            self._send_unsent()
 
     def _attach(self) -> None:
         """The old lines stay open meanwhile, as the sign that this rank lives."""
@@ -298,7 +265,7 @@ class Session:
         for call in self._calls.values():
             if isinstance(call.message, m.Call):
                 call.line, call.attachment = None, -1
-        self._dismiss_guides()
+        self.guides.dismiss()
         self._send_unsent()
 
     def _receive(self, line: Line, message: Any, body: Body | None) -> None:
@@ -350,19 +317,3 @@ class Session:
             text = f"this rank's saved steps are gone: {placement.lost}."
             self.fatal = self.fatal or Failure("DataLost", text, self.component, self.rank)
         self._attach()
-
-    def _unserved(self, call: Call, seconds: float) -> Failure:
-        placement, message = self._placement, call.message
-        holders = " and ".join(holder.name for holder in placement.holders) if placement else ""
-        if isinstance(message, m.Request):
-            who = f"the coordinator of the run in {self._directory.folder.path} has"
-        else:
-            who = f"this rank's two brokers{f' ({holders})' if holders else ''} have"
-        text = (
-            f"{who} not answered for {seconds:.0f} s. Fewer than two brokers may be running, or a "
-            "disk may be full: see `gridlink status`, and start missing brokers with `gridlink up`."
-        )
-        if placement and placement.awaits:
-            text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."
-        kind = "PeerLost" if isinstance(message, m.Ask | m.Probe) else "NotSaved"
-        return Failure(kind, text, self.component, self.rank, getattr(message, "time", None))
