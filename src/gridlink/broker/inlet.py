@@ -8,9 +8,10 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from gridlink.broker.holding import Holding
-from gridlink.broker.planning import Loaded, Planning, load
+from gridlink.broker.planning import Loaded
+from gridlink.broker.procurement import Procurement
 from gridlink.broker.progress import Progress
-from gridlink.broker.registry import Registry, as_failure
+from gridlink.broker.registry import Registry
 from gridlink.broker.sessions import Session, Waiting
 from gridlink.broker.sounding import Soundings
 from gridlink.broker.subscription import Subscription
@@ -38,10 +39,8 @@ class Read:
 
 class Inlet:
     def __init__(self, holding: Holding, registry: Registry, coupling: Coupling) -> None:
-        self._holding, self._registry, self.coupling = holding, registry, coupling
-        self._planning: Planning | None = None
-        self._loading = False
-        self._given_up: Failure | None = None
+        self._holding, self.coupling = holding, coupling
+        self.procurement = Procurement(holding, registry, coupling, self._subscribe, self._fail_all)
         self._intake: Intake | None = None
         self._subscriptions: dict[str, Subscription] = {}
         self._shards_of: dict[int, list[str]] = {}
@@ -62,8 +61,7 @@ class Inlet:
         self._report_alarm = holding.alarm(self._report)
 
     def review(self) -> None:
-        holding, coupling = self._holding, self.coupling
-        view = holding.view
+        view, coupling = self._holding.view, self.coupling
         if coupling.key not in view.couplings:
             return
         for component in (coupling.consumer, coupling.producer):
@@ -71,27 +69,14 @@ class Inlet:
                 return self._fail_all(failure)
         if self._intake:
             self._renew()
-        elif self._loading or self._given_up or not view.sealed(coupling):
-            return
-        elif blob := holding.ledger.intakes.get(coupling.key):
-            self._loading = True
-            holding.compute(
-                "plan",
-                [blob],
-                lambda buffers: load(buffers[0]),
-                self._subscribe,
-                lambda error: self._give_up(as_failure(error, coupling.consumer)),
-            )
-        elif self._planning:
-            self._planning.review()
-        elif self._registry.whole(coupling.consumer):
-            self._planning = Planning(holding, self._registry, coupling, self._give_up)
+        else:
+            self.procurement.review()
 
     def end(self, failure: Failure) -> None:
         self._fail_all(failure)
         self._pull_alarm.cancel()
         self._report_alarm.cancel()
-        self._given_up = failure
+        self.procurement.given_up = failure
 
     def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
         self._move(rank, ask.time)
@@ -106,7 +91,7 @@ class Inlet:
         session.waiting = Waiting(ask.ticket, "get", ask.input, ask.time, now)
         self._asking[rank] = session, ask
         if self._intake is None:
-            self._given_up = None
+            self.procurement.given_up = None
             self.review()
         else:
             self._serve(rank, ask.time)
@@ -155,12 +140,8 @@ class Inlet:
         time = self.progress.members[session.rank].cursors[probe.input].unread
         session.waiting = Waiting(probe.ticket, "get", probe.input, time, self._holding.env.now())
         self._soundings.begin(session, probe.ticket)
-        self._given_up = None
+        self.procurement.given_up = None
         self.review()
-
-    def abandoned(self) -> Failure | None:
-        """Why there is no plan, if only a get would try again."""
-        return self._given_up
 
     def is_sounding(self, rank: int) -> bool:
         return self._intake is not None and self._soundings.missing(rank) is not None
@@ -168,7 +149,7 @@ class Inlet:
     def awaited(self, session: Session) -> tuple[list[str], bool]:
         """The shards that a waiting rank has not heard from, and whether there is a plan."""
         if self._intake is None:
-            return self._planning.unanswered if self._planning else [], False
+            return self.procurement.unanswered, False
         if (missing := self._soundings.missing(session.rank)) is not None:
             return missing, True
         read = self._reads.get(session.waiting.time) if session.waiting else None
@@ -279,10 +260,7 @@ class Inlet:
 
     def _subscribe(self, loaded: Loaded) -> None:
         holding, coupling, (intake, offers) = self._holding, self.coupling, loaded
-        if coupling.key not in holding.ledger.couplings:
-            return
-        self._intake, self._planning = intake, None
-        self._registry.canvasses.pop(coupling.key, None)
+        self._intake = intake
         self._shards_of = {rank: [] for rank in intake.parts}
         shards = len(holding.view.components[coupling.consumer].shards)
         relayed = is_relayed(coupling, intake, shards)
@@ -313,12 +291,6 @@ class Inlet:
             for subscription in subscriptions:
                 subscription.report(members, unread)  # Its cursor then holds what it is told of.
             self._soundings.ask(rank, subscriptions)
-
-    def _give_up(self, failure: Failure) -> None:
-        """The cause may pass, as an unreadable map file can, so the next get plans again."""
-        self._planning, self._loading, self._given_up = None, False, failure
-        self._registry.canvasses.pop(self.coupling.key, None)
-        self._fail_all(failure)
 
     def _fail_all(self, failure: Failure) -> None:
         for rank, (session, ask) in self._asking.items():

@@ -17,7 +17,7 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
     members = {(c, r): member for c, r, member in ledger.everyone()} if ledger else {}
     inlets = role.inlets.values() if isinstance(role, Tail) else ()
     unread = {inlet.coupling.key: inlet.progress.unread() for inlet in inlets}
-    abandoned = [(inlet.coupling, why) for inlet in inlets if (why := inlet.abandoned())]
+    abandoned = [(inlet.coupling, why) for inlet in inlets if (why := inlet.procurement.given_up)]
     ranks = []
     for component, rank in {**members, **sessions}:
         member, session = members.get((component, rank)), sessions.get((component, rank))
