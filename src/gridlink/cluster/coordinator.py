@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gridlink.cluster import membership
+from gridlink.cluster.generations import Generations
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.records import Records
@@ -23,8 +23,6 @@ from gridlink.wire.report import Failure
 
 log = logging.getLogger(__name__)
 
-_COLD_TICKS = 20
-"""How long a coordinator that knows only new lives waits for an old one to speak up."""
 _VACANT = 0.1
 """The share of `timeouts.lost` for which a broker must be gone before a spare replaces it."""
 
@@ -37,6 +35,7 @@ class Coordinator:
         self._brokers = Membership(records)
         self._roster = Roster(self.view, records, self._brokers, self._publish)
         self._surveyor = Surveyor(self.view, self._brokers, self._roster, card.name)
+        self._generations = Generations(self.view, self._brokers, self._roster, self._publish)
         self._ready: dict[str, dict[int, m.Ready]] = {}
         self._broken: dict[str, m.Broken] = {}
         self._deferred: list[tuple[Broker, m.Request]] = []
@@ -52,7 +51,7 @@ class Coordinator:
         if self._brokers.known and (own is None or own.card.life != card.life):
             self._publish("run", replace(self.view.run, waking=True))
             if self.view.run.stopping:
-                self._begin_generation()
+                self._generations.begin()
 
     def end(self) -> None:
         self._records.end()
@@ -199,13 +198,13 @@ class Coordinator:
         view, brokers = self.view, self._brokers
         brokers.changed = False
         waited = brokers.ticks * TICK >= view.spec.lost
-        if view.run.waking and self._is_cold(waited):
-            self._begin_generation()
+        if view.run.waking and self._generations.is_cold(waited):
+            self._generations.begin()
         if view.run.waking:
             return
         if view.run.stopping:
             return self._finish_stopping()
-        if self._gathering():
+        if self._generations.gathering():
             return
         placer = Placer(view, brokers, waited)
         for shard, old in list(view.placements.items()):
@@ -226,40 +225,6 @@ class Coordinator:
                 self._place(new)
         self._roster.review()
         self._retire_drained()
-
-    def _all_back(self) -> bool:
-        brokers = self._brokers
-        return all(record.draining or brokers.named(n) for n, record in brokers.known.items())
-
-    def _gathering(self) -> bool:
-        """After a cold start, shards wait while brokers keep returning, so as to move once."""
-        generation, brokers = self.view.run.generation, self._brokers
-        behind = any(
-            p.complete_in < generation and p.complete for p in self.view.placements.values()
-        )
-        large = len(brokers.known) > membership.FEW and brokers.ticks * TICK < self.view.spec.lost
-        quiet = brokers.ticks - (brokers.arrived_at if large else 0)
-        return behind and quiet < _COLD_TICKS and not self._all_back()
-
-    def _is_cold(self, waited: bool) -> bool:
-        brokers = self._brokers
-        if self._all_back():
-            return True
-        used = [p for p in self.view.placements.values() if p.complete]
-        pairs = [p.complete for p in used if p.complete_in == self.view.run.generation]
-        emptied = not used or any(all(map(brokers.gone, pair)) for pair in pairs)
-        return brokers.ticks >= _COLD_TICKS and (emptied or waited)
-
-    def _begin_generation(self) -> None:
-        """Ranks may go on through a cold start only if all their puts were synced."""
-        run = self.view.run
-        new = replace(run, generation=run.generation + 1, waking=False, stopping=False)
-        if run.stopping or any(p.complete and not p.synced for p in self.view.placements.values()):
-            new = replace(new, fence=new.generation, fenced_by="down" if run.stopping else "crash")
-            for name, record in list(self.view.components.items()):
-                if record.guest and not record.detached:
-                    self._roster.detach(m.Detach(0, name))  # Nothing will start it again.
-        self._publish("run", new)
 
     def _retire_drained(self) -> None:
         deferred, self._deferred = self._deferred, []
@@ -282,14 +247,9 @@ class Coordinator:
         return any(h.name == name for p in placements for h in (*p.holders, *p.complete))
 
     def _finish_stopping(self) -> None:
-        brokers = self._brokers
         if self._stopped is False:
-            awaited = any(
-                brokers.awaited(h) for p in self.view.placements.values() for h in p.complete
-            )
-            if awaited or not all(b.stored or b.health.disk_error for b in brokers.live()):
+            if (unsaved := self._generations.end()) is None:
                 return
-            unsaved = [p.shard for p in list(self.view.placements.values()) if not self._close(p)]
             text = f"No broker could write the steps of the ranks on {', '.join(unsaved)} to disk."
             self._stopped = Failure("NotSaved", text) if unsaved else True
         deferred, self._deferred = self._deferred, []
@@ -298,19 +258,8 @@ class Coordinator:
             ticket = request.ticket
             reply = m.Okay(ticket) if isinstance(failure, bool) else m.Failed(ticket, failure)
             self._records.after(partial(broker.peer.send, reply))
-        for broker in brokers.by_name.values():
+        for broker in self._brokers.by_name.values():
             self._records.after(partial(broker.peer.send, m.Retire()))
-
-    def _close(self, placement: Placement) -> bool:
-        """Record how far a stopped shard got. False if that is on no disk."""
-        brokers = [
-            self._brokers.by_name[h.name] for h in placement.complete if self._brokers.alive(h)
-        ]
-        stamps = [b.disks[placement.shard].stamp for b in brokers if b.stored]
-        if stamps:
-            self._place(replace(placement, floor=min(stamps), closed_at=min(stamps)))
-        safe = placement.synced or placement.closed_at != NEVER or not placement.complete
-        return bool(stamps or safe or placement.lost)
 
 
 def _public(records: dict[str, bytes]) -> dict[str, bytes]:
