@@ -26,8 +26,91 @@ Before the last rank joins, every shard waits for every absent rank, and each sh
 up separately. With 10,000 ranks that was nearly half of the coordinator's time during the start. Equal
 reports are merged first now.
 
-An archiver of daily means is always waiting, so a healthy run was surveyed without pause. Past 100
-brokers, a survey that finds only ranks that compute or have not joined is followed by a longer rest.
+An archiver of daily means is always waiting, so a healthy run was surveyed without pause. The first
+answer was a longer rest after a survey that found only ranks that compute. That left the coordinator at
+14–65% of a core with 1,000 brokers, and each survey blocked the loop that also serves two shards.
+
+What a survey can find is a dead rank, a stalled one or a cycle, and each of those stops some producer's
+puts. So brokers now say whether their producers keep their rhythm, and a run of over 16 brokers is
+surveyed only when one does not. The price is that a deadlock is found two steps later. Smaller runs
+are surveyed as before, since that costs little and explains a wait at once.
+
+| At 1,000 brokers | The coordinator's share of a core |
+| --- | --- |
+| No surveys of a healthy run | 8.8% and 10.4% |
+| And a heartbeat every 5 s, with changes told within 1 s | 3.4% and 4.5% |
+
+Closed ranks must not count as late: the demo's ranks over land need nobody, and finish a fifth early.
+
+Two more sources of surveys were callers of `status`. The timeline asked each second, and an archiver rank
+over land asked eight times in its first 3 s of waiting. Both now leave a second for every 300 ranks.
+A status of 10,000 ranks still takes 0.4–0.5 s, most of it in the coordinator's loop.
+
+"Cannot be reached through its brokers" was thought to come from slow answers. The logs showed new
+shards that were waiting for their first placement. Both cases now have words of their own for a few seconds.
+
+## The broker that grew
+
+The largest broker went from 220 MB at 60 machines to 493 MB at 250. Sampling every broker cleared the
+coordinator (57 MB) and the spread of heads. It was the viewer's broker, which reached its peak before the
+first frame: one rank reads the whole ocean, and planning took some 200 bytes for each source cell.
+
+| At 250 machines | The viewer's broker at its peak |
+| --- | --- |
+| Planned whole | 492 MB |
+| In tiles of 150,000 source cells, with the plan compressed | 266 MB |
+| With one heap for all threads, and excerpts compressed | 217 MB |
+| After other work on the exchange and on summing | 174–194 MB; 145–161 MB at 60 machines |
+
+Tiles alone gained less than expected. The planner's live memory was 46 MB, but each planning thread had
+a heap of its own, and what it freed served no other.
+
+The growth is not gone. With the full grids and 1,000 brokers the viewer's broker peaks at 512 MiB, and no
+other passes 151. In that run each machine had one rank with the cells of ten, and four fields. A cell
+is summed in one place, and 3.1 of the ocean's 7 million cells lie under viewer cells that span two
+machines. So they travel raw, and the viewer's broker keeps their weights. Partial sums would end that,
+and with it the independence of the bits from the decomposition. Having one producer finish each such
+cell would keep both, but makes it a third party to the read. Neither was built.
+
+Tiles follow each other with the same topic, so answers carry the tile's number. Without it, a second
+answer after a failover would have given the next tile the wrong cells.
+
+## The next job
+
+A stored plan seemed to make no start quicker. A trace of the messages at 250 machines showed that it did:
+first frames came 0.1 s after the last rank's start, against 1.2–1.7 s, and the brokers used half the
+processor time. The gain was lost before that, while the seeds waited for the last job's coordinator
+to show a pulse: 2.5 s at 250 brokers, and by the same rule 10 s at 1,000. A seed that finds its own past
+life as the leader now stands at once, and `up` took 1.0 s where it had taken 3.0. If the leader's name
+does not return, the wait remains.
+
+A resumed run also gave its brokers only 2 s to return before it moved their shards elsewhere. A large
+one now waits for as long as they keep coming.
+
+## The slow first steps
+
+p99 exchange time grew 3.7 times from 60 to 250 machines on one host. Processor time for each machine
+shows how little of that is Gridlink's:
+
+| Milliseconds of processor time for each machine | 60 machines | 250 machines |
+| --- | --- | --- |
+| Ten ranks' exchange, in step 1 | 14.2 | 13.8 |
+| The same in step 2, and from step 6 on | 8.3, about 6 | 8.4, about 5.5 |
+| The broker, in step 1 and in a later step with no fold | 27, 22 | 26, 22 |
+
+The work does not grow, and 250 times 28 ms on 32 cores is 220 ms. The first steps cost more at any size,
+as the ranks first touch their slots: some 350 page faults for each machine in each. Connections were a
+wrong guess, since subscriptions open them before the first frame.
+
+One thing did grow: the viewer's bundles, which all producers sent at the moment of the exchange. With
+125 machines on links of 0.2 Gbit/s, the ranks whose head was the viewer's machine took 120 ms in the
+viewer's steps and 35 ms in the others. With the bundles held back they took 35–40 ms in both after the
+first eight steps, and the run's p99 fell from 327 to 215 ms. That was with a pause of 0.5 s. It is 0.25 s
+now, by reckoning: at full size a read is 120 MB, which a link of 0.6 Gbit/s must clear before the next
+step. The viewer's tables, 170 MB at full size, also went out during the first steps, and are now compressed.
+
+The viewer's plan is still finished about 5 s after the models' first frames at full size, on a core that
+it shares with a model's ranks.
 
 ## Shards placed too early
 
@@ -60,8 +143,3 @@ broker at once, the coordinator's too, and `down` never got its answer. It now w
 ## Two hops
 
 They have [a page of their own](two-hops.md).
-
-## No separate machines
-
-Runs on 60, 250 and 1,000 machines were planned, and no machines could be had. One-host runs cannot stand
-in for them: 32 cores are shared by all, so its curve is mostly the host filling up.
