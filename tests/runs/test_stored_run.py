@@ -1,8 +1,8 @@
-"""A run folder that format 1 wrote, which every later release must resume.
+"""A run folder in each format of shard files, which every later release must resume.
 
-Never write format_1.tar.gz anew to make this pass. For a new format, add an archive beside it:
+Never write an archive anew to make this pass. For a new format, add an archive beside it:
 
-    python -m tests.runs.test_stored_run tests/runs/format_2.tar.gz
+    python -m tests.runs.test_stored_run tests/runs/format_3.tar.gz
 """
 
 import sys
@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 import gridlink
+from gridlink.plan import codec
 from tests.harness import Run
 from tests.runs.stories import GRID, NORTH, SOUTH, blames, check, globe, model, put, values
 
@@ -75,6 +76,13 @@ def test_a_stored_run_resumes_with_its_steps_digests_and_part_filled_mean(story,
     with blames(gridlink.ReplayMismatch, "ocean", 0, 30):
         ocean[0].put("out", 30, {"x": -values(30, SOUTH)})
     steps(ocean, air, range(40, 110, 10))
+
+
+def test_an_array_of_a_large_plan_reads_as_format_2_wrote_it():
+    stored = bytes.fromhex(
+        "94a33c6934920203c4147801636760606084e25fffffff87b1012a8a0403a86465666c61746564"
+    )
+    assert codec.decode(stored, np.ndarray).tolist() == [[7, 8, 9], [3, 4, 5]]
 
 
 def test_a_folder_of_a_later_format_is_refused(story):

@@ -22,7 +22,8 @@ from gridlink.wire.body import Body, Buffer
 from gridlink.wire.folder import sync_folder
 from gridlink.wire.records import DiskState
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 is the same, but no plan in it has deflated arrays."""
 _MAGIC = b"GRIDLINK"
 _TRAILER = struct.Struct("<8sIQ16s")
 """The magic, the format, and the manifest's length and digest."""
@@ -118,10 +119,10 @@ def newest_manifest(disk: Disk, shard: str, sizes: dict[int, int]) -> tuple[int,
             continue
         if _digest(version, text) != digest:
             continue
-        if version != FORMAT:
+        if version > FORMAT:
             raise ConfigError(
                 f"The stored steps of {shard} are in format {version}, and this Gridlink reads "
-                f"format {FORMAT}. Use the release that wrote them, or a later one."
+                f"up to {FORMAT}. Use the release that wrote them, or a later one."
             )
         try:
             return number, msgspec.msgpack.decode(text, type=Manifest)
