@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from gridlink import errors
+from gridlink.client import control
 from gridlink.config.spec import RunSpec
 from gridlink.plan import planner
 from gridlink.wire import messages as m
@@ -232,3 +233,25 @@ def test_a_rank_dies_with_its_report_unsent_after_a_get_that_its_put_had_asked_f
             after(world, AIR, "get", 4)
 
     play(one_way(air={"max_behind": 2, "delivery": "bundled"}, resumes=("next",)), story)
+
+
+def test_a_guest_whose_shard_is_lost_is_detached_though_an_earlier_one_was_there():
+    guest = "guest", 0
+
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        world.start_rank(guest)
+        sleep(1)
+        world.ranks[guest].kill()
+        control.detach(world.folder, "guest")
+        world.start_rank(guest)
+        sleep(1)
+        world.ranks[guest].kill()
+        for holder in world.placements()["b5"].holders:
+            faults.crash_broker(world, holder.name, 0.1, "empty")
+        faults.crash_broker(world, world.placements()["b4"].head.name, 0.1)
+        after(world, AIR, "get", 59)
+
+    scenario = one_way(guest=component(1, "air", produces=False), brokers=9, steps=60)
+    scenario.homes[guest] = "b5"
+    play(scenario, story)

@@ -196,7 +196,7 @@ class Inquest:
     def _shard_root(self, shard: str, component: str | None, time: int, slow: bool = False) -> Root:
         if (shard, component, slow) not in self._roots:
             components = self._view.components
-            there = (name for name, record in components.items() if shard in record.shards)
+            there = (n for n, c in components.items() if shard in c.shards and not c.detached)
             name = (
                 component
                 if component and shard in components[component].shards
