@@ -65,3 +65,20 @@ def test_a_repeat_of_an_accepted_drain_is_not_refused():
         expect(lambda: not world.brokers[victim].alive)
 
     play(replace(one_way(run={"durability": "disk"}), homes=ON_SEEDS), story)
+
+
+@pytest.mark.parametrize("heard", [False, True])
+def test_a_drained_broker_stays_if_it_is_needed_before_it_has_left(heard):
+    """Another is destroyed just before, or just after, it is told to exit."""
+
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        victim, other = (name for name in world.names if name != _coordinator(world))
+        with holding(world, m.Retire, lambda *_: not heard):
+            control.drain(world.folder, victim)
+            faults.destroy_broker(world, other)
+            sleep(0.1)
+        sleep(1)
+        assert world.brokers[victim].alive
+
+    play(replace(one_way(brokers=3, steps=40), homes=ON_SEEDS), story)

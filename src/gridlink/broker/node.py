@@ -123,7 +123,11 @@ class Node:
         elif isinstance(message, m.AllWell):
             self._reassure()
         elif isinstance(message, m.Retire):
-            self._env.later(0.2, self._env.exit)
+            self._env.later(0.2, self._leave_unless_needed if message.drained else self._env.exit)
+
+    def _leave_unless_needed(self) -> None:
+        if not any(self._context.me in p.holders for p in self.view.placements.values()):
+            self._env.exit()
 
     def _update(self, records: dict[str, bytes]) -> None:
         view, me = self.view, self._context.me

@@ -236,8 +236,9 @@ class Coordinator:
             else:
                 self._records.after(partial(broker.peer.send, m.Okay(request.ticket)))
         for broker in self._brokers.live():
-            if self._draining(broker.holder.name) and not self._holds_any(broker.holder.name):
-                self._records.after(partial(broker.peer.send, m.Retire()))
+            name = broker.holder.name
+            if self._draining(name) and not (self._holds_any(name) or self._brokers.needs(name)):
+                self._records.after(partial(broker.peer.send, m.Retire(drained=True)))
 
     def _draining(self, name: str) -> bool:
         return name in self._brokers.known and self._brokers.known[name].draining

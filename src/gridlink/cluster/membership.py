@@ -140,7 +140,7 @@ class Membership:
             return self._refused[command]
         if name in self.known and self.known[name].draining:
             return None
-        if why_not := self._why_needed(name):
+        if why_not := self.needs(name):
             self._refused = dict([*self._refused.items(), (command, why_not)][-_REFUSALS:])
             self._records.write("refused/drains", self._refused)
             return why_not
@@ -148,7 +148,8 @@ class Membership:
         self._records.write(f"broker/{name}", self.known[name])
         return None
 
-    def _why_needed(self, name: str) -> str | None:
+    def needs(self, name: str) -> str | None:
+        """Why this broker cannot be drained, if it cannot."""
         if name not in self.known:
             return f"The run has no broker {name}. It has {', '.join(self.known)}."
         others = [broker.holder for broker in self.live() if broker.holder.name != name]

@@ -104,3 +104,6 @@ class Stored(Message):
 
 class Retire(Message):
     """The broker is to exit."""
+
+    drained: bool = False
+    """If so, it stays should it be given a shard meanwhile."""
