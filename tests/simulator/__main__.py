@@ -12,10 +12,10 @@ from tests.simulator.clock import Breach
 from tests.simulator.nemesis import simulate
 
 
-def outcome(relayed, seed):
+def outcome(relayed, harsh, seed):
     """The seed, what went wrong if anything did, and counts of what happened."""
     try:
-        world = simulate(seed, relayed=relayed)
+        world = simulate(seed, relayed=relayed, harsh=harsh)
     except Breach as breach:
         return seed, str(breach), Counter()
     counts = Counter(world.faults)
@@ -31,16 +31,18 @@ def main():
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--trace", action="store_true", help="print all of the first seed")
     parser.add_argument("--relayed", action="store_true", help="bundles go by two hops")
+    parser.add_argument("--harsh", action="store_true", help="10 to 30 faults, close together")
     options = parser.parse_args()
     if options.trace:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="LOG %(message)s")
-        simulate(options.first, print, options.relayed)
+        simulate(options.first, print, options.relayed, options.harsh)
         return 0
     logging.disable()
     began, failed, totals = time.monotonic(), 0, Counter()
     with Pool(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)
-        for seed, breach, counts in pool.imap_unordered(partial(outcome, options.relayed), seeds):
+        run = partial(outcome, options.relayed, options.harsh)
+        for seed, breach, counts in pool.imap_unordered(run, seeds):
             totals += counts
             if breach:
                 failed += 1

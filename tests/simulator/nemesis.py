@@ -22,14 +22,16 @@ _MOMENTS = [
 _RELAYED_MOMENTS = [(m.Freight, m.Receipt), (m.Divert, m.Numbered, m.Freight)]
 
 
-def simulate(seed, trace=None, relayed=False):
+def simulate(seed, trace=None, relayed=False, harsh=False):
     """Raises on any breach, and returns the world."""
     scenario = drawn(Random(f"scenario {seed}"))
+    if harsh:
+        scenario.steps, scenario.pace = scenario.steps + 10, max(scenario.pace, 0.15)
     if relayed:
         scenario = with_relays(scenario, Random(f"relays {seed}"))
     if trace:
         trace(str(scenario))
-    return World(scenario, seed, trace).play(lambda world: Nemesis(world, relayed).run())
+    return World(scenario, seed, trace).play(lambda world: Nemesis(world, relayed).run(harsh))
 
 
 class Nemesis:
@@ -42,12 +44,12 @@ class Nemesis:
         self._kinds = self._random.sample(kinds, self._random.randint(2, len(kinds)))
         self._healed_at = 0.0
 
-    def run(self):
+    def run(self, harsh):
         world, random = self._world, self._random
         world.start()
-        gap = random.choice([0.1, 0.5, 1.5])
+        gap = random.choice([0.03, 0.1, 0.1, 0.5] if harsh else [0.1, 0.5, 1.5])
         sleep(random.choice([0, 0.5, 1]))
-        for number in range(random.randint(2, 12)):
+        for number in range(random.randint(10, 30) if harsh else random.randint(2, 12)):
             if number == 1 and world.scenario.guest:
                 world.start_rank(("guest", 0))
             if world.beyond or not any(rank.alive for rank in world.ranks.values()):

@@ -15,13 +15,15 @@ print([simulate(seed).network.history.hexdigest() for seed in range(8)])
 """
 
 
-@pytest.mark.parametrize("first", range(0, 120, 10))
+@pytest.mark.parametrize("first", range(0, 140, 10))
 def test_random_faults_break_no_promise(first):
+    harsh = first >= 120
     for seed in range(first, first + 10):
         try:
-            simulate(seed)
+            simulate(seed, harsh=harsh)
         except Breach as breach:
-            breach.add_note(f"See it with: python -m tests.simulator --first {seed} --trace")
+            options = f"--first {seed} --trace" + " --harsh" * harsh
+            breach.add_note(f"See it with: python -m tests.simulator {options}")
             raise
 
 
