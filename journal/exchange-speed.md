@@ -45,7 +45,7 @@ direct does (9.3 to 24.8 on the small case). Both are kept, and the cost model i
 
 Bundles first waited 30 ms for stragglers. That is shorter than a saturated exchange, so nearly every
 step was split into partial bundles, whose gathers were compiled anew each time: 2.6 ms a broker and
-step under the profiler. They now wait 100 ms, from their own first piece.
+step under the profiler. They now wait up to 100 ms, while pieces keep coming.
 
 ## Tried and dropped
 

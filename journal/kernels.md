@@ -126,9 +126,12 @@ fourth step, and the end of a day is one of those. A broker now folds when its s
 Each figure is the longer of the day's last step and the next. The first row also lacks other gains in
 the brokers, and other work shared the host in all five. The run with 2 s steps had 2.74% overhead.
 
-Blocks is not settled. Its ranks drift apart, so ordinary steps range from 6 to 120 ms, and a few ends of
-day cannot be told from those. With means of 12 steps, the fifth and sixth steps after each mean had
-medians of 60 and 57 ms. The cause of that was not found.
+Blocks stayed erratic: ordinary steps ranged from 6 to 120 ms, while no put took over 20. The spikes were
+near 0.1 s, which is how long a bundle waited for a straggler. Once ranks have drifted apart, that wait
+falls on ranks that do not need the straggler, and the delay feeds the drift. A bundle now goes when no
+piece has come for 20 ms, which a saturated exchange seldom allows. In one run each of about 100 steps of 1 s,
+the worst end of day went from 77 to 24 ms, against a p50 of 24 and 21. From the sixth step on, no step
+took over 62 ms, where about one in ten had.
 
 The first steps are still slow: 110 and 91 ms in the second row. In a profile, the ranks used three
 times their usual CPU in step 1. The likely cause is the lagged ice input, which is first read then, so

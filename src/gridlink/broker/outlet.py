@@ -21,8 +21,10 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-LINGER = 0.1
-"""How long consumer ranks that could be served wait, in case one bundle can serve them all."""
+_LINGER = 0.1
+"""The longest that consumer ranks wait for pieces they don't need, to share one bundle."""
+_QUIET = 0.02
+"""They wait no longer once no piece has come for this long."""
 _FUNNEL = 8
 """This many producer shards for each of a consumer's can fill its machines' links."""
 _AFTER_EXCHANGE = 0.25
@@ -35,8 +37,9 @@ class Pulled:
     wanted: set[int] = field(default_factory=set)
     missing: set[int] = field(default_factory=set)
     """The producer ranks that the wanted consumer ranks still wait for."""
-    since: float | None = None
-    """When the first of them could perhaps have been served."""
+    due: float | None = None
+    """When those that can be served are, unless another piece comes first."""
+    latest: float = 0.0
 
 
 class Unpacked(NamedTuple):
@@ -72,12 +75,12 @@ class Outlet:
         pulled = self.pulls[time]
         if rank in pulled.missing:
             pulled.missing.discard(rank)
-            if self._yields and (pause := self._pause()) > LINGER:
-                pulled.since = self._holding.env.now() + pause - LINGER
-                self._linger(pulled)
+            if self._yields and (pause := self._pause()) > _LINGER:
+                pulled.due = pulled.latest = self._holding.env.now() + pause
+                self._owner.linger.set(pause)
             elif not pulled.missing:
                 self.serve(time, eager=True)
-            elif pulled.since is None:
+            else:
                 self._linger(pulled)
 
     def _pause(self) -> float:
@@ -85,9 +88,11 @@ class Outlet:
         return min(_AFTER_EXCHANGE, (self._holding.env.now() - self._sent_at) / 8)
 
     def _linger(self, pulled: Pulled) -> None:
-        if pulled.since is None:
-            pulled.since = self._holding.env.now()
-        self._owner.linger.set(LINGER)
+        now = self._holding.env.now()
+        if pulled.due is None:
+            pulled.latest = now + _LINGER
+        pulled.due = min(now + _QUIET, pulled.latest)
+        self._owner.linger.set(_QUIET)
 
     def serve(self, time: int, eager: bool) -> None:
         """Answer a pull as far as can be. Unless `eager`, a part of it waits for the rest."""
@@ -115,13 +120,13 @@ class Outlet:
         if ready and (eager or not pulled.missing):
             served = {r for r in pulled.wanted if pulled.missing.isdisjoint(self._needs[r])}
             pulled.wanted -= served
-            pulled.since = None
+            pulled.due = None
             if served:
                 self._send(time, served, ready)
         elif ready:
             self._linger(pulled)
         elif eager:
-            pulled.since = None
+            pulled.due = None
         if pulled.wanted:
             pulled.missing &= self._needed_by(pulled.wanted)
             if not pulled.missing:

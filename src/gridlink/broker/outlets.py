@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.ledger import Stream
-from gridlink.broker.outlet import LINGER, Outlet, Pulled, Unpacked
+from gridlink.broker.outlet import Outlet, Pulled, Unpacked
 from gridlink.plan import codec
 from gridlink.plan.packing import pack_together
 from gridlink.plan.schedule import Table
@@ -12,6 +12,8 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
 from gridlink.wire.report import Holdup
+
+_TIMER_STEP = 0.002
 
 
 class Outlets:
@@ -81,14 +83,16 @@ class Outlets:
                     outlet.serve(time, eager=True)
 
     def _serve_lingering(self) -> None:
-        overdue = self.holding.env.now() - LINGER / 2
+        now, later = self.holding.env.now(), []
         for outlets in self._outlets.values():
             for outlet in outlets.values():
                 for time, pulled in list(outlet.pulls.items()):
-                    if pulled.since is not None and pulled.since <= overdue:
+                    if pulled.due is not None and pulled.due <= now + _TIMER_STEP:
                         outlet.serve(time, eager=True)
-                    elif pulled.since is not None:
-                        self.linger.set(LINGER)
+                    elif pulled.due is not None:
+                        later.append(pulled.due)
+        if later:
+            self.linger.set(min(later) - now)
 
     def closed(self, peer: Peer) -> None:
         self._offers = {name: early for name, early in self._offers.items() if name[2] is not peer}
