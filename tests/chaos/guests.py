@@ -44,16 +44,17 @@ def guests_get_every_step(history):
 
 
 def guests_hold_their_producers(history):
-    """From its first read until its last call, a guest counts as any consumer does."""
+    """From its first read until its last call or its successor, a guest counts as any other."""
     for guest, name, use in history.inputs(guest=[True]):
         (lives,), (needs,) = history.of(guest), history.answers(guest, name, 0).needs
         asked = {}
         for call in (call for life in lives for call in life.made("get", name)):
-            asked.setdefault(call.step, call.began)
+            asked[call.step] = min(call.began, asked.get(call.step, inf))
         producers = [life for rank in needs for life in history.of(use.producer)[rank]]
         puts = [(life, call) for life in producers for call in life.made("put") if call.returned]
-        for life in lives:
-            joined, left = life.join, life.calls[-1].began
+        successions = [*(life.birth.began for life in lives[1:]), inf]
+        for life, replaced in zip(lives, successions, strict=False):
+            joined, left = life.join, min(life.calls[-1].began, replaced)
             for producer, put in (p for p in puts if joined.began < p[1].ended < left - CLOCKS):
                 due = use.due_before(put.step)
                 if due >= joined.next[name] and asked.get(due, inf) > put.ended + CLOCKS:

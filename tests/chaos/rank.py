@@ -59,7 +59,7 @@ class Rank:
                 self._recall()
                 self._compute()
             if not component.produces:
-                self._read_past(max(end, first["atmosphere"]) if component.guest else end)
+                self._read_past(end, max(end, first["atmosphere"]) if component.guest else end)
             self._call("close", "", end, lambda _: link.close())
         progress.now.closed = True
         progress.write()
@@ -171,10 +171,12 @@ class Rank:
         seen.digest = digest.hexdigest()
         return seen
 
-    def _read_past(self, end):
+    def _read_past(self, end, start):
         use = self._component.inputs["atmosphere"]
-        step = next(step for step in count(end + use.lag) if use.window(step))
-        self._call("get", "atmosphere", step, self._get)
+        for step in filter(use.window, count(start)):
+            self._call("get", "atmosphere", step, self._get)
+            if use.window(step)[-1] >= end:
+                break
 
     def _compute(self):
         """Uneven work. Now and then a pure consumer falls far enough behind to hold the others."""
