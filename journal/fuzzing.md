@@ -7,25 +7,34 @@ The question: can bad bytes crash a process, hang it, take its memory, or change
 `python -m tests.fuzz TARGET --cases N` spoils sound samples from a seed, in a child with 3 GiB and
 20 s of processor time a case. `FUZZ_SEEDS=N pytest tests/fuzz` does the same to live runs. Flipped
 bytes mostly die in the decoder, so most cases change one value of a decoded document, or one
-variable of a netCDF file. The data plane was also run with its C built with
-`-fsanitize=address,undefined`. The fuzzer is not guided by coverage.
+variable of a netCDF file. The framing, the data plane and live runs were also tried with their C
+built with `-fsanitize=address,undefined`. The fuzzer is not guided by coverage.
 
 | Target | Cases after the fixes | What it found before them |
 | --- | --- | --- |
-| Pieces | 20,000 | Nothing |
-| Schedules, lanes | 9,000, 20,000 | One wrong row start asked numpy for 16 GB, before the kernel's own checks |
-| Registrations, queries | 5,000 | Unbounded bins; an absurd edge of longitude kept a planner turning round the sphere |
-| Grid files | 19,000 | Nothing |
-| Map files | 5,000 | Weights that were negative, or whose sums overflowed |
-| Run files, recordings | 6,000 each | Nothing |
-| Shard files | 3,000 | Nothing |
-| The SQLite store | 6,000 | 863 of 2,000 damaged files read back as other keys, with no error |
-| Live messages | 8 seeds, about 18,000 | One rank's senseless call stopped its whole shard; any caller could pose as coordinator |
+| Frames, plain and under TLS | 19,000 each | Nothing, in Python or in the C that replaced it |
+| Pieces | 32,000 | Nothing |
+| Schedules, lanes | 15,000, 32,000 | A wrong row start, and later a wrong size of an inbox, each asked numpy for 16 GB |
+| Registrations, queries | 19,000 | Unbounded bins; an absurd edge of longitude kept a planner turning round the sphere |
+| Grid files | 34,000 | Nothing |
+| OASIS and FMS grid sets, forcing files | 13,000 each | Nothing |
+| Map files | 18,000 | Weights that were negative, or whose sums overflowed |
+| Run files | 10,000 | Nothing |
+| Recordings | 12,000 | A changed digit in the label altered a replay with no error |
+| The inheritance | 13,000 | Another rank's sound file was taken for this one's, and its cells became invalid |
+| Shard files | 7,000 | Nothing |
+| The SQLite store | 10,000 | 863 of 2,000 damaged files read back as other keys, with no error |
+| Live messages | 10 seeds | One rank's senseless call stopped its whole shard; any caller could pose as coordinator |
+| Live TLS, heritages, freight and tunnels | 25 seeds or more | Nothing |
 
-The sanitizers reported nothing in the C.
+The sanitizers reported nothing in the C, with 5,500 cases each of plain and TLS frames. Reading the
+code, not fuzzing, found that two compressed bit sets were inflated without a bound: random damage
+does not make a bomb. Of 60 copies of two run files as editors and people change them, none was
+misread, and each refusal named its cause.
 
 A wrong first result: all 2,000 damaged shard files were "accepted", because the sample was of an
 older format and nothing loaded from either copy. Each target's test now needs both outcomes.
+Likewise 6,000 damaged recordings showed nothing, because the sample had no label.
 
 ## Decisions
 
@@ -34,6 +43,10 @@ a spec or a time arrives, and the handlers need no checks of their own.
 
 **The store has one checksum, not one for each row.** A row's own cannot show that a row has gone.
 It is the exclusive-or of the rows' hashes, so a swap updates it from the rows that it touches.
+
+**A digest shows that a file is sound, not that it is the right one.** An inheritance file is checked
+against the bequest, which already says whose each cell was and how far the run had come. Putting the
+rank into the digest would do too, but not for the files that the first release wrote.
 
 **Negative weights are refused.** Rescaling round invalid sources divides by a sum that may be near
 0. Marking such cells missing was the alternative, but under a fraction field that is nearly every

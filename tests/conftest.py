@@ -4,7 +4,7 @@ from contextlib import ExitStack
 import pytest
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-pytest.register_assert_rewrite("tests.harness")
+pytest.register_assert_rewrite("tests.harness", "tests.runs.stories")
 
 
 @pytest.fixture(autouse=True)

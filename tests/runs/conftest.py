@@ -1,7 +1,5 @@
 import pytest
 
-pytest.register_assert_rewrite("tests.runs.stories")
-
 
 @pytest.fixture
 def story(start_run, monkeypatch):
