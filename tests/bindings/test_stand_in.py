@@ -98,6 +98,9 @@ def test_dates_may_be_in_an_auxiliary_coordinate(tmp_path):
         ("2030-1-1 6:0:0 5:30", 0.5),
         ("2030-1-1 6:0:0 530", 0.5),
         ("2030-01-01T06:00:00+0100", 5),
+        ("2030-01-01 06:00:00 +0100 UTC", 5),
+        ("2030-01-01 (standard)", 0),
+        ("2030-01-01-00-00-00", 0),
     ],
 )
 def test_every_form_of_reference_time_counts_in_full(since, hours, tmp_path):

@@ -25,9 +25,10 @@ from gridlink.grids.files.netcdf import File, open_file
 Between = Literal["linear", "hold"]
 
 _TIME_UNITS = re.compile(
-    r"(\w+) since ([-+]?\d+-\d+-\d+)"
+    r"(\w+) since ([-+]?\d+-\d+-\d+)(?:-00-00-00)?"
     r"(?:[t_ ](\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)? ?(?:z|utc|gmt)?"
-    r"(?: ?([-+ ])(\d\d?)(?::(\d\d?)|(\d\d))?)?"
+    r"(?: ?([-+ ])(\d\d?)(?::(\d\d?)|(\d\d))?)?(?: utc)?"
+    r"(?: \((?:standard|\w*gregorian|julian|\w*leap|\d+_day)\))?"
 )
 
 
