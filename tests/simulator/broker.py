@@ -45,7 +45,7 @@ class Broker(Process):
         life = self._random.getrandbits(62)
         port = name if world.scenario.fixed_ports else self.pid
         where = {"address": f"{machine}:{port}", "machine": machine, "host": machine}
-        self.card = Card(name=name, life=life, seed=store is not None, **where)
+        self.card = Card(name=name, life=life, seed=store is not None, started=self.now(), **where)
         for address in (self.card.address, local_address(life)):
             world.network.listeners[address] = self, "", partial(Peer, self)
         self.node = Node(self, world.scenario.run, self.card, disk, store)

@@ -255,3 +255,18 @@ def test_a_guest_whose_shard_is_lost_is_detached_though_an_earlier_one_was_there
     scenario = one_way(guest=component(1, "air", produces=False), brokers=9, steps=60)
     scenario.homes[guest] = "b5"
     play(scenario, story)
+
+
+def test_the_enlistment_of_a_dead_life_arrives_after_that_of_the_next():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        with holding(world, m.Enlist, lambda *_: not late) as late:
+            faults.crash_broker(world, HOME, 0.1)
+            expect(lambda: late)
+            world.brokers[HOME].kill(abruptly=False)
+            world.start_broker(HOME)
+            sleep(1)
+        sleep(1)
+        assert world.brokers[HOME].alive
+
+    play(one_way(), story)

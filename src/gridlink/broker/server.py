@@ -9,6 +9,7 @@ import resource
 import secrets
 import signal
 import socket
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -62,6 +63,7 @@ def serve(
         cores=len(os.sched_getaffinity(0)) / max(1, len(folder.manifest().local)),
         seed=store is not None,
         share=share,
+        started=time.time(),
     )
     if card.cores < 1:
         # With more brokers than cores, each had better wait its turn and then find several

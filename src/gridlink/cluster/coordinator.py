@@ -108,6 +108,8 @@ class Coordinator:
 
     def _enlist(self, peer: Peer, enlist: m.Enlist) -> None:
         """The commit of its record proves that this coordinator's records are the latest."""
+        if self._brokers.overtaken(enlist.card):
+            return peer.close()
         run = self.view.run
         broker = self._brokers.enlist(peer, enlist, run.generation + run.waking)
         if broker is None:

@@ -79,6 +79,13 @@ class Membership:
         self._quarrels: dict[frozenset[int], tuple[int, int]] = {}
         """The first and last tick at which one of two live brokers suspected the other."""
 
+    def overtaken(self, card: Card) -> bool:
+        """Whether a later life is here already, though this one had never been heard of."""
+        broker, record = self.by_name.get(card.name), self.known.get(card.name)
+        if broker is None or broker.silent or record is None or card.life in record.past:
+            return False
+        return card.started < record.card.started
+
     def enlist(self, peer: Peer, enlist: m.Enlist, generation: int) -> Broker | None:
         """None if a later life has taken the broker's name."""
         card = enlist.card

@@ -42,6 +42,8 @@ class Card(Struct, frozen=True, kw_only=True):
     """Whether it may be the coordinator."""
     share: str = ""
     """The part of the ranks that its machine runs, if `gridlink broker` started them."""
+    started: float = 0.0
+    """By its machine's clock. It only settles which of two lives that both enlist is heard."""
 
     @property
     def holder(self) -> Holder:
