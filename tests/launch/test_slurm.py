@@ -101,12 +101,16 @@ def test_a_task_of_an_array_runs_whatever_filters_the_user_has_set(start_run, su
 
 
 def losing(node):
-    """Words that cut a node off, end its processes and tell Slurm, once the ocean is at step 6."""
+    """Words that cut a node off, end its processes and tell Slurm, once the ocean is at step 6.
+
+    The ocean is held there until it has restarted, since Slurm takes a while to end the old ranks.
+    """
     return f"""
         until [ $(ls ocean.*.held | wc -l) = 5 ]; do sleep 0.1; done 2>/dev/null
         ip -n {node} link set eth0 down
         kill -KILL $(ip netns pids {node})
         scontrol update nodename={node} state=down reason=test
+        until [ $(grep -c "begins at 4" run/logs/ocean.all.log) = 5 ]; do sleep 0.1; done
         rm hold-ocean-6
     """
 
