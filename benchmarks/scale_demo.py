@@ -85,7 +85,8 @@ class _Share:
             self._ledger.set_start(began)
         else:
             records = self._await(lambda records: records["resumed"] > began)
-            times = [records["launched"].min(), records["launched"].max(), records["resumed"].max()]
+            latest = (records[name].max() for name in ("launched", "rejoined", "resumed"))
+            times = [records["launched"].min(), *latest]
             note = [float(when + machine.behind) for when in times]
             self._ledger.set_start(machine.meet("first frames", self._count, note))
             if options.stop_after:

@@ -36,8 +36,10 @@ def report(options: argparse.Namespace, notes: Notes) -> Figures:
         "wrong_values": models["wrong"].sum(),
     }
     if starts := list(notes["first frames"].values()):
-        first, (_, last, frames) = np.min(starts), np.max(starts, axis=0)
-        found |= {"spread_of_starts_s": last - first, "last_start_to_first_frames_s": frames - last}
+        _, started, joined, frames = np.max(starts, axis=0)
+        found["spread_of_starts_s"] = started - np.min(starts)
+        found["last_start_to_first_frames_s"] = frames - started
+        found["last_join_to_first_frames_s"] = frames - joined
     if notes["alive"]:
         found |= _loss(notes, gathered, models, options.lose)
     elif done > 0:
@@ -130,9 +132,12 @@ def _loss(notes: Notes, gathered: Path, models: Records, victim: int) -> Figures
         for seed in range(3)
         for when in _logged(gathered, seed, f"shard m{victim} moves")
     ]
+    moved = min(when for when in moves if when > 0)
+    begun = models["ended"] - models["exchange"] - lost
+    struck = (begun < moved) & (begun + models["put"] > 0)
     return {
-        "longest_put_of_the_others_s": (models["put"] * (models["ended"] > lost))[~again].max(),
-        "shard_moved_s": sorted(when for when in moves if when > 0)[:1],
+        "shard_moved_s": moved,
+        "longest_put_until_then_s": (models["put"] * struck)[~again].max(),
         "ranks_restarted": np.count_nonzero(again),
         "restarted_and_had_frames_s": models["resumed"].max() - lost,
         "longest_wait_of_the_others_s": models["exchange"][~again, 1:].max(),
