@@ -74,7 +74,7 @@ class Machine:
             with suppress(OSError):
                 if self._gatherer.admits(index):
                     return self._compare_clocks()
-            time.sleep(0.5)
+            time.sleep(0.5 + len(hosts) / 200)  # or a thousand would keep the gatherer busy
         raise TimeoutError(f"{hosts[-1]} does not answer")
 
     def note(self, topic: str, value: Any) -> None:

@@ -7,14 +7,32 @@ from gridlink.client.port import Handler, Line, Port
 from gridlink.wire import messages as m
 
 _MOST = 3
+_TICKS = 8
+"""Between one new guide and the next."""
+_A_TICK = 50
+"""While their own brokers answer, all the run's ranks together dial the seeds no more often."""
 
 
 class Guides:
-    def __init__(self, port: Port, directory: Directory, handler: Handler) -> None:
+    def __init__(self, port: Port, directory: Directory, handler: Handler, patience: float) -> None:
+        """`patience` is the rank's, in ticks."""
         self._port, self._directory, self._handler = port, directory, handler
         self._lines: list[Line] = []
         self._attempts = count()
         self._shard = ""
+        ranks = sum(spec.ranks for spec in directory.manifest.run.components.values())
+        self._calm_ticks = min(ranks // _A_TICK, int(0.8 * patience))
+
+    def are_too_few(self, waited: int, ping: bool) -> bool:
+        """Thousands of ranks that dial a slow coordinator's seeds would keep it from serving."""
+        lines, ticks = [line for line in self._lines if not line.closed], _TICKS
+        if self._calm_ticks > ticks:
+            for line in lines if ping else ():
+                line.unanswered += 1
+                line.send(m.Ping())
+            if any(line.unanswered < 2 for line in lines):
+                ticks = self._calm_ticks
+        return not lines or waited % ticks == 0
 
     def newest(self) -> Line | None:
         return next((line for line in reversed(self._lines) if not line.closed), None)

@@ -29,7 +29,6 @@ TICK = 0.25
 _SEND_FROM_FILE = 128 << 10
 """A piece this long is sent from its segment, which spares the kernel a copy."""
 _PING_TICKS = 4
-_GUIDE_TICKS = 8
 _LEAST_PATIENCE = 3.0
 
 
@@ -50,7 +49,7 @@ class Session:
         """To the tail and the head."""
         self._unconfirmed: set[Line] = set()
         self._former: tuple[Line, ...] = ()
-        self.guides = Guides(port, directory, self._receive)
+        self.guides = Guides(port, directory, self._receive, self.patience / TICK)
         self._uneasy = 0
         self._tickets = count(1)
         self._calls: dict[int, Call] = {}
@@ -190,7 +189,7 @@ class Session:
         if self._directory.stopped():
             self.fatal = STOPPED
             return
-        if self._uneasy % _GUIDE_TICKS == 0 or not self.guides.newest():
+        if self.guides.are_too_few(self._uneasy, ping):
             self.guides.add()
             for call in self._calls.values():
                 if isinstance(call.message, m.Request):
