@@ -82,3 +82,24 @@ def test_a_drained_broker_stays_if_it_is_needed_before_it_has_left(heard):
         assert world.brokers[victim].alive
 
     play(replace(one_way(brokers=3, steps=40), homes=ON_SEEDS), story)
+
+
+def test_a_new_coordinator_refuses_no_drain_for_want_of_brokers_that_are_on_their_way():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        first, second = _coordinator(world), world.names[-1]
+
+        def slow_to_enlist(end, message):
+            if isinstance(message, m.Enlist) and message.card.name not in (second, leader(end)):
+                faults.delay(world, end, 1)
+
+        def leader(end):
+            return next(name for name, b in world.brokers.items() if b is end.other.process)
+
+        world.network.taps.append(slow_to_enlist)
+        control.drain(world.folder, first)
+        expect(lambda: not world.brokers[first].alive)
+        control.drain(world.folder, second)
+        expect(lambda: not world.brokers[second].alive)
+
+    play(replace(one_way(brokers=5, steps=80), homes=ON_SEEDS), story)

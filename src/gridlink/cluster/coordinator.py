@@ -155,6 +155,8 @@ class Coordinator:
             card = self._brokers.vacancy(request.spare, run.generation, patience)
             reply = m.Vacancy(ticket, card.name, card.share) if card else m.Okay(ticket)
         elif isinstance(request, m.Drain):
+            if self._brokers.needs(request.broker) and self._brokers.awaits_any():
+                return self._deferred.append((broker, request))
             if (why_not := self._brokers.drain(request.broker, request.command)) is None:
                 return self._deferred.append((broker, request))
             reply = refusal(request, why_not)

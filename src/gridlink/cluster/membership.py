@@ -238,6 +238,9 @@ class Membership:
             return not broker.admitted
         return self.ticks < _GRACE_TICKS and holder.life not in self._missed
 
+    def awaits_any(self) -> bool:
+        return any(self.awaited(r.card.holder) for r in self.known.values() if not r.draining)
+
     def estranged(self, one: Holder, other: Holder) -> bool:
         """Whether these two have been unable to reach each other, though both are alive."""
         first, last = self._quarrels.get(frozenset((one.life, other.life)), (0, 0))
