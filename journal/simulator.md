@@ -86,12 +86,34 @@ rot, and lowering the thresholds that only large pieces reach, each brought new 
 - After a power cut, `max_behind` counts from where a rank's other calls are until its first get.
 - A disk that is full as a registration is sealed refuses that component.
 
-## Figures
+## Fresh seeds, and harsh ones
 
-Seeds 0 to 9,999 end with no breach: about 58,000 faults in 32 simulated hours, in 235 s on eight
-cores of an AMD EPYC. A machine's crash counts once for each process and once for the network. In
-251 of the seeds more failed than Gridlink promises to survive.
+The first three runs of 10,000 seeds found two, three and one bugs. Ordinary seeds then became poor
+hunting: 79,000 more gave two failures. With 10 to 30 faults close together, 30,000 seeds gave eleven,
+mostly where one recovery overlaps another. [The promises](../docs/promises.md#results) have the last runs.
+Seeds shift with every change of the protocol, so each of these bugs has a scripted story.
 
-That run came after three of 10,000 seeds each, which had found two, three and one bugs. The next
-5,000 seeds found one more, past the promise: a rank that both disks had forgotten was told that it
-had been detached, not `DataLost`. So fresh seeds are still worth running.
+| What went wrong | The rule now |
+| --- | --- |
+| Credit overtook the release that made room for it, and each failover kept one more read | Credit goes by way of the tail |
+| Copies of one `drain` got different answers | A refusal is committed under the command's number |
+| A drained broker was given shards, and then exited | It stays while it is needed |
+| A synced shard went on from one damaged disk, while its other holder was only cut off | It waits for both |
+| A damaged copy displaced a sound one that was cut off | It waits until that life is known to be over |
+| Restarting each coordinator in turn, or a shard that was still recovering, looked like a power cut | A false alarm leaves no mark, and only running shards count |
+| A dead life's late enlistment retired its successor | The later start is heard |
+| A put waited for ever for a failed plan, or for a guest that was detached already | It gets the plan's error; only live guests are blamed |
+| Both disks went back in time, and a rank in a get was told of a deadlock | A rank says what it has saved as it attaches |
+
+The two rules of waiting cost availability: someone must start a broker of the missing name. The other
+choice was to document the loss and have the referee allow it, as it had done for a rotten disk with a
+cut. That allowance had hidden the second bug.
+
+One report was the simulator's own: it audited memory 0.3 s after a broker had heard of a move, and the
+broker frees an ended epoch after 0.6 s. Rest now counts from when the last broker hears.
+
+## Going round a cut
+
+A tunnel through a third broker is one more connection, so no ordering had to be argued anew. The
+two-hop exchange could not serve, since its detours close with the direct connection. In network
+namespaces with etcd, three cuts of 18 s between two machines each stalled a run for 5 to 9 s.
