@@ -64,6 +64,9 @@ All of these were found by the simulator, the chaos run or the acceptance tests,
 - A cold start preferred a newer damaged disk to an older sound one.
 - A blob was dropped from memory because the disk had it, although that copy had rotted since. It is now
   read back first. Only a copy that was written a moment ago is trusted unread.
+- A blob that was repaired while its shard was being written got its old, damaged place back when the write
+  ended, so no later write replaced it. The first repair starts such a write, so it took several damaged
+  blobs, `down`, and the loss of the other disk. Only the chaos run with large pieces met all three.
 - Credit went straight from the head to the rank, ahead of the release that made room for it. Each
   failover that lost such a release let the holders keep one more read. Credit now follows it down the chain.
 

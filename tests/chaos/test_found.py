@@ -1,15 +1,18 @@
 """Breaches that chaos runs found, each as a short story."""
 
 import os
+import shutil
 import socket
 import struct
+from contextlib import suppress
 
 import psutil
 
 from gridlink.wire import messages as m
 from gridlink.wire.channel import Channel
 from tests.harness import wait_until
-from tests.runs.stories import GRID, Pending, model, put, read
+from tests.runs.stories import GRID, Pending, model, pair, put, read, values
+from tests.runs.test_disks import damage, stored
 
 
 def test_a_broker_notices_a_reset_that_comes_right_behind_data(start_run):
@@ -71,3 +74,27 @@ def test_after_a_power_cut_a_get_of_one_input_is_not_starved_by_the_cursor_of_an
     read(viewer, 120, input="air")
     for link in links:
         link.close()
+
+
+def test_steps_repaired_during_a_write_all_reach_the_disk(start_run):
+    run, times = start_run(pair(max_behind=200)), range(0, 2000, 10)
+    ocean = run.join("ocean", grid=GRID)
+    put(ocean, *times)
+    ocean.close()
+    tail, head = run.holders("ocean")
+    run.down()
+    for t in times:
+        damage(stored(run, tail), values(t).tobytes())
+    run.up()
+
+    def repaired():
+        with suppress(FileNotFoundError):
+            content = b"".join(file.read_bytes() for file in stored(run, tail))
+            return all(values(t).tobytes() in content for t in times)
+
+    wait_until(repaired)
+    run.down()
+    shutil.rmtree(run.dir / "data" / head)
+    run.up()
+    with run.join("air", grid=GRID) as air:
+        read(air, *times)

@@ -176,6 +176,7 @@ class Storage:
                 blob.place = None
         self._number = number = self._number + 1
         places = {blob.digest: blob.place for blob in blobs if blob.place}
+        placeless = [blob for blob in blobs if not blob.place]
         fresh = {b.digest: b.data for b in blobs if b.digest not in places and b.data is not None}
         chunks: list[Any] = list(fresh.values())
         for digest, offset in zip(fresh, accumulate(map(len, chunks), initial=0), strict=False):
@@ -196,7 +197,7 @@ class Storage:
                 return abandon()
             self._busy, self.error = False, ""
             self._files[number] = sum(map(len, chunks))
-            for blob in blobs:
+            for blob in placeless:  # Not one whose old place has been found damaged meanwhile.
                 blob.place = blob.place or places.get(blob.digest)
             if manifest:
                 self._manifest = manifest
