@@ -31,6 +31,8 @@ _ESTRANGED_TICKS = 150
 FEW = 16
 """A run of more brokers than this is a large one."""
 _ARRIVAL_TICKS = 5
+_MACHINES_A_TICK = 10
+"""While machines are known to be missing, a run of 1,000 waits 10 s for the next to arrive."""
 _REFUSALS = 32
 """How many refused drains are remembered."""
 
@@ -76,6 +78,8 @@ class Membership:
         self._missed: set[int] = set()
         self._vacant_since: dict[str, int] = {}
         self._grown_at = -_ARRIVAL_TICKS
+        self._expected = 0
+        """How many machines the run's ranks are shared among, if that is known."""
         self._quarrels: dict[frozenset[int], tuple[int, int]] = {}
         """The first and last tick at which one of two live brokers suspected the other."""
 
@@ -94,6 +98,8 @@ class Membership:
             return None
         if record is None:
             self._grown_at = self.ticks
+        if (machines := card.share.partition("/")[2]).isdecimal():
+            self._expected = int(machines)
         if record is None or record.card.life != card.life:
             self.arrived_at = self.ticks
             past = [*record.past[-7:], record.card.life] if record else []
@@ -207,7 +213,10 @@ class Membership:
     @property
     def growing(self) -> bool:
         """Whether many brokers are still arriving, so that a shard placed now would soon move."""
-        return len(self.known) > FEW and self.ticks - self._grown_at < _ARRIVAL_TICKS
+        quiet = self.ticks - self._grown_at
+        if FEW < self._expected > len(self.known):
+            return quiet < max(_ARRIVAL_TICKS, self._expected // _MACHINES_A_TICK)
+        return len(self.known) > FEW and quiet < _ARRIVAL_TICKS
 
     def live(self) -> list[Broker]:
         return [broker for broker in self.by_name.values() if broker.admitted and not broker.silent]

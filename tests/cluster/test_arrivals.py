@@ -1,0 +1,44 @@
+"""Shards that are placed among the first few brokers all have to move later."""
+
+from unittest.mock import Mock
+
+from gridlink.cluster.membership import Membership
+from gridlink.wire import messages as m
+from gridlink.wire.folder import Card
+from gridlink.wire.report import Health
+
+
+def arrive(brokers, machines, of):
+    for n in machines:
+        card = Card(name=f"b{n}", life=n + 1, address="", machine=f"m{n}", share=f"{n}/{of}")
+        brokers.enlist(Mock(), m.Enlist(card, {}, Health()), 1)
+
+
+def growing_after(brokers, ticks):
+    for _ in range(ticks):
+        brokers.tick(0)
+    return brokers.growing
+
+
+def no_brokers():
+    return Membership(Mock(load=lambda *_: {}))
+
+
+def test_placement_waits_for_the_machines_that_the_shares_tell_of():
+    brokers = no_brokers()
+    arrive(brokers, range(3), of=300)
+    assert growing_after(brokers, 20)
+    arrive(brokers, range(3, 300), of=300)
+    assert not growing_after(brokers, 5)
+
+
+def test_a_machine_that_never_comes_delays_it_only_for_a_while():
+    brokers = no_brokers()
+    arrive(brokers, range(299), of=300)
+    assert not growing_after(brokers, 30)
+
+
+def test_a_small_run_does_not_wait():
+    brokers = no_brokers()
+    arrive(brokers, range(2), of=5)
+    assert not brokers.growing
