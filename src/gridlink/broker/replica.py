@@ -136,11 +136,10 @@ class Replica:
 
         if placement.source == context.me:
             ledger = begin_epoch(context, placement, storage, self.ledger)
-            self._seeding = Source(context, storage, ledger)
-            seeded(ledger)
+            self._seeding = Source(context, placement, storage, ledger, seeded)
         else:
             self._seeding = Newcomer(context, placement, storage, self.ledger, seeded)
-        self._handlers = self._seeding.handlers
+        self._handlers = {m.Lack: self._lend, **self._seeding.handlers}
 
     def _lend(self, peer: Peer, lack: m.Lack, _: None) -> None:
         ledger = self.ledger or self.storage.load()
@@ -150,7 +149,7 @@ class Replica:
         assert self.ledger is not None
         self._unswept |= placement.epoch > 1
         holding = Holding(self._context, placement, self.ledger, self.storage, self.sessions)
-        if placement.source == self._context.me and placement.start != "memory":
+        if isinstance(self._seeding, Source) and not self._seeding.mended:
             holding.scrub()
         self._seeding = None
         self.role = Head(holding) if placement.head == self._context.me else Tail(holding)

@@ -41,20 +41,66 @@ def begin_epoch(
 
 
 class Source:
-    def __init__(self, context: Context, storage: Storage, ledger: Ledger) -> None:
+    """It counts as a copy once it has read back its disk, and mended it from the other holder's."""
+
+    def __init__(
+        self,
+        context: Context,
+        placement: Placement,
+        storage: Storage,
+        ledger: Ledger,
+        seeded: Callable[[Ledger], None],
+    ) -> None:
+        self._context, self._placement, self._ledger = context, placement, ledger
+        self._seeded: Callable[[Ledger], None] | None = seeded
+        self._damaged: dict[bytes, list[Blob]] = {}
+        self._peer: Peer | None = None
+        self.mended = True
+        """False if the other holder lacked a blob too. It may yet get it from the spare."""
         frozen, blobs = freeze(ledger)
         self.handlers: Handlers = {
             m.Seed: lambda peer, seed, _: peer.send(
                 m.Snapshot(seed.shard, seed.epoch), Body.of(frozen)
             ),
             m.Lack: lambda peer, lack, _: send_blobs(context, storage, peer, lack, blobs),
+            m.Fill: self._fill,
         }
+        if placement.start in ("disk", "rollback"):
+            _find_unreadable(context, storage, blobs, self._checked)
+        else:
+            self._finish()
 
     def tick(self) -> None:
-        pass
+        if self._damaged and self._seeded and (self._peer is None or self._peer.closed):
+            placement = self._placement
+            other = next(holder for holder in placement.holders if holder != self._context.me)
+            self._peer = self._context.peer(other)
+            self._peer.send(m.Lack(placement.shard, placement.epoch, list(self._damaged)))
 
     def seal(self) -> None:
-        pass
+        self._seeded = None
+
+    def _checked(self, unreadable: list[Blob]) -> None:
+        for blob in unreadable:
+            self._damaged.setdefault(blob.digest, []).append(blob)
+        if unreadable:
+            log.warning("%s: bytes on disk are damaged; asking for them", self._placement.shard)
+        self.tick()
+        self._finish()
+
+    def _fill(self, _: Peer, fill: m.Fill, body: Body | None) -> None:
+        if fill.digest in self._damaged:
+            for blob in self._damaged.pop(fill.digest):
+                if body and body.digest == blob.digest:
+                    blob.fill(body.data)
+                else:
+                    self.mended = False
+            self._finish()
+
+    def _finish(self) -> None:
+        if self._seeded and not self._damaged:
+            seeded, self._seeded = self._seeded, None
+            seeded(self._ledger)
 
 
 class Newcomer:
@@ -107,18 +153,12 @@ class Newcomer:
 
         self._ledger = thaw(body.data.data, find)
         self._known = {}
-        doubtful = [
-            (blob, self._storage.reader(blob)) for blob in blobs.values() if blob.data is None
-        ]
-
-        def unreadable() -> list[Blob]:
-            return [blob for blob, read in doubtful if not succeeds(read)]
 
         def checked(lacking: list[Blob]) -> None:
             self._lacking = lacking
             self._next_window()
 
-        self._context.env.work("disk", unreadable, checked, lambda e: log.error("seeding: %s", e))
+        _find_unreadable(self._context, self._storage, list(blobs.values()), checked)
 
     def _next_window(self) -> None:
         if not (self._seeded and self._ledger and self._peer):
@@ -161,3 +201,14 @@ class Newcomer:
             self._storage.spill(received, self._next_window)
         else:
             self._next_window()
+
+
+def _find_unreadable(
+    context: Context, storage: Storage, blobs: list[Blob], then: Callable[[list[Blob]], None]
+) -> None:
+    doubtful = [(blob, storage.reader(blob)) for blob in blobs if blob.data is None]
+
+    def unreadable() -> list[Blob]:
+        return [blob for blob, read in doubtful if not succeeds(read)]
+
+    context.env.work("disk", unreadable, then, lambda error: log.error("seeding: %s", error))
