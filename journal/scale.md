@@ -1,6 +1,6 @@
 # What broke on the way to a thousand brokers
 
-Everything here was found on one 32-core host that other work shared. The figures are single runs.
+All but the last section was found on one 32-core host that other work shared. The figures are single runs.
 [docs/scale.md](../docs/scale.md) has the current ones.
 
 ## The coordinator was deposed for being busy
@@ -143,3 +143,33 @@ broker at once, the coordinator's too, and `down` never got its answer. It now w
 ## Two hops
 
 They have [a page of their own](two-hops.md).
+
+## Separate machines
+
+These were virtual machines of one core each. Sixty and 250 of them ran the large demo at the first try.
+
+**A coordinator starved by its own ranks.** Sixteen ranks that exited together on the coordinator's core
+held it up for about 4 s. It was replaced, the run stopped without it, and it never exited. Each rank had a
+session of its own, and the kernel shared the core by session, so the broker and etcd had a seventeenth.
+Ranks now stay in their supervisor's session. A machine whose ranks have finished also leaves once the
+seeds have been gone for `timeouts.lost`.
+
+**The first start of 1,000 collapsed.** A rank that had no answer for 2 s dialled a seed, and again every
+2 s. While etcd was forming, that was 5,000 connections a second for three cores. Each seed dropped about
+300,000, etcd had no quorum for 57 s, and `join` gave up. On one host the seeds had other cores to use. A
+rank of a large run now pings its own broker, and asks elsewhere only rarely while that answers. The next
+start dropped no connection, and etcd served after 4 s.
+
+**Then shards moved throughout the run.** The coordinator made 546 moves, four at a time, and told 1,000
+brokers of each. Its machine was full: at one look 13% for the broker, 19% for the network's tunnel, and
+31% taken by the host. About nine machines in each step had a put of over 0.5 s, close to the number of
+moves, while the median exchange was 50–200 ms.
+
+The first guess was that slow first packets had made partners look estranged, and left brokers with two
+second copies. So a large run was allowed three more on a broker before it rebalanced. That left 475
+moves and a slower run, and was not kept. The better guess is that shards were again placed too early:
+the starts were spread over 9–11 s, so half a second without an arrival proves nothing. Placement now waits
+for all the machines that `--share` names. That has not been run on 1,000 machines.
+
+**The floor was handicapped.** The bare-sockets probes used the hosts' default, BBR, where Gridlink sets
+Reno. They now set it too. On these machines that did not make them quicker.
