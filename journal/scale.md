@@ -169,7 +169,11 @@ The first guess was that slow first packets had made partners look estranged, an
 second copies. So a large run was allowed three more on a broker before it rebalanced. That left 475
 moves and a slower run, and was not kept. The better guess is that shards were again placed too early:
 the starts were spread over 9–11 s, so half a second without an arrival proves nothing. Placement now waits
-for all the machines that `--share` names. That has not been run on 1,000 machines.
+for all the machines that `--share` names. That has not been run on 1,000 machines, and the guess is weak.
+On one host, 150 machines that started in ten waves over 14 s had one move without the change and none with
+it. Each broker brings one shard, so an early placement is not by itself uneven. Since slack did not help, the
+moves were more likely of shards going home, or of partners whose first packets were slow. A move's log line
+does not give its reason, which is the first thing to add.
 
 **The floor was handicapped.** The bare-sockets probes used the hosts' default, BBR, where Gridlink sets
 Reno. They now set it too. On these machines that did not make them quicker.
