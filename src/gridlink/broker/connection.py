@@ -32,7 +32,7 @@ class Owner(Protocol):
 
 class Connection:
     __slots__ = (
-        *("_board", "_channel", "_descriptor", "_greeted", "_lent", "_owner", "_writing"),
+        *("_board", "_channel", "_descriptor", "_lent", "_owner", "_writing"),
         *("closed", "segment", "silent_for"),
     )
 
@@ -43,7 +43,6 @@ class Connection:
         self.segment: segment.Segment | None = None
         self.silent_for = 0.0
         self._writing = self._lent = False
-        self._greeted = expect is None
         self._channel = channel = owner.channel_of(sock or socket.socket(), expect)
         self._descriptor = channel.number
         channel.leave_bodies(self._board.left_from)
@@ -78,7 +77,7 @@ class Connection:
         if self._lent:
             return False
         if not channel.left_from <= channel.lacking < LONG_BODY:
-            self.take(self.look() if self._greeted else self._look_for_greeting())
+            self.take(self.look() if channel.gate is None else self._look_for_greeting())
             if channel.must_answer:
                 self.flush()
         if channel.lacking < channel.left_from or self.closed:
@@ -124,15 +123,14 @@ class Connection:
         return stat.rpartition(b") ")[2][:1] in (b"T", b"t")
 
     def _require_greeting(self) -> None:
-        if not self._greeted:
+        if self._channel.gate is not None:
             self.close()
 
     def _look_for_greeting(self) -> list[Received] | OSError:
         channel = self._channel
         try:
             received = channel.receive_greeting()
-            self._greeted = channel.gate is None
-            if self._greeted and channel.descriptor is not None:
+            if channel.gate is None and channel.descriptor is not None:
                 self.segment = segment.adopt(channel.descriptor)
                 os.close(channel.descriptor)
                 channel.descriptor = None

@@ -109,8 +109,7 @@ PyMODINIT_FUNC PyInit__frames(void) {
         !(Refused = PyErr_NewException("gridlink.wire._frames.Refused", PyExc_ConnectionError, NULL)) ||
         !(module = PyModule_Create(&definition)) || PyModule_AddType(module, &BodyType) ||
         PyModule_AddType(module, &FramesType) || PyModule_AddObjectRef(module, "Refused", Refused) ||
-        PyModule_AddIntMacro(module, LONG_BODY) || PyModule_AddIntMacro(module, MAX_HELLO) ||
-        PyModule_AddIntMacro(module, MAX_MESSAGE) || PyModule_AddIntMacro(module, MAX_BODY))
+        PyModule_AddIntMacro(module, LONG_BODY))
         return NULL;
     return module;
 }

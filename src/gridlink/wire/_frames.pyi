@@ -4,9 +4,6 @@ from typing import Any
 from gridlink.regrid.blocks import Buffer
 from gridlink.wire.body import SharedFile
 
-MAX_HELLO: int
-MAX_MESSAGE: int
-MAX_BODY: int
 LONG_BODY: int
 """A broker reads a body this long on a thread."""
 
