@@ -33,6 +33,8 @@ def report(options: argparse.Namespace, notes: Notes) -> Figures:
         "ranks": len(models),
         "with_first_frames": np.count_nonzero(models["resumed"]),
         "steps_done": done,
+        "shard_moves": sum(len(_logged(gathered, seed, " moves to ")) for seed in range(3)),
+        "elections": sum(len(_logged(gathered, seed, "is the coordinator")) for seed in range(3)),
         "wrong_values": models["wrong"].sum(),
     }
     if starts := list(notes["first frames"].values()):

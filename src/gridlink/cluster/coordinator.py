@@ -120,7 +120,7 @@ class Coordinator:
         self._records.pace = len(self._brokers.known) * 5e-5
 
         def admit() -> None:
-            broker.admitted = self._brokers.changed = True
+            self._brokers.admit(broker)
             self._all_records = self._all_records or pack(_public(self._records.committed))
             peer.send(m.Update(), self._all_records)
             self._review_alarm.set(self._records.pace)
@@ -210,25 +210,31 @@ class Coordinator:
             return self._finish_stopping()
         if self._generations.gathering():
             return
+        self._review_shards(waited)
+        self._roster.review()
+        self._retire_drained()
+
+    def _review_shards(self, waited: bool) -> None:
+        view, brokers = self.view, self._brokers
         placer = Placer(view, brokers, waited)
         for shard, old in list(view.placements.items()):
-            if brokers.growing and not old.holders and not old.complete:
+            if not old.holders and not old.complete and brokers.growing:
                 brokers.changed = True
                 continue
             report = self._broken.get(shard)
             broken = report if report and report.epoch == old.epoch else None
             if broken and broken.damaged:
                 old = replace(old, damaged=(*old.damaged, broken.damaged))
-            if new := placer.review(old, broken is not None):
+            reason = placer.reason(old, broken is not None)
+            if reason and (new := placer.review(old, broken is not None)):
                 if new.lost:
                     log.error("shard %s is lost: %s", shard, new.lost)
                 elif new.awaits:
                     log.warning("shard %s waits: %s", shard, not_back(new.awaits))
-                elif old.complete:
-                    log.info("shard %s moves to %s", shard, [holder.name for holder in new.holders])
+                elif old.epoch:
+                    names = " and ".join(holder.name for holder in new.holders)
+                    log.info("shard %s moves to %s, because %s", shard, names, reason)
                 self._place(new)
-        self._roster.review()
-        self._retire_drained()
 
     def _retire_drained(self) -> None:
         deferred, self._deferred = self._deferred, []

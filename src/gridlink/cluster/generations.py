@@ -29,8 +29,8 @@ class Generations:
             p.complete_in < generation and p.complete for p in self._view.placements.values()
         )
         large = len(brokers.known) > membership.FEW and brokers.ticks * TICK < self._view.spec.lost
-        quiet = brokers.ticks - (brokers.arrived_at if large else 0)
-        return behind and quiet < _COLD_TICKS and not self._all_back()
+        coming = large and brokers.expecting(len(brokers.known), _COLD_TICKS)
+        return behind and (coming or brokers.ticks < _COLD_TICKS) and not self._all_back()
 
     def is_cold(self, waited: bool) -> bool:
         brokers = self._brokers

@@ -71,13 +71,13 @@ class Membership:
         self.by_peer: dict[Peer, Broker] = {}
         self.by_name: dict[str, Broker] = {}
         self.ticks = 0
-        self.arrived_at = 0
-        """The tick at which a new life of any broker last enlisted."""
+        self._arriving: set[int] = set()
+        """The new lives whose records are being committed. A thousand take seconds."""
+        self._arrived_at = 0
         self.changed = True
         self._probed: list[Broker] = []
         self._missed: set[int] = set()
         self._vacant_since: dict[str, int] = {}
-        self._grown_at = -_ARRIVAL_TICKS
         self._expected = 0
         """How many machines the run's ranks are shared among, if that is known."""
         self._quarrels: dict[frozenset[int], tuple[int, int]] = {}
@@ -96,12 +96,10 @@ class Membership:
         record = self.known.get(card.name)
         if record and card.life in record.past:
             return None
-        if record is None:
-            self._grown_at = self.ticks
         if (machines := card.share.partition("/")[2]).isdecimal():
             self._expected = int(machines)
         if record is None or record.card.life != card.life:
-            self.arrived_at = self.ticks
+            self._arriving.add(card.life)
             past = [*record.past[-7:], record.card.life] if record else []
             record = self.known[card.name] = BrokerRecord(card, generation, past=past)
         self._records.write(f"broker/{card.name}", record)
@@ -113,6 +111,12 @@ class Membership:
         self.by_peer[peer] = self.by_name[card.name] = broker
         self.changed = True
         return broker
+
+    def admit(self, broker: Broker) -> None:
+        broker.admitted = self.changed = True
+        if broker.holder.life in self._arriving:
+            self._arriving.remove(broker.holder.life)
+            self._arrived_at = self.ticks
 
     def stay_in(self, generation: int) -> None:
         """There was no cold start, so those that enlisted for the next generation are of this."""
@@ -212,11 +216,15 @@ class Membership:
 
     @property
     def growing(self) -> bool:
-        """Whether many brokers are still arriving, so that a shard placed now would soon move."""
-        quiet = self.ticks - self._grown_at
+        """Whether brokers are still arriving, so that a shard placed now would soon move."""
         if FEW < self._expected > len(self.known):
-            return quiet < max(_ARRIVAL_TICKS, self._expected // _MACHINES_A_TICK)
-        return len(self.known) > FEW and quiet < _ARRIVAL_TICKS
+            return self.expecting(self._expected, _ARRIVAL_TICKS)
+        return self.expecting(0, _ARRIVAL_TICKS if len(self.known) > FEW else 0)
+
+    def expecting(self, machines: int, ticks: int) -> bool:
+        """Whether one has arrived within so many ticks, or longer in a run of many machines."""
+        patience = max(ticks, machines // _MACHINES_A_TICK)
+        return bool(self._arriving) or self.ticks - self._arrived_at < patience
 
     def live(self) -> list[Broker]:
         return [broker for broker in self.by_name.values() if broker.admitted and not broker.silent]

@@ -33,15 +33,17 @@ class Placer:
         self._load = Counter(h.name for p in placements for h in _guests(p))
         self._moving = sum(not (p.active or p.lost or p.awaits) for p in placements)
 
-    def review(self, old: Placement, broken: bool) -> Placement | None:
-        """The shard's next epoch, if it needs one and one can be had."""
-        brokers = self._brokers
+    def reason(self, old: Placement, broken: bool) -> str:
+        """Why the shard needs a new epoch, if it does."""
         current = old.generation == self._view.run.generation
-        if (old.lost and current) or any(map(brokers.awaited, (*old.holders, *old.complete))):
-            return None
-        working = current and not broken and self._works(old)
-        if working and all(map(brokers.fit, old.holders)) and not self._could_improve(old):
-            return None
+        if (old.lost and current) or any(map(self._brokers.awaited, (*old.holders, *old.complete))):
+            return ""
+        return self._fault(old, broken) or self._flaw(old)
+
+    def review(self, old: Placement, broken: bool) -> Placement | None:
+        """The next epoch of a shard that needs one, if one can be had."""
+        brokers = self._brokers
+        working = not self._fault(old, broken)
         if working and self._moving >= MOVES_AT_ONCE and old.active:
             return None
         start, sources = self._sources(old)
@@ -54,7 +56,8 @@ class Placer:
                 if working and {source, partner} == set(old.holders):
                     continue
                 return self._next(old, source, partner, start)
-        if not working and self._works(old) and (kept := [h for h in sources if h in old.holders]):
+        kept = [holder for holder in sources if holder in old.holders]
+        if kept and not working and not self._outage(old):
             other = next(holder for holder in old.holders if holder != kept[0])
             return self._next(old, kept[0], other, start)
         # A drain that was safe when it began gives way, if a failure has left no other partner.
@@ -75,20 +78,34 @@ class Placer:
             return ()
         return tuple(holder.name for holder in old.complete if not self._brokers.named(holder.name))
 
-    def _works(self, placement: Placement) -> bool:
-        holders = placement.holders
-        alive = bool(holders) and all(map(self._brokers.alive, holders))
-        return alive and not self._brokers.estranged(*holders)
+    def _fault(self, placement: Placement, broken: bool) -> str:
+        if placement.generation != self._view.run.generation:
+            return "the brokers have started anew"
+        return "a holder cannot go on" if broken else self._outage(placement)
 
-    def _could_improve(self, placement: Placement) -> bool:
+    def _outage(self, placement: Placement) -> str:
+        if not (holders := placement.holders):
+            return "it has no holders"
+        for holder in holders:
+            if not self._brokers.alive(holder):
+                return f"{holder.name} is gone or silent"
+        return "its holders cannot reach each other" if self._brokers.estranged(*holders) else ""
+
+    def _flaw(self, placement: Placement) -> str:
+        """Why a shard that works would be better off elsewhere."""
+        for holder in placement.holders:
+            if not self._brokers.fit(holder):
+                return f"{holder.name} is being drained, or its disk fails"
         if not placement.active:
-            return False
-        home = self._home(placement)
-        return (
-            not self._suit(*placement.holders)
-            or (home is not None and home not in placement.holders)
-            or (home is not None and any(self._overloaded(h, home) for h in _guests(placement)))
-        )
+            return ""
+        if not self._suit(*placement.holders):
+            return "its holders share a machine"
+        if (home := self._home(placement)) is None:
+            return ""
+        if home not in placement.holders:
+            return "its ranks' own broker can hold it"
+        busy = [holder for holder in _guests(placement) if self._overloaded(holder, home)]
+        return f"{busy[0].name} holds more than others" if busy else ""
 
     def _overloaded(self, holder: Holder, home: Holder) -> bool:
         """Only a broker that could take its place counts, or a shard would move to and fro."""

@@ -1,0 +1,38 @@
+"""Many machines arrive at once, and the store takes a while over their records."""
+
+from functools import partial
+
+from gridlink.config.spec import RunSpec
+from tests.simulator.broker import Broker
+from tests.simulator.clock import sleep
+from tests.simulator.scenario import Scenario, component
+from tests.simulator.world import World
+
+MACHINES = 18
+
+
+def crowd():
+    components = {"ocean": component(9), "air": component(6, "ocean")}
+    ranks = [(name, rank) for name, spec in components.items() for rank in range(spec.ranks)]
+    homes = {rank: f"b{3 + n}" for n, rank in enumerate(ranks)}
+    return Scenario(RunSpec(components=components), homes, brokers=MACHINES, steps=3)
+
+
+def test_no_shard_is_placed_away_from_a_home_whose_record_is_being_committed(monkeypatch):
+    work = Broker.work
+
+    def slow_commits(broker, pool, job, *then):
+        broker.later(
+            1.0 * (getattr(job, "__name__", "") == "swap"), partial(work, broker, pool, job, *then)
+        )
+
+    def script(world):
+        for name in world.names[:3]:
+            world.start_broker(name)
+        sleep(3)
+        world.start()
+        world.finish()
+        assert {placement.epoch for placement in world.placements().values()} == {1}
+
+    monkeypatch.setattr(Broker, "work", slow_commits)
+    World(crowd(), seed=0).play(script)
