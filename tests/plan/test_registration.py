@@ -1,5 +1,7 @@
 """Decompositions that are wrong are named; those that are odd are accepted."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.plan.codec import encode
 from gridlink.plan.footprint import find_fault
+from gridlink.plan.registration import Tally, register
 from tests.plan.exchange import Exchange, Side, couple, dealt, globe, tripolar_corners
 
 PRODUCER = ComponentSpec(ranks=2, outputs={"out": couple().output})
@@ -90,3 +93,18 @@ def test_registrations_follow_the_rank_s_cells_and_footprints_stay_small():
 def test_a_consumer_may_read_any_cells_twice_or_not_at_all():
     spec = ComponentSpec(ranks=2, inputs={"in": couple().input})
     assert Side(spec, GRID, [[1, 1], *dealt(GRID, 3)[:1]], 1).sound
+
+
+@pytest.mark.parametrize("land", [0, 750_001])
+def test_the_owner_of_the_first_cell_tallies_a_large_grid_without_unpacking_its_mask(land):
+    exists = np.arange(3599 * 2699) >= land
+    grid, name = globe(3599, 2699, exists), couple().output.grid
+    tracemalloc.start()
+    try:
+        share = register(PRODUCER, {name: grid}, {name: [land]}, {}).grids[name]
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < grid.size / 4
+    assert (share.first, share.expected) == (land, Tally.of(np.flatnonzero(exists)))
+    assert np.array_equal(share.all_unmasked(), np.flatnonzero(exists))

@@ -169,6 +169,16 @@ class Grid:
         count = self.size if self.held is None else len(self.held)
         return self._on_grid(np.unpackbits(self._mask_bits, count=count).view(bool))
 
+    def packed_mask(self) -> NDArray[np.uint8]:
+        """`np.packbits(mask)`, without the byte for each cell that `mask` takes and keeps."""
+        if self.held is not None:
+            return np.packbits(self.mask)
+        if self._mask_bits is not None:
+            return self._mask_bits
+        bits = np.full((self.size + 7) // 8, 0xFF, np.uint8)
+        bits[-1] <<= -self.size % 8
+        return bits
+
     @cached_property
     def area(self) -> Floats:
         """In steradians, shaped like the grid. Cells that are not held have 0."""

@@ -14,11 +14,11 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
-from gridlink.regrid.blocks import BYTE
+from gridlink.regrid.blocks import BYTE, Buffer
 from gridlink.regrid.recipe import Index
 
 MOST_POLYGONS_FOR_STRAYS = 300_000
-_CHUNK = 1 << 14
+_CHUNK = 1 << 11
 
 
 class Tally(Struct, frozen=True, array_like=True):
@@ -121,7 +121,11 @@ def register(
 
 
 def squeeze(flags: Bools) -> bytes:
-    return zlib.compress(np.packbits(flags).data, 1)
+    return _deflate(np.packbits(flags))
+
+
+def _deflate(bits: Buffer) -> bytes:
+    return zlib.compress(bits.data, 1)
 
 
 def grid_label(name: str) -> str:
@@ -157,18 +161,21 @@ def _as_source(share: Share, grid: Grid) -> Share:
         )
     if share.partial:
         return share
-    first = next((int(part.index[part.mask][0]) for part in _parts(grid) if part.mask.any()), None)
+    bits = grid.packed_mask()
+    first = next((int(part[0]) for part in _set_in(bits)), None)
     if first is None:
         return structs.replace(share, expected=Tally())
     if first not in share.piece_index:
         return structs.replace(share, first=first)
-    expected = sum((Tally.of(part.index[part.mask]) for part in _parts(grid)), Tally())
-    return structs.replace(share, first=first, expected=expected, mask_bits=squeeze(grid.mask))
+    expected = sum(map(Tally.of, _set_in(bits)), Tally())
+    return structs.replace(share, first=first, expected=expected, mask_bits=_deflate(bits))
 
 
-def _parts(grid: Grid) -> Iterator[Cells]:
-    for start in range(0, grid.size, _CHUNK):
-        yield grid.cells(np.arange(start, min(start + _CHUNK, grid.size)))
+def _set_in(bits: Buffer) -> Iterator[Ints]:
+    """The places of the set bits, a few at a time and never none."""
+    for start in range(0, len(bits), _CHUNK):
+        if (some := bits[start : start + _CHUNK]).any():
+            yield 8 * start + np.flatnonzero(np.unpackbits(some).view(bool))
 
 
 def _with_repeats(share: Share, grid: Grid) -> Share:
@@ -183,7 +190,7 @@ def _with_repeats(share: Share, grid: Grid) -> Share:
 
 def _taking_strays(share: Share, grid: Grid) -> Share:
     if grid.is_rectilinear:
-        return structs.replace(share, mask_bits=squeeze(grid.mask))
+        return structs.replace(share, mask_bits=_deflate(grid.packed_mask()))
     if share.partial or np.count_nonzero(grid.mask) > MOST_POLYGONS_FOR_STRAYS:
         raise ConfigError(
             'strays = "nearest" needs every rank to give the whole grid, which must be rectilinear '
