@@ -1,3 +1,4 @@
+import tracemalloc
 from collections import Counter
 
 import numpy as np
@@ -5,6 +6,8 @@ import pytest
 from msgspec import structs
 
 from gridlink.apps.demo.decomposition import blocks
+from gridlink.apps.demo.lattice import Continents, Lattice
+from gridlink.apps.demo.model import Model
 from gridlink.apps.demo.scenario import HALVARD, LARGE, MODELS
 from gridlink.apps.demo.wiring import FEEDS, run_file
 from gridlink.apps.demo.world import World
@@ -63,3 +66,21 @@ def test_the_demo_expects_the_reads_that_its_run_file_declares():
         feed = FEEDS[coupling.consumer][coupling.name]
         assert list(coupling.input.fields) == list(feed.scales)
         assert feed.reads(96) == [t for t in range(0, 96 * 1800 + 1, 1800) if coupling.exists(t)]
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (27, 36), HALVARD.ocean_shape, LARGE.ocean_shape])
+def test_the_land_is_the_same_cell_by_cell_as_in_the_whole_mask(shape):
+    land = Continents(Lattice(*shape))
+    for row, sea in enumerate(land.mask()):
+        assert (land.is_sea(row * len(sea) + np.arange(len(sea))) == sea).all()
+
+
+def test_an_atmosphere_rank_of_the_large_run_makes_nothing_of_the_oceans_size():
+    tracemalloc.start()
+    try:
+        world = World(LARGE)
+        Model(world, "atmosphere", 2000, world.split("atmosphere")(2000), None)
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < np.prod(LARGE.ocean_shape) / 8

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from gridlink.apps.demo.ledger import Ledger
 from gridlink.apps.demo.model import Model
-from gridlink.apps.demo.processes import fork_ranks
 from gridlink.apps.demo.scenario import MODELS, Scenario
 from gridlink.apps.demo.world import World
 from gridlink.client.environment import find_folder, find_rank
@@ -42,6 +41,7 @@ def main(directory: Path, component: str, alone: bool) -> bool:
         work(ranks.start)
         return True
 
+    from gridlink.apps.demo.processes import fork_ranks
     from gridlink.cluster.etcd_process import die_with
 
     die_with(os.getppid())

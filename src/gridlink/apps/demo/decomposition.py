@@ -36,8 +36,3 @@ def _squarest(ranks: int) -> int:
     root = math.isqrt(ranks)
     divisor = max(n for n in range(1, root + 1) if ranks % n == 0)
     return divisor if 2 * divisor > root else root
-
-
-def dealt(order: Indices, ranks: int) -> Split:
-    """The cells in `order`, dealt out like cards."""
-    return lambda rank: np.sort(order[rank::ranks])

@@ -8,6 +8,8 @@ import numpy as np
 from gridlink.apps.demo.synthetic import Flags, Floats, Indices
 
 _OVERLAPS_AT_ONCE = 1 << 18
+_ROWS_AT_ONCE = 8
+_SHORE = 0.29
 
 
 class Lattice(NamedTuple):
@@ -23,10 +25,14 @@ class Lattice(NamedTuple):
         row, column = np.divmod(cells, self.columns)
         return (column + 0.5) * (2 * np.pi / self.columns), ((row + 0.5) / self.rows - 0.5) * np.pi
 
-    def sea(self) -> Flags:
-        """Made-up continents that cover three tenths of the cells."""
-        lon, _ = self.centres(np.arange(self.columns))
-        _, lat = self.centres(np.arange(self.rows)[:, None] * self.columns)
+
+class Continents:
+    """Made-up land on three tenths of a lattice: the crests of four waves, and a southern cap."""
+
+    def __init__(self, lattice: Lattice) -> None:
+        self._lattice = lattice
+        lon, _ = lattice.centres(np.arange(lattice.columns))
+        _, lat = lattice.centres(np.arange(lattice.rows) * lattice.columns)
         across = [np.sin(3 * lon + 1), np.sin(5 * lon), np.cos(11 * lon), np.sin(29 * lon)]
         along = [
             np.cos(2 * lat - 0.5),
@@ -34,10 +40,24 @@ class Lattice(NamedTuple):
             0.2 * np.cos(9 * lat),
             0.08 * np.sin(23 * lat),
         ]
-        waves, coast = np.cos(lat) * np.hstack(along), -1.25 + 0.08 * np.sin(2 * lon)
-        sea, ripples = np.empty(self, bool), np.stack(across)
-        for row in range(self.rows):  # Every rank of a large run does this, in little memory.
-            sea[row] = (np.einsum("w,wc->c", waves[row], ripples) < 0.29) & (lat[row] > coast)
+        self._across, self._along = np.stack(across), np.cos(lat) * np.stack(along)
+        self._first_row = np.searchsorted(lat, -1.25 + 0.08 * np.sin(2 * lon), side="right")
+        """For each column, the first row north of the cap."""
+
+    def is_sea(self, cells: Indices) -> Flags:
+        row, column = np.divmod(cells, self._lattice.columns)
+        height = sum(a[row] * b[column] for a, b in zip(self._along, self._across, strict=True))
+        sea: Flags = (height < _SHORE) & (row >= self._first_row[column])
+        return sea
+
+    def mask(self) -> Flags:
+        """`is_sea` for all cells, at under a nanosecond each."""
+        sea = np.zeros(self._lattice, bool)
+        south, north = self._first_row.min(), self._first_row.max()
+        for row in range(south, len(sea), _ROWS_AT_ONCE):
+            rows = slice(row, row + _ROWS_AT_ONCE)
+            np.less(self._along.T[rows] @ self._across, _SHORE, out=sea[rows])
+        sea[south:north] &= np.arange(south, north)[:, None] >= self._first_row
         return sea
 
 

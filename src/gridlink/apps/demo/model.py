@@ -6,14 +6,12 @@ neither delay the rank nor take cores from other ranks' exchanges.
 """
 
 import os
-import re
 import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import psutil
 from numpy.typing import NDArray
 
 from gridlink import Frame, Link, join
@@ -111,10 +109,15 @@ def _launched() -> float:
 def _broker_peak(link: Link) -> int:
     if card := link.folder.card(os.environ.get("GRIDLINK_BROKER", "")):
         with suppress(OSError):
-            if peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{card.pid}/status").read_text()):
-                return int(peak[1]) << 10
+            return _bytes_in(f"/proc/{card.pid}/status", "VmHWM")
     return 0
 
 
 def _private_bytes() -> int:
-    return int(psutil.Process().memory_full_info().uss)
+    return _bytes_in("/proc/self/smaps_rollup", "Private_")
+
+
+def _bytes_in(file: str, key: str) -> int:
+    """The sum of the lines that begin with `key`. Importing psutil would be 7% of the start."""
+    lines = Path(file).read_text().splitlines()
+    return sum(int(line.split()[1]) for line in lines if line.startswith(key)) << 10

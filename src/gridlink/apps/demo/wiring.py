@@ -1,6 +1,5 @@
 """What the demo's components put and get, and the run file that says so."""
 
-import json
 from typing import NamedTuple
 
 from gridlink.apps.demo.scenario import DAY, STEP, Scenario
@@ -120,7 +119,7 @@ def run_file(scenario: Scenario) -> str:
         for name, feed in FEEDS[component].items():
             lines += ["", f"[{table}.inputs.{name}]", f'from = "{feed.producer}.{OUTPUT}"']
             if len(feed.scales) < len(FIELDS[feed.producer]):
-                lines += [f"fields = {json.dumps(list(feed.scales))}"]
+                lines += [f"fields = {list(feed.scales)}"]
             lines += [f"every = {feed.every}"]
             if feed.lag:
                 lines += [f"lag = {feed.lag}"]

@@ -10,7 +10,7 @@ from gridlink import Grid
 from gridlink.apps.demo import decomposition, synthetic
 from gridlink.apps.demo.answers import Answer, BoundedAnswer, ExactAnswer
 from gridlink.apps.demo.decomposition import Split
-from gridlink.apps.demo.lattice import Lattice, regrid
+from gridlink.apps.demo.lattice import Continents, Lattice, regrid
 from gridlink.apps.demo.scenario import Scenario
 from gridlink.apps.demo.synthetic import Flags, Floats, Indices
 from gridlink.apps.demo.wiring import Feed
@@ -24,9 +24,12 @@ Validity = Callable[[Indices], Flags]
 class Domain(ABC):
     """A grid and the synthetic patterns on it."""
 
-    def __init__(self, grid: Grid, exists: Flags) -> None:
-        self.grid = grid
-        self._exists = exists.ravel()
+    @property
+    @abstractmethod
+    def grid(self) -> Grid: ...
+
+    @abstractmethod
+    def exists(self, cells: Indices) -> Flags: ...
 
     @abstractmethod
     def centres(self, cells: Indices) -> tuple[Floats, Floats]:
@@ -35,9 +38,6 @@ class Domain(ABC):
     @abstractmethod
     def area(self, cells: Indices) -> Floats:
         """What each cell adds to a global integral."""
-
-    def exists(self, cells: Indices) -> Flags:
-        return self._exists[cells]
 
     def patterns(self, cells: Indices) -> Floats:
         return synthetic.patterns(*self.centres(cells), cells)
@@ -59,15 +59,24 @@ class Domain(ABC):
 
     @cached_property
     def extremes(self) -> Floats:
-        patterns = self.patterns(np.flatnonzero(self._exists))
+        patterns = self.patterns(np.flatnonzero(self.grid.mask))
         return np.stack([patterns.min(axis=1), patterns.max(axis=1)], axis=1)
 
 
 class LatticeDomain(Domain):
+    """Only `grid` costs as much as the whole lattice, and only a rank that joins on it asks."""
+
     def __init__(self, lattice: Lattice, land: bool = False) -> None:
-        exists = lattice.sea() if land else np.ones(lattice, bool)
-        super().__init__(Grid.rectilinear(*lattice.edges(), mask=exists), exists)
         self.lattice = lattice
+        self._land = Continents(lattice) if land else None
+
+    @cached_property
+    def grid(self) -> Grid:
+        mask = self._land.mask() if self._land else None
+        return Grid.rectilinear(*self.lattice.edges(), mask=mask)
+
+    def exists(self, cells: Indices) -> Flags:
+        return self._land.is_sea(cells) if self._land else everywhere(cells)
 
     def centres(self, cells: Indices) -> tuple[Floats, Floats]:
         return self.lattice.centres(cells)
@@ -93,8 +102,8 @@ class LatticeDomain(Domain):
 
 class FileDomain(Domain):
     def __init__(self, path: str) -> None:
-        grid = Grid.from_file(path)
-        super().__init__(grid, grid.mask)
+        grid = self._grid = Grid.from_file(path)
+        self._exists = grid.mask.ravel()
         cells = grid.cells()
         self._lon, self._lat = np.nan_to_num(np.radians(cells.centres()))
         repeats = cells.repeats()
@@ -105,6 +114,13 @@ class FileDomain(Domain):
 
             points, others = cells.points(), np.flatnonzero(self._exists & ~repeats)
             self._original[repeats] = others[KDTree(points[others]).query(points[repeats])[1]]
+
+    @property
+    def grid(self) -> Grid:
+        return self._grid
+
+    def exists(self, cells: Indices) -> Flags:
+        return self._exists[cells]
 
     def centres(self, cells: Indices) -> tuple[Floats, Floats]:
         return self._lon[self._original[cells]], self._lat[self._original[cells]]
@@ -162,14 +178,17 @@ def dense_split(domain: Domain, ranks: int, air: Domain, air_ranks: int) -> Spli
     Every pair of ranks then talks, given as many sea cells under each atmosphere rank as the
     ocean has ranks. Grids from files go round robin too, which makes most pairs talk.
     """
-    cells = np.arange(domain.grid.size)
     if domain is air or not (isinstance(air, LatticeDomain) and isinstance(domain, LatticeDomain)):
-        return decomposition.dealt(cells, ranks)
-    row, column = np.divmod(cells, domain.lattice.columns)
-    above = row * air.lattice.rows // domain.lattice.rows * air.lattice.columns
-    above += column * air.lattice.columns // domain.lattice.columns
-    partner = np.where(domain.exists(cells), above % air_ranks, air_ranks)
-    return decomposition.dealt(np.argsort(partner, kind="stable"), ranks)
+        return lambda rank: np.arange(rank, domain.grid.size, ranks)
+    rows, columns = (
+        np.arange(fine) * coarse // fine
+        for fine, coarse in zip(domain.lattice, air.lattice, strict=True)
+    )
+    owners = np.arange(air.grid.size).reshape(air.lattice) % air_ranks
+    narrow = owners.astype(np.min_scalar_type(air_ranks))  # numpy sorts 16 bits in linear time
+    partner = np.where(domain.grid.mask, narrow[:, columns][rows], air_ranks)
+    order = np.argsort(partner, axis=None, kind="stable")
+    return lambda rank: np.sort(order[rank::ranks])
 
 
 def _domain(file: str, lattice: Lattice, land: bool) -> Domain:
