@@ -6,6 +6,7 @@ from collections.abc import Callable
 from gridlink.broker.blob import Blob
 from gridlink.broker.holding import Holding
 from gridlink.broker.ledger import Feed, Stream
+from gridlink.broker.lull import Lull
 from gridlink.broker.storage import Unreadable
 from gridlink.config.coupling import Coupling
 from gridlink.plan.recut import fold_grafting
@@ -16,32 +17,27 @@ log = logging.getLogger(__name__)
 BATCH = 4
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
 _AFTER_EXCHANGE = 0.15
-"""A fold that no model waits for begins when no piece has come for this long, or half a step.
-
-Counting from its own piece would put an early rank's fold into the late ranks' exchange.
-"""
+"""A fold that no model waits for begins when the shard has been quiet so long, or half a step."""
 _LONGEST_WAIT = 1.0
-_TICK = 0.01
 
 
 class Folding:
-    def __init__(self, holding: Holding, folded: Callable[[str, int, int], None] | None) -> None:
-        """`folded` is told the coupling, rank and read of each finished window."""
+    def __init__(self, holding: Holding, folded: Callable[[str, int], None] | None) -> None:
+        """`folded` is told the coupling and read of each finished window."""
         self._holding, self._ledger = holding, holding.ledger
         self._folded = folded
         self._due: dict[tuple[str, int], None] = {}
         self._busy: set[tuple[str, int]] = set()
-        self._started = self._last_piece = holding.env.now()
-        self._pause = self._deadline = 0.0
+        self._started = holding.env.now()
         self._alarm = holding.alarm(self._start)
-        self._patience = holding.alarm(self._start_if_quiet)
+        self._lull = Lull(holding, self._start)
         for _, rank, member in self._ledger.everyone():
             for stream in member.streams.values():
                 self.notice(rank, stream)
 
     def notice(self, rank: int, stream: Stream) -> None:
         """A piece was added to the stream."""
-        self._last_piece = now = self._holding.env.now()
+        self._holding.stirred_at = now = self._holding.env.now()
         for key, feed in stream.feeds.items():
             if feed.unfolded and _batch(coupling := self._ledger.couplings[key], feed):
                 self._due[key, rank] = None
@@ -49,17 +45,9 @@ class Folding:
                 model_waits = self._folded and spec and spec.outputs
                 if model_waits or len(feed.unfolded) >= 2 * BATCH:
                     self._alarm.set()
-                elif not self._patience.pending:
-                    self._pause = min(_AFTER_EXCHANGE, (now - self._started) / (2 * BATCH))
-                    self._deadline = now + _LONGEST_WAIT
-                    self._patience.set(self._pause)
-
-    def _start_if_quiet(self) -> None:
-        left = min(self._last_piece + self._pause, self._deadline) - self._holding.env.now()
-        if left > _TICK:
-            self._patience.set(left)
-        else:
-            self._start()
+                elif not self._lull.pending:
+                    pause = min(_AFTER_EXCHANGE, (now - self._started) / (2 * BATCH))
+                    self._lull.expect(pause, _LONGEST_WAIT)
 
     def _start(self) -> None:
         due, self._due, self._started = self._due, {}, self._holding.env.now()
@@ -95,7 +83,7 @@ class Folding:
                 if coupling.window(read)[1] == times[-1]:
                     feed.reads[read], feed.total = result, None
                     if self._folded:
-                        self._folded(coupling.key, rank, read)
+                        self._folded(coupling.key, read)
             self._fold(key, rank)
 
         def failed(error: Exception) -> None:

@@ -37,6 +37,8 @@ class Holding:
         self.ledger, self.storage, self.sessions = ledger, storage, sessions
         self.partner = next(holder for holder in placement.holders if holder != context.me)
         self.sealed = False
+        self.stirred_at = self.env.now()
+        """When the last piece came, or the last delivery left."""
         self.handlers: Handlers = {m.Lack: self._lack, m.Fill: self._fill}
         self._alarms: list[Alarm] = []
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}

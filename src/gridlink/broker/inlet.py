@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from gridlink.broker.holding import Holding
+from gridlink.broker.lull import Lull
 from gridlink.broker.planning import Loaded
 from gridlink.broker.procurement import Procurement
 from gridlink.broker.progress import Progress
@@ -26,7 +27,8 @@ from gridlink.wire.report import Failure
 from gridlink.wire.segment import Segment
 
 _LEISURE = 0.25
-"""The longest that cursors wait, when no producer can be short of credit for want of them."""
+"""Cursors wait for the shard to be quiet so long, unless a producer may be short of credit."""
+_LONGEST_WAIT = 1.5
 
 
 @dataclass
@@ -54,11 +56,12 @@ class Inlet:
         """The read that each rank is expected to need next."""
         self._reported: dict[int, int] = {}
         self._front, self._front_since = 0, holding.env.now()
-        self._lull = _LEISURE
+        self._slack = _LEISURE
         """From the start of one exchange to well before the next, going by the last step."""
         self._reads: dict[int, Read] = {}
         self._pull_alarm = holding.alarm(self._pull_asked)
         self._report_alarm = holding.alarm(self._report)
+        self._lull = Lull(holding, self._report)
 
     def review(self) -> None:
         view, coupling = self._holding.view, self.coupling
@@ -76,13 +79,14 @@ class Inlet:
         self._fail_all(failure)
         self._pull_alarm.cancel()
         self._report_alarm.cancel()
+        self._lull.cancel()
         self.procurement.given_up = failure
 
     def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
         self._move(rank, ask.time)
         self._pushing.pop(rank, None)
         self._advanced.pop(rank, None)  # If this get is given up, the next put asks anew.
-        self._report_alarm.set(self._lull)
+        self._report_in_lull()
         if session is None or ask.ticket == session.cancelled:
             return
         if not ask.fetch:
@@ -120,17 +124,23 @@ class Inlet:
         self._move(rank, unread)
         if unread > self._front:
             now = self._holding.env.now()
-            self._lull = min(_LEISURE, 0.6 * (now - self._front_since))
+            self._slack = min(_LONGEST_WAIT, 0.6 * (now - self._front_since))
             self._front, self._front_since = unread, now
         unreported = (unread - self._reported.get(rank, 0)) // spec.every
-        self._report_alarm.set(0 if 2 * unreported >= spec.max_behind else self._lull)
+        if 2 * unreported >= spec.max_behind:
+            self._report_alarm.set()
+        else:
+            self._report_in_lull()
+
+    def _report_in_lull(self) -> None:
+        self._lull.expect(min(_LEISURE, self._slack), self._slack)
 
     def tick(self) -> None:
         """Notice progress that came with no message for this input."""
-        if self._intake and not self._report_alarm.pending:
+        if self._intake and not self._lull.pending:
             quiet = self._holding.env.now() - self._front_since > _LEISURE
             if quiet and self.progress.unread() != self._reported:
-                self._report()
+                self._report_in_lull()
 
     def members_changed(self) -> None:
         self.progress.forget_closed()
@@ -199,19 +209,22 @@ class Inlet:
             self._deliver(rank, time, read)
 
     def _move(self, rank: int, position: int) -> None:
-        before = self._position.get(rank)
         self._position[rank] = position
-        if before != position and before in self._reads and before not in self._position.values():
-            del self._reads[before]
+        self._forget_reads()
+
+    def _forget_reads(self) -> None:
+        for time in self._reads.keys() - self._position.values():
+            del self._reads[time]
 
     def _deliver(self, rank: int, time: int, read: Read) -> None:
         assert self._intake is not None
         delivery = Body(read.tray.take(rank))
-        self._move(rank, time + self.coupling.input.every)
-        if rank in self._pushing:
-            return self._pushing.pop(rank)[0].peer.send(
-                m.Pushed(self.coupling.name, time), delivery
-            )
+        self._holding.stirred_at = self._holding.env.now()
+        self._position[rank] = time + self.coupling.input.every
+        if rank in self._pushing:  # The read stays a while, for an ask that crosses the push.
+            session, _ = self._pushing.pop(rank)
+            return session.peer.send(m.Pushed(self.coupling.name, time), delivery)
+        self._forget_reads()
         session, ask = self._asking.pop(rank)
         session.waiting, session.last_call = None, self._holding.env.now()
         part = self._intake.parts[rank]
@@ -251,6 +264,7 @@ class Inlet:
         """Forward the cursors, and leave a standing request for each next read."""
         if self._intake is None:
             return
+        self._forget_reads()
         members, self._reported = self.progress.members, self.progress.unread()
         for subscription in self._subscriptions.values():
             subscription.report(members, self._reported)

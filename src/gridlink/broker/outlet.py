@@ -2,11 +2,10 @@
 
 import logging
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
 
-from gridlink.broker.blob import Blob
+from gridlink.broker.stock import Stock
 from gridlink.broker.storage import Unreadable
 from gridlink.config.coupling import Coupling
 from gridlink.plan.packing import Order, Packer
@@ -21,30 +20,16 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-_LINGER = 0.1
-"""The longest that consumer ranks wait for pieces they don't need, to share one bundle."""
-_QUIET = 0.02
-"""They wait no longer once no piece has come for this long."""
 _FUNNEL = 8
 """This many producer shards for each of a consumer's can fill its machines' links."""
-_AFTER_EXCHANGE = 0.25
 _INLINE = 16 << 20
 """Pieces of more bytes than this are packed on another thread."""
 
 
-@dataclass
-class Pulled:
-    wanted: set[int] = field(default_factory=set)
-    missing: set[int] = field(default_factory=set)
-    """The producer ranks that the wanted consumer ranks still wait for."""
-    due: float | None = None
-    """When those that can be served are, unless another piece comes first."""
-    latest: float = 0.0
-
-
 class Unpacked(NamedTuple):
     order: Order
-    send: Callable[[Body], None]
+    peer: Peer
+    bundle: m.Bundle
     pack_apart: Callable[[], None]
     """Packs and sends it on another thread, and deals with any failure."""
 
@@ -57,116 +42,77 @@ class Outlet:
     ) -> None:
         self._owner, self._holding = owner, owner.holding
         self._coupling, self._key, self._peer, self.offer = coupling, coupling.key, peer, offer
-        self._needs = {rank: frozenset(needed) for rank, needed in table.needs.items()}
-        self._producers = frozenset().union(*self._needs.values())
+        self._ranks = frozenset(table.needs)
+        self._alike: dict[frozenset[int], set[int]] = {}
+        """The consumer ranks, by the producer ranks that they need."""
+        for rank, needed in table.needs.items():
+            self._alike.setdefault(frozenset(needed), set()).add(rank)
+        self._producers = frozenset().union(*self._alike)
         self._packer = Packer(coupling, table)
         self._route = offer.way_back()
-        self.pulls: dict[int, Pulled] = {}
-        self._sent_at = self._holding.env.now()
+        self.pulls: dict[int, set[int]] = {}
+        """For each read, the consumer ranks that wait for it."""
+        self.sent_at = self._holding.env.now()
         view = self._holding.view
         sizes = (view.components.get(name) for name in (coupling.producer, coupling.consumer))
         senders, receivers = (len(record.shards) if record else 0 for record in sizes)
-        self._yields = (
+        self.yields = (
             0 < _FUNNEL * receivers <= senders and not view.specs[coupling.consumer].outputs
         )
         """A viewer's bundles keep out of the way of the exchange, since no model waits for them."""
 
-    def arrived(self, rank: int, time: int) -> None:
-        pulled = self.pulls[time]
-        if rank in pulled.missing:
-            pulled.missing.discard(rank)
-            if self._yields and (pause := self._pause()) > _LINGER:
-                pulled.due = pulled.latest = self._holding.env.now() + pause
-                self._owner.linger.set(pause)
-            elif not pulled.missing:
-                self.serve(time, eager=True)
-            else:
-                self._linger(pulled)
+    def pull(self, time: int, ranks: list[int]) -> None:
+        if not self._ranks.issuperset(ranks):
+            raise ValueError("a pull names a rank that its table lacks")
+        self.pulls.setdefault(time, set()).update(ranks)
 
-    def _pause(self) -> float:
-        """A small part of the time between reads, so that the consumer falls no further behind."""
-        return min(_AFTER_EXCHANGE, (self._holding.env.now() - self._sent_at) / 8)
-
-    def _linger(self, pulled: Pulled) -> None:
-        now = self._holding.env.now()
-        if pulled.due is None:
-            pulled.latest = now + _LINGER
-        pulled.due = min(now + _QUIET, pulled.latest)
-        self._owner.linger.set(_QUIET)
-
-    def serve(self, time: int, eager: bool) -> None:
-        """Answer a pull as far as can be. Unless `eager`, a part of it waits for the rest."""
-        pulled = self.pulls[time]
-        coupling, key, output = self._coupling, self._key, self._coupling.input.output
-        members = self._holding.ledger.members.get(coupling.producer, {})
-        frontier, last = self._owner.frontier, coupling.window(time)[1]
-        ready: dict[int, Blob] = {}
-        pulled.missing = set()
-        for rank in self._needed_by(pulled.wanted):
-            member = members.get(rank)
-            if member is None:
-                pulled.missing.add(rank)
-                continue
-            stream = member.streams[output]
-            feed = stream.feeds[key]
-            if time < feed.floor:
-                self._refuse_for(time, rank, self._released(rank, time, feed.floor))
-            elif time in feed.reads and frontier.get((coupling.producer, rank, output), 0) > last:
-                ready[rank] = feed.reads[time]
-            elif member.closed and stream.next <= last:
-                self._refuse_for(time, rank, self._ended(rank, stream.next))
-            else:
-                pulled.missing.add(rank)
-        if ready and (eager or not pulled.missing):
-            served = {r for r in pulled.wanted if pulled.missing.isdisjoint(self._needs[r])}
-            pulled.wanted -= served
-            pulled.due = None
-            if served:
-                self._send(time, served, ready)
-        elif ready:
-            self._linger(pulled)
+    def serve(self, stock: Stock, eager: bool) -> bool:
+        """Answer a pull as far as can be. Unless `eager`, a part waits for the rest: then True."""
+        for producer, failure in stock.refusals.items():
+            self._refuse_for(stock.time, producer, failure)
+        wanted, served = self.pulls[stock.time], set()
+        for needed, ranks in self._alike.items():
+            if needed <= stock.ready:
+                served |= ranks & wanted
+        if len(served) == len(wanted):
+            del self.pulls[stock.time]
         elif eager:
-            pulled.due = None
-        if pulled.wanted:
-            pulled.missing &= self._needed_by(pulled.wanted)
-            if not pulled.missing:
-                self.serve(time, eager=True)
+            wanted -= served
         else:
-            del self.pulls[time]
+            return bool(served)
+        if served:
+            self._send(stock, served)
+        return False
 
-    def drop_released(self) -> None:
-        ledger, coupling = self._holding.ledger, self._coupling
-        for time, pulled in list(self.pulls.items()):
-            rank = next(iter(pulled.missing), -1)
-            if ledger.member(coupling.producer, rank) and time < ledger.feed(coupling, rank).floor:
-                self.serve(time, eager=False)
+    def holdups(self, stock: Stock) -> Iterator[Holdup]:
+        for needed, ranks in self._alike.items():
+            if (waiters := ranks & self.pulls[stock.time]) and (blockers := needed - stock.ready):
+                yield Holdup(self._key, "get", stock.time, sorted(waiters), sorted(blockers))
 
-    def holdups(self) -> Iterator[Holdup]:
-        for time, pulled in self.pulls.items():
-            groups: dict[frozenset[int], list[int]] = {}
-            for rank in pulled.wanted:
-                groups.setdefault(self._needs[rank] & pulled.missing, []).append(rank)
-            for blockers, waiters in groups.items():
-                if blockers:
-                    yield Holdup(self._key, "get", time, waiters, sorted(blockers))
-
-    def _needed_by(self, ranks: set[int]) -> frozenset[int]:
-        if len(ranks) == len(self._needs):
-            return self._producers
-        return frozenset().union(*(self._needs[rank] for rank in ranks))
-
-    def _send(self, time: int, served: set[int], ready: dict[int, Blob]) -> None:
-        self._sent_at = self._holding.env.now()
-        ranks = None if len(served) == len(self._needs) else sorted(served)
-        blobs = {rank: ready[rank] for rank in self._needed_by(served)}
-        addresses = {}
+    def _send(self, stock: Stock, served: set[int]) -> None:
+        self.sent_at = self._holding.env.now()
+        ranks, producers = None, self._producers
+        if len(served) < len(self._ranks):
+            ranks = sorted(served)
+            producers = frozenset().union(
+                *(n for n, alike in self._alike.items() if alike & served)
+            )
+        bundle = m.Bundle(*self._route, stock.time, ranks, {})
         if self.offer.direct:
             members = self._holding.ledger.members[self._coupling.producer]
-            addresses = {rank: (members[rank].life, members[rank].address) for rank in blobs}
-        send = partial(self._peer.send, m.Bundle(*self._route, time, ranks, addresses))
+            bundle.addresses = {r: (members[r].life, members[r].address) for r in producers}
+        apart = partial(self._pack_apart, bundle, stock, producers)
+        if stock.size_in_memory(producers) <= _INLINE:
+            order = self._packer, stock.pieces, ranks
+            self._owner.pack_soon(Unpacked(order, self._peer, bundle, apart))
+        else:
+            apart()
+
+    def _pack_apart(self, bundle: m.Bundle, stock: Stock, producers: frozenset[int]) -> None:
+        time, blobs = bundle.time, {rank: stock.blobs[rank] for rank in producers}
 
         def pack(pieces: list[Buffer]) -> Body:
-            return Body(self._packer.pack(dict(zip(blobs, pieces, strict=True)), ranks))
+            return Body(self._packer.pack(dict(zip(blobs, pieces, strict=True)), bundle.ranks))
 
         def failed(error: Exception) -> None:
             producer = self._coupling.producer
@@ -175,32 +121,16 @@ class Outlet:
                 return self._peer.close()
             rank = next(rank for rank, blob in blobs.items() if blob.digest == error.digest)
             text = f"both copies of {producer} rank {rank}'s piece for this read are damaged."
-            self.pulls.setdefault(time, Pulled()).wanted.update(served)
+            self.pulls.setdefault(time, set()).update(bundle.ranks or self._ranks)
             self._refuse_for(time, rank, Failure("DataLost", text, producer, rank, time))
-            self.serve(time, eager=True)
+            self.serve(self._owner.stock(self._coupling, time), eager=True)
 
-        apart = partial(self._holding.compute, "compute", [*blobs.values()], pack, send, failed)
-        pieces = {rank: blob.data for rank, blob in blobs.items() if blob.data is not None}
-        if len(pieces) == len(blobs) and sum(map(len, pieces.values())) <= _INLINE:
-            self._owner.pack_soon(Unpacked((self._packer, pieces, ranks), send, apart))
-        else:
-            apart()
+        send = partial(self._peer.send, bundle)
+        self._holding.compute("compute", [*blobs.values()], pack, send, failed)
 
     def _refuse_for(self, time: int, producer: int, failure: Failure) -> None:
-        wanted = self.pulls[time].wanted
-        if ranks := [rank for rank in wanted if producer in self._needs[rank]]:
-            wanted.difference_update(ranks)
-            self._peer.send(m.Refusal(*self._route, time, ranks, failure))
-
-    def _released(self, rank: int, time: int, floor: int) -> Failure:
-        producer = self._coupling.producer
-        text = (
-            f"{producer} rank {rank} no longer keeps this read; its oldest is at t={floor}. "
-            "link.next_time(input) gives the first read that this rank can make."
-        )
-        return Failure("StepReleased", text, producer, rank, time)
-
-    def _ended(self, rank: int, unsaved: int) -> Failure:
-        producer, output = self._coupling.producer, self._coupling.input.output
-        text = f'{producer} rank {rank} closed before its put of "{output}" at t={unsaved}.'
-        return Failure("EndOfStream", text, producer, rank, unsaved)
+        wanted = self.pulls[time]
+        needing = (ranks for needed, ranks in self._alike.items() if producer in needed)
+        if refused := wanted & set().union(*needing):
+            wanted -= refused
+            self._peer.send(m.Refusal(*self._route, time, sorted(refused), failure))

@@ -1,10 +1,14 @@
 """All the outlets of a shard's tail: who has offered and pulled what, and what may be seen."""
 
 from collections.abc import Iterator
+from functools import partial
 
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.ledger import Stream
-from gridlink.broker.outlet import Outlet, Pulled, Unpacked
+from gridlink.broker.lull import Lull
+from gridlink.broker.outlet import Outlet, Unpacked
+from gridlink.broker.stock import Stock
+from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.packing import pack_together
 from gridlink.plan.schedule import Table
@@ -13,7 +17,14 @@ from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
 from gridlink.wire.report import Holdup
 
-_TIMER_STEP = 0.002
+_LINGER = 0.1
+"""The longest that consumer ranks wait for pieces they don't need, to share one bundle."""
+_QUIET = 0.02
+"""They wait no longer once the shard has been quiet for this long."""
+_AFTER_EXCHANGE = 0.25
+
+Reads = dict[tuple[str, int], None]
+"""Each by its coupling and time."""
 
 
 class Outlets:
@@ -28,10 +39,18 @@ class Outlets:
             for output, stream in member.streams.items()
         }
         """The first put of each stream that is not saved, and so may not be seen."""
-        self.linger = holding.alarm(self._serve_lingering)
+        self._fresh: Reads = {}
+        self._lingering: Reads = {}
+        self._yielding: Reads = {}
+        self._serving = holding.alarm(self._serve_fresh)
+        self._linger = Lull(holding, partial(self._serve_eagerly, self._lingering))
+        self._afterwards = Lull(holding, partial(self._serve_eagerly, self._yielding))
         self._unpacked: list[Unpacked] = []
         self._packing = holding.alarm(self._pack)
         self.handlers: Handlers = {m.Offer: self._offer, m.Pull: self._pull}
+
+    def stock(self, coupling: Coupling, time: int) -> Stock:
+        return Stock(self.holding.ledger, self.frontier, coupling, time)
 
     def pack_soon(self, bundle: Unpacked) -> None:
         """The bundles of one turn of the loop are packed together, as they read the same pieces."""
@@ -40,6 +59,8 @@ class Outlets:
 
     def _pack(self) -> None:
         unpacked, self._unpacked = self._unpacked, []
+        if not unpacked:
+            return
         try:
             bundles = pack_together([each.order for each in unpacked])
         except Exception:  # Their pulls are gone, so each must be sent or fail by itself.
@@ -47,7 +68,7 @@ class Outlets:
                 each.pack_apart()
         else:
             for each, bundle in zip(unpacked, bundles, strict=True):
-                each.send(Body(bundle))
+                each.peer.send(each.bundle, Body(bundle))
 
     def saved(self, component: str, rank: int, put: m.Put, stream: Stream) -> None:
         name = component, rank, put.output
@@ -56,18 +77,17 @@ class Outlets:
             if self._outlets.get(key):
                 read = self.holding.ledger.couplings[key].read_of(put.time)
                 if read is not None:
-                    self.arrived(key, rank, read)
+                    self.arrived(key, read)
 
-    def arrived(self, key: str, rank: int, read: int) -> None:
-        for outlet in self._outlets.get(key, {}).values():
-            if read in outlet.pulls:
-                outlet.arrived(rank, read)
+    def arrived(self, key: str, read: int) -> None:
+        self._fresh[key, read] = None
+        self._serving.set()
 
     def released(self) -> None:
         """A pull that waits is for a read that nobody has made, unless its subscription ended."""
-        for outlets in self._outlets.values():
-            for outlet in outlets.values():
-                outlet.drop_released()
+        for outlet, stock in self._waiting(self._pulled()):
+            if stock.refusals:
+                self._serve(outlet, stock)
 
     def review(self) -> None:
         couplings = self.holding.ledger.couplings
@@ -77,22 +97,7 @@ class Outlets:
             self._offer(name[2], offer, body)
             for pull in pulls:
                 self._pull(name[2], pull, None)
-        for outlets in self._outlets.values():
-            for outlet in outlets.values():
-                for time in list(outlet.pulls):
-                    outlet.serve(time, eager=True)
-
-    def _serve_lingering(self) -> None:
-        now, later = self.holding.env.now(), []
-        for outlets in self._outlets.values():
-            for outlet in outlets.values():
-                for time, pulled in list(outlet.pulls.items()):
-                    if pulled.due is not None and pulled.due <= now + _TIMER_STEP:
-                        outlet.serve(time, eager=True)
-                    elif pulled.due is not None:
-                        later.append(pulled.due)
-        if later:
-            self.linger.set(min(later) - now)
+        self._serve_eagerly(self._pulled())
 
     def closed(self, peer: Peer) -> None:
         self._offers = {name: early for name, early in self._offers.items() if name[2] is not peer}
@@ -101,9 +106,51 @@ class Outlets:
                 del outlets[name]
 
     def holdups(self) -> Iterator[Holdup]:
-        for outlets in self._outlets.values():
-            for outlet in outlets.values():
-                yield from outlet.holdups()
+        for outlet, stock in self._waiting(self._pulled()):
+            yield from outlet.holdups(stock)
+
+    def _pulled(self) -> Reads:
+        return {
+            (key, time): None
+            for key, outlets in self._outlets.items()
+            for outlet in outlets.values()
+            for time in outlet.pulls
+        }
+
+    def _waiting(self, reads: Reads) -> list[tuple[Outlet, Stock]]:
+        """The outlets that have pulls for these reads, which are then cleared."""
+        found = []
+        for key, time in reads:
+            if outlets := [
+                each for each in self._outlets.get(key, {}).values() if time in each.pulls
+            ]:
+                stock = self.stock(self.holding.ledger.couplings[key], time)
+                found += [(outlet, stock) for outlet in outlets]
+        reads.clear()
+        return found
+
+    def _serve_fresh(self) -> None:
+        """A consumer that yields waits a small part of the time between its reads."""
+        now = self.holding.env.now()
+        for outlet, stock in self._waiting(self._fresh):
+            if (
+                outlet.yields
+                and (pause := min(_AFTER_EXCHANGE, (now - outlet.sent_at) / 8)) > _LINGER
+            ):
+                self._yielding[outlet.offer.coupling, stock.time] = None
+                self._afterwards.expect(pause, 4 * pause)
+            else:
+                self._serve(outlet, stock)
+        self._pack()
+
+    def _serve(self, outlet: Outlet, stock: Stock) -> None:
+        if outlet.serve(stock, eager=False):
+            self._lingering[outlet.offer.coupling, stock.time] = None
+            self._linger.expect(_QUIET, _LINGER)
+
+    def _serve_eagerly(self, reads: Reads) -> None:
+        for outlet, stock in self._waiting(reads):
+            outlet.serve(stock, eager=True)
 
     def _offer(self, peer: Peer, offer: m.Offer, body: Body) -> None:
         coupling = self.holding.ledger.couplings.get(offer.coupling)
@@ -119,7 +166,7 @@ class Outlets:
 
     def _pull(self, peer: Peer, pull: m.Pull, _: None) -> None:
         if outlet := self._outlets.get(pull.coupling, {}).get((pull.origin, peer)):
-            outlet.pulls.setdefault(pull.time, Pulled()).wanted.update(pull.ranks)
-            outlet.serve(pull.time, eager=False)
+            outlet.pull(pull.time, pull.ranks)
+            self._serve(outlet, self.stock(self.holding.ledger.couplings[pull.coupling], pull.time))
         elif early := self._offers.get((pull.coupling, pull.origin, peer)):
             early[2].append(pull)

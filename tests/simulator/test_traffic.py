@@ -1,0 +1,67 @@
+"""What two shards say to each other in a step, and when."""
+
+from collections import Counter
+
+import pytest
+
+from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
+from tests.simulator.clock import sleep
+from tests.simulator.rank import Rank
+from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
+from tests.simulator.scripting import holding, play
+
+STEP, STEPS, RANKS = 2.0, 8, 3
+STEADY = range(3, STEPS - 1)
+
+
+@pytest.fixture
+def in_step(monkeypatch):
+    """Plays two coupled models whose ranks end each step `spread` apart. Lists what was sent."""
+
+    def run(spread, story=lambda world: None):
+        def step_through(rank):
+            link, referee = rank.link, rank._referee
+            for time in range(STEPS):
+                sleep(STEP * (time + 3) + spread * rank.key[1] - rank._world.clock.now)
+                piece = *rank.key, time
+                link.put(OUTPUT, time, {FIELD: referee.offers(piece, 0)})
+                referee.acknowledged(piece, 0, True, rank.generation)
+                referee.asked[*rank.key, INPUT] = time
+                referee.got((*rank.key, INPUT), time, link.get(INPUT, time), rank.generation)
+
+        def script(world):
+            world.network.taps.append(lambda _, message: sent.append((world.clock.now, message)))
+            story(world)
+
+        monkeypatch.setattr(Rank, "_step_through", step_through)
+        pairs, sent = [("ocean", "air"), ("air", "ocean")], []
+        run = RunSpec(components={a: component(RANKS, b, delivery="bundled") for a, b in pairs})
+        homes = {(a, r): f"b{3 + k}" for k, (a, _) in enumerate(pairs) for r in range(RANKS)}
+        play(Scenario(run, homes, brokers=5, steps=STEPS), script)
+        return [(divmod(when - 3 * STEP, STEP), message) for when, message in sent]
+
+    return run
+
+
+def test_cursors_and_pulls_go_once_a_step_when_the_last_rank_has_its_frame(in_step):
+    spread, counts = 0.15, Counter()
+    for (step, into_step), message in in_step(spread):
+        if step in STEADY and isinstance(message, m.Cursors | m.Pull):
+            counts[type(message)] += 1
+            assert into_step > spread * (RANKS - 1) + 0.1
+    assert counts == {m.Cursors: 2 * len(STEADY), m.Pull: 2 * len(STEADY)}
+
+
+def test_an_ask_that_crosses_its_delivery_makes_no_second_pull(in_step):
+    def story(world):
+        sleep(STEP * (STEADY[0] + 3) - 0.1 - world.clock.now)
+        with holding(world, m.Ask) as asks:
+            with holding(world, m.Bundle):
+                sleep(0.7)
+            sleep(0.05)
+        assert asks
+
+    sent = in_step(0, story)
+    bundles = Counter(message.time for _, message in sent if isinstance(message, m.Bundle))
+    assert [bundles[time] for time in STEADY] == [2] * len(STEADY)
