@@ -1,3 +1,7 @@
+import os
+import shutil
+import subprocess
+
 import netCDF4
 import numpy as np
 import pytest
@@ -48,13 +52,14 @@ def test_cells_that_the_run_masks_are_left_out_of_a_map(path):
 
 
 @pytest.mark.parametrize(
-    "normalization", ["destarea", "fracarea", "none", "CDO", "destartr", "fracartr", "nonenone"]
+    "normalization",
+    ["destarea", "fracarea", "none", "CDO", "FRACNNEI", "destartr", "fracartr", "nonenone"],
 )
 def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normalization):
     scrip = path.with_name("scrip.nc")
     with netCDF4.Dataset(path) as old, netCDF4.Dataset(scrip, "w") as new:
         new.map_method = "Conservative remapping"
-        new.normalization = normalization.replace("CDO", "fracarea")
+        new.normalization = "fracarea" if normalization.isupper() else normalization
         values = {
             name: old[name][::-1] if name in ("row", "col", "S") else old[name][:]
             for name in SCRIP_NAMES
@@ -68,6 +73,9 @@ def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normal
         values["S"] = np.outer(values["S"] * scale[new.normalization[:4]], [1, 7, 9])
         if normalization == "CDO":
             new.CDO, values["frac_b"] = "Climate Data Operators", np.sign(values["frac_b"])
+        if normalization == "FRACNNEI":
+            new.title = "rmp_torc_to_lmdz_CONSERV_FRACNNEI.nc"
+            values["frac_b"] = np.resize([-3e5, 0, 0.02, 1], TARGET.size)
         for name, data in values.items():
             axes = [new.createDimension(f"{name}{k}", n).name for k, n in enumerate(data.shape)]
             variable = new.createVariable(SCRIP_NAMES[name], data.dtype, axes)
@@ -76,6 +84,24 @@ def test_a_scrip_map_gives_the_same_weights_under_any_normalization(path, normal
     found, expected = (read_rows(p, SOURCE.cells(), TARGET.cells()) for p in (scrip, path))
     np.testing.assert_array_equal(found.sources, expected.sources)
     np.testing.assert_allclose(found.weights, expected.weights, rtol=1e-14)
+
+
+@pytest.mark.skipif(not shutil.which("cdo"), reason="CDO is not installed")
+@pytest.mark.parametrize("signed", ["0", "1"])
+@pytest.mark.parametrize("normalization", ["destarea", "fracarea", "none"])
+def test_cdos_map_of_a_region_gives_the_fractions_on_its_rim(tmp_path, normalization, signed):
+    lon, lat = map(gridfiles.quads, gridfiles.sheared(9, 9))
+    region, world = Grid.polygons(lon, lat), shapes.rotated(30)
+    source, target = shapes.save(region, tmp_path / "a.nc"), shapes.save(world, tmp_path / "b.nc")
+    subprocess.run(
+        ["cdo", "-s", "-f", "nc", f"gencon,{target}", f"-const,1,{source}", tmp_path / "map.nc"],
+        env=os.environ | {"CDO_REMAP_NORM": normalization, "CDO_VERSION_INFO": signed},
+        check=True,
+    )
+    expected = weights("conservative", region.cells(), world.cells())
+    assert ((expected.sums() > 0.1) & (expected.sums() < 0.9)).any()
+    found = read_rows(tmp_path / "map.nc", region.cells(), world.cells())
+    assert shapes.greatest_difference(found, expected) < 1e-10
 
 
 def bare_map(path, others=(), **attributes):

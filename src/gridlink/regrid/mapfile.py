@@ -24,6 +24,8 @@ _ABSURD = 1e100
 """Sums of weights this large could overflow."""
 _SPELLINGS = {"fracartr": "fracarea", "nonenone": "none", "no norm": "none"}
 """OASIS's words for normalizations."""
+_FRACTIONS_UNKNOWN = "fracarea, with false fractions"
+"""CDO states 1 on the rim of a source grid. OASIS's FRACNNEI states anything beside a mask."""
 _REMAKE = "Make the map again for these grids, with `gridlink weights` for example."
 
 
@@ -65,7 +67,7 @@ def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Row
         _check_grid(file, _side(file, "target"), target)
         _check_grid(file, _side(file, "source"), source)
         cell, index, weight = _entries(file, target, math.prod(source.shape))
-        lacks_fractions = _normalization(file) == "fracarea" and bool(file.text(None, "CDO"))
+        lacks_fractions = _normalization(file) == _FRACTIONS_UNKNOWN
     exists = locate(source.index[source.mask], index)[1]
     rows = collect(len(target), cell[exists], index[exists], weight[exists])
     rows = _positive(rows, path, target)
@@ -88,7 +90,7 @@ def _positive(rows: Rows, path: str | os.PathLike[str], target: Cells) -> Rows:
 
 
 def _with_true_fractions(rows: Rows, source: Cells, target: Cells) -> Rows:
-    """CDO scales each row to 1 and states 1 as its fraction, so a flux would grow at coasts."""
+    """Scale rows that sum to 1 by the share of the cell that their sources overlap."""
     true, size = weights("conservative", source, target), math.prod(source.shape)
     cell, true_cell = rows.targets(), true.targets()
     linked = locate(cell * size + rows.sources, true_cell * size + true.sources)[1]
@@ -150,7 +152,9 @@ def _normalization(file: File) -> str:
     # OASIS's "locally conservative" maps say "no norm", but are divided by the target's area.
     if "conserv" not in method or method.startswith("locally"):
         return ""
-    return _SPELLINGS.get(stated, stated)
+    stated = _SPELLINGS.get(stated, stated)
+    suspect = file.text(None, "CDO") or re.search("CDO|FRACNNEI", file.text(None, "title"))
+    return _FRACTIONS_UNKNOWN if stated == "fracarea" and suspect else stated
 
 
 def _rescaling(file: File, side: _Side, cells: int) -> Floats:
