@@ -8,11 +8,11 @@ from collections import Counter
 from functools import partial
 from multiprocessing import Pool
 
+from tests.simulator import nemesis, variety
 from tests.simulator.clock import Breach
-from tests.simulator.nemesis import simulate
 
 
-def outcome(relayed, harsh, seed):
+def outcome(simulate, relayed, harsh, seed):
     """The seed, what went wrong if anything did, and counts of what happened."""
     try:
         world = simulate(seed, relayed=relayed, harsh=harsh)
@@ -32,7 +32,9 @@ def main():
     parser.add_argument("--trace", action="store_true", help="print all of the first seed")
     parser.add_argument("--relayed", action="store_true", help="bundles go by two hops")
     parser.add_argument("--harsh", action="store_true", help="10 to 30 faults, close together")
+    parser.add_argument("--varied", action="store_true", help="the models do rarer things too")
     options = parser.parse_args()
+    simulate = (variety if options.varied else nemesis).simulate
     if options.trace:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="LOG %(message)s")
         simulate(options.first, print, options.relayed, options.harsh)
@@ -41,7 +43,7 @@ def main():
     began, failed, totals = time.monotonic(), 0, Counter()
     with Pool(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)
-        run = partial(outcome, options.relayed, options.harsh)
+        run = partial(outcome, simulate, options.relayed, options.harsh)
         for seed, breach, counts in pool.imap_unordered(run, seeds):
             totals += counts
             if breach:

@@ -135,6 +135,12 @@ def crash_rank(world, key, seconds, differs=False):
     _lasting(world, f"kill {rank}", seconds, partial(_replace, world, rank, differs))
 
 
+def restart_later(world, rank, seconds):
+    """It has ended, or is about to."""
+    rank.returns = True
+    _lasting(world, f"exit of {rank}", seconds, partial(_replace, world, rank, False))
+
+
 def roll_back(world, component, seconds, differs=False):
     for key in world.ranks:
         if key[0] == component:

@@ -24,14 +24,17 @@ _RELAYED_MOMENTS = [(m.Freight, m.Receipt), (m.Divert, m.Numbered, m.Freight)]
 
 def simulate(seed, trace=None, relayed=False, harsh=False):
     """Raises on any breach, and returns the world."""
+    scenario = scenario_of(seed, relayed, harsh)
+    return World(scenario, seed, trace).play(lambda world: Nemesis(world, relayed).run(harsh))
+
+
+def scenario_of(seed, relayed, harsh):
     scenario = drawn(Random(f"scenario {seed}"))
     if harsh:
         scenario.steps, scenario.pace = scenario.steps + 10, max(scenario.pace, 0.15)
     if relayed:
         scenario = with_relays(scenario, Random(f"relays {seed}"))
-    if trace:
-        trace(str(scenario))
-    return World(scenario, seed, trace).play(lambda world: Nemesis(world, relayed).run(harsh))
+    return scenario
 
 
 class Nemesis:

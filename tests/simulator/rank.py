@@ -20,6 +20,8 @@ class Rank(Process):
         self._spec = self._referee.specs[key[0]]
         self.link = self.error = None
         self.superseded = self.finished = False
+        self.returns = False
+        """It has ended, and its next life is on its way."""
         self.generation = 0
         Thread(self, self._live)
 

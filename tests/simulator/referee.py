@@ -16,7 +16,7 @@ class Referee:
 
     def __init__(self, scenario, copies):
         """`copies` counts the broker lives that have, or had, a piece."""
-        self._durable, self._copies = scenario.durable, copies
+        self._durable, self._copies, self._holes = scenario.durable, copies, scenario.holes
         self.specs = dict(scenario.run.components)
         if scenario.guest:
             self.specs["guest"] = scenario.guest
@@ -26,7 +26,7 @@ class Referee:
             for rank in self._ranks(coupling.consumer)
         }
         self._offered = defaultdict(dict)
-        """Each piece's values, by variant."""
+        """Each piece's values, by variant, with NaN where they are invalid."""
         self._stands = {}
         self._bits = {}
         self.results = {}
@@ -39,6 +39,8 @@ class Referee:
         self._marks = defaultdict(set)
         self._offered_checkpoints = defaultdict(int)
         self._closing = set()
+        self.left = set()
+        """Consumer ranks that closed early, and so may have had their subscriptions ended."""
         self.amnesia = set()
         """The generations in which all brokers may have died, until a later one begins."""
         self.has_forgotten = False
@@ -63,15 +65,34 @@ class Referee:
 
     def resumes_gets(self, reader, time):
         coupling = self.readers[reader]
-        if skipped := set(range(coupling.first, time, coupling.input.every)) - self.made[reader]:
+        skipped = set(range(coupling.first, time, coupling.input.every)) - self.made[reader]
+        if skipped and not (reader[:2] in self.left and self._passed(reader, min(skipped))):
             raise Breach("skipped", f"{reader} goes on at {time}, without {sorted(skipped)}")
+
+    def leaves(self, rank):
+        self.left.add(rank)
+        self.closes(rank)
+
+    def drops(self, component):
+        """It is being detached."""
+        self._closing.update(self._ranks(component))
+
+    def may_skip(self, reader):
+        return reader[:2] in self._closing
+
+    def _passed(self, reader, unread):
+        """Whether a put has been begun that would have been held for this read."""
+        spec = self.readers[reader].input
+        held = unread + spec.max_behind * spec.every - spec.lag
+        return any(self._offered[(*producer, held)] for producer in self._needs(reader))
 
     def offers(self, piece, variant):
         offered = self._offered[piece]
         if variant not in offered:
             random = np.random.default_rng([*piece[0].encode(), *piece[1:], variant])
-            offered[variant] = random.uniform(1, 2, len(self._cells(piece[:2])))
-        return offered[variant]
+            values = offered[variant] = random.uniform(1, 2, len(self._cells(piece[:2])))
+            values[1:][random.random(len(values) - 1) < self._holes] = np.nan  # Variants differ.
+        return np.ma.masked_invalid(offered[variant]) if self._holes else offered[variant]
 
     def acknowledged(self, piece, variant, same, generation):
         rank, time = piece[:2], piece[2]
@@ -90,29 +111,27 @@ class Referee:
     def got(self, reader, time, frame, generation):
         coupling, values = self.readers[reader], frame[FIELD]
         last = time - coupling.input.lag
-        first = last - coupling.input.every + 1 if coupling.input.reduce == "mean" else last
-        whole = not np.ma.is_masked(values) and abs(frame.fraction(FIELD) - 1).max() < 1e-9
-        if tuple(frame.window) != (first, last) or not whole:
+        first = last - coupling.input.every + 1 if coupling.reduced else last
+        if tuple(frame.window) != (first, last):
             raise Breach("wrong", f"{reader} at {time} got {values} of {frame.window}")
         self.made[reader].add(time)
         self._set_back.discard(reader)
         self.results[reader, time] = values.tobytes()
         binding = generation >= self._fence
-        shares = {
-            (*producer, step): share / (last - first + 1)
-            for producer, share in self._needs(reader).items()
-            for step in range(first, last + 1)
-        }
-        for variants in product(*(self._candidates(piece, binding) for piece in shares)):
-            parts = zip(shares.items(), variants, strict=True)
-            expected = sum(share @ self._offered[piece][v] for (piece, share), v in parts)
-            if abs(values.data - expected).max() < 1e-11:
+        needs, steps = self._needs(reader), range(first, last + 1)
+        pieces = [(*producer, step) for step in steps for producer in needs]
+        shares = np.hstack(list(needs.values()))
+        found = np.array([values.filled(-1), frame.fraction(FIELD)])
+        for variants in product(*(self._candidates(piece, binding) for piece in pieces)):
+            puts = [self._offered[piece][v] for piece, v in zip(pieces, variants, strict=True)]
+            window = np.concatenate(puts).reshape(len(steps), -1)
+            if abs(found - _regridded(window, shares, coupling.input.reduce)).max() < 1e-11:
                 break
         else:
             raise Breach("wrong", f"{reader} at {time} got {values}, which no saved puts give")
         if not binding:
             return
-        for piece, variant in zip(shares, variants, strict=True):
+        for piece, variant in zip(pieces, variants, strict=True):
             self._require_saved(piece)
             self._settle(piece, variant)
         if self._bits.setdefault((reader, time), values.tobytes()) != values.tobytes():
@@ -188,3 +207,15 @@ class Referee:
 
     def _cells(self, rank):
         return cells(rank[0], self.specs[rank[0]].ranks, rank[1])
+
+
+def _regridded(window, shares, reduce):
+    """The values of a read, -1 where missing, and its fractions. `window` has a row a step."""
+    steps, counts = len(window), (~np.isnan(window)).sum(0)
+    if reduce in ("min", "max"):
+        totals, weight = {"min": np.fmin, "max": np.fmax}[reduce].reduce(window), counts > 0
+    else:
+        totals, weight = np.nansum(window, 0) * (steps if reduce == "sum" else 1), counts
+    covered, values = shares @ weight, np.full(len(shares), -1.0)
+    np.divide(shares @ np.nan_to_num(totals), covered, out=values, where=covered > 0)
+    return values, shares @ counts / steps

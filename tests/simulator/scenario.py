@@ -6,6 +6,7 @@ from functools import cache
 import numpy as np
 from msgspec.structs import replace
 
+from gridlink.cluster.membership import FEW
 from gridlink.config.spec import (
     ComponentSpec,
     FieldSpec,
@@ -41,6 +42,8 @@ class Scenario:
     resumes: tuple[str, ...] = ("told", "last", "next")
     """Where a new life may begin reading: at `next_time`, or at its last read, or after that."""
     guest: ComponentSpec | None = None
+    holes: float = 0.0
+    """The share of a piece's cells that are invalid."""
 
     @property
     def durable(self):
@@ -143,6 +146,29 @@ def with_relays(scenario, random):
     scenario.run = replace(scenario.run, components=components)
     scenario.brokers = random.choice([4, 6, 9])
     scenario.homes = {key: f"b{random.randrange(scenario.brokers)}" for key in scenario.homes}
+    return scenario
+
+
+def with_variety(scenario, random):
+    """The same with every reduction, invalid cells, shorter timeouts, and at times many brokers."""
+
+    def varied(read):
+        others = ["mean", "sum", "min", "max"]
+        return replace(read, reduce=random.choice(others)) if read.reduce == "mean" else read
+
+    components = {
+        name: replace(spec, inputs={key: varied(read) for key, read in spec.inputs.items()})
+        for name, spec in scenario.run.components.items()
+    }
+    scenario.run = replace(scenario.run, components=components, lost=15.0, stalled=40.0)
+    scenario.holes = random.choice([0, 0.1, 0.6])
+    if random.random() < 0.5:
+        reads = random.choice([{}, {"every": 2, "lag": 1, "reduce": "max"}, {"max_behind": 1}])
+        delivery = random.choice(["direct", "bundled"])
+        scenario.guest = component(1, "air", produces=False, delivery=delivery, **reads)
+    if random.random() < 0.1:
+        scenario.brokers, scenario.as_if_large = FEW + 2, False
+        scenario.homes = {key: f"b{random.randrange(scenario.brokers)}" for key in scenario.homes}
     return scenario
 
 

@@ -20,12 +20,13 @@ from tests.simulator.referee import Referee
 
 STORE = "store"
 """The machine of the metadata store."""
-_RECOVERY = SILENCE + 3
+RECOVERY = SILENCE + 3
 """For how long a fault may be felt after it has ended."""
 
 
 class World:
-    def __init__(self, scenario, seed, trace=None):
+    def __init__(self, scenario, seed, trace=None, model=Rank):
+        self._model = model
         self.scenario, self.random, self.trace = scenario, Random(seed), trace
         self.clock = Clock()
         self.network = Network(self.clock, self.random, scenario.hiccups)
@@ -35,6 +36,7 @@ class World:
         self.keys, self.disks, self.brokers, self.ranks = {}, {}, {}, {}
         self.lives = []
         """Of all brokers, ended or not."""
+        self.rank_lives = []
         self.watchers = []
         """Each is told the rank, call and time of whatever a rank has just done."""
         self.faults = []
@@ -43,12 +45,15 @@ class World:
         """More has failed at once than Gridlink promises to survive."""
         self.foreseen = ()
         """The errors that a script brings about on purpose."""
+        self.detached = {"guest"}
+        """The components that need not finish."""
         self.fenced = 0
         """Ranks of this generation, or an earlier one, may have been ended with the brokers."""
         self._troubles = self._longest_trouble = 0
         self._trouble_began = self._trouble_ended = -1e9
         self.network.taps.append(partial(audit.check_message, self))
         if trace:
+            trace(str(scenario))
             self.network.taps.append(self._show)
 
     def play(self, script):
@@ -98,7 +103,8 @@ class World:
         if earlier := self.ranks.get(key):
             earlier.superseded = True
         self.referee.starts(key)
-        self.ranks[key] = Rank(self, key, self.random.getrandbits(30) if differs else 0)
+        self.ranks[key] = self._model(self, key, self.random.getrandbits(30) if differs else 0)
+        self.rank_lives.append(self.ranks[key])
         self.note(f"{self.ranks[key]} starts")
 
     def finish(self, seconds=200):
@@ -108,7 +114,7 @@ class World:
         if self.beyond:
             return
         for reader in self.referee.readers:
-            if reader[0] != "guest":
+            if reader[0] not in self.detached:
                 self.referee.resumes_gets(reader, self.scenario.steps)
         for _ in range(20):
             before = self.placements()
@@ -124,9 +130,9 @@ class World:
     def _over(self):
         """A rank that the brokers have turned away is started again, as by `gridlink run`."""
         for key, rank in self.ranks.items():
-            if rank.error and not self.beyond and key[0] != "guest":
+            if rank.error and not self.beyond and key[0] not in self.detached:
                 self.start_rank(key)
-        return not any(rank.alive for rank in self.ranks.values())
+        return not any(rank.alive or rank.returns for rank in self.ranks.values())
 
     def records(self, prefix):
         """What the store has under this prefix."""
@@ -162,7 +168,7 @@ class World:
         """Note that a fault begins. Returns the function that notes its end."""
         self.note(f"FAULT {text}")
         self.faults.append(text.split()[0])
-        if not self._troubled():
+        if not self.troubled():
             self._trouble_began = self.clock.now
         self._troubles += 1
 
@@ -178,8 +184,8 @@ class World:
     def calm(self):
         return not self._troubles and self.whole()
 
-    def _troubled(self):
-        return self._troubles or self.clock.now < self._trouble_ended + _RECOVERY
+    def troubled(self):
+        return self._troubles or self.clock.now < self._trouble_ended + RECOVERY
 
     def notice_cold_start(self):
         """New brokers that hear of no old one for `lost` take the old ones for dead."""
@@ -198,7 +204,7 @@ class World:
             run = self.scenario.run
             limit = run.stalled if isinstance(error, errors.PeerStalled) else run.lost
             long = self.clock.now - self._trouble_began >= limit - 1
-            return self.beyond or rank.superseded or (self._troubled() and long)
+            return self.beyond or rank.superseded or (self.troubled() and long)
         if isinstance(error, errors.ConfigError) and "free disk" in str(error):
             self.beyond |= "full" in self.faults  # as the registration was sealed
             return self.beyond
@@ -206,15 +212,23 @@ class World:
             return self.beyond
         if isinstance(error, errors.RunStopped | errors.DataLost):
             return self.beyond or (0 < self.fenced >= rank.generation)
-        if isinstance(error, errors.StepReleased) and rank.key[0] == "guest":
-            return bool(self.faults)  # A guest that is out of reach for long is detached.
+        if isinstance(error, errors.StepReleased) and rank.key[0] in self.detached:
+            return self.beyond or rank.superseded or self._was_dropped(rank)
         return rank.superseded and isinstance(error, errors.UsageError | errors.StepReleased)
+
+    def _was_dropped(self, rank):
+        """Only the operator, a new generation, or a long time out of reach may do that."""
+        if not self.records("component/").components[rank.link.component].detached:
+            return False
+        lasting = self.clock.now - self._trouble_began if self.troubled() else 0
+        long = max(self._longest_trouble + RECOVERY, lasting) >= self.scenario.run.lost - 1
+        return rank.key[0] != "guest" or long or self.records("run").run.generation > 1
 
     def keeps_last_read(self, reader):
         """Whether a new life may repeat the last read that was asked for."""
         referee = self.referee
         made = referee.asked[reader] in referee.made[reader]
-        return made and not (self.beyond or referee.has_forgotten)
+        return made and not (self.beyond or referee.has_forgotten or reader[:2] in referee.left)
 
     def await_close(self, rank):
         """The ranks of a component that may be rolled back end together, as under MPI."""

@@ -1,0 +1,66 @@
+"""A guest begins where `next_time` says, whatever its producers' holders have heard of it."""
+
+import pytest
+
+from gridlink import errors
+from gridlink.client import control
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.clock import sleep
+from tests.simulator.scenario import INPUT, component
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way, play
+
+GUEST = "guest", 0
+
+
+def with_a_guest():
+    guest = component(1, "ocean", produces=False, delivery="bundled")
+    return one_way(guest=guest, steps=40)
+
+
+def reads_to_the_end(world):
+    assert not world.ranks[GUEST].error and 39 in world.referee.made[(*GUEST, INPUT)]
+
+
+@pytest.mark.xfail(strict=True, reason="not yet mended")
+def test_the_producer_s_head_hears_late_of_a_guest():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        late = world.brokers[head(world)]
+        with holding(world, m.Update, lambda end, _: end.other.process is late) as held:
+            world.start_rank(GUEST)
+            after(world, OCEAN, "put", 10)
+            assert held
+
+    reads_to_the_end(play(with_a_guest(), story))
+
+
+def test_the_producer_s_head_dies_before_its_tail_has_heard_of_a_guest():
+    def wires(_, entry):
+        return entry.shard == HOME and isinstance(entry.write, m.Wire)
+
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        with holding(world, m.Entry, wires) as held:
+            world.start_rank(GUEST)
+            expect(lambda: held)
+            sleep(0.5)
+            faults.destroy_broker(world, head(world))
+            sleep(1)
+
+    reads_to_the_end(play(with_a_guest(), story))
+
+
+@pytest.mark.xfail(strict=True, reason="not yet mended")
+def test_a_detached_consumer_that_starts_again_is_told_that_it_is_detached():
+    def story(world):
+        air = after(world, AIR, "get", 3, pause=True)
+        world.referee.drops("air")
+        world.detached.add("air")
+        control.detach(world.folder, "air")
+        sleep(1)
+        faults.crash_rank(world, AIR, 0)
+        expect(lambda: world.ranks[AIR] is not air and world.ranks[AIR].error)
+        assert world.ranks[AIR].error is errors.StepReleased
+
+    play(one_way(resumes=("next",)), story)
