@@ -21,7 +21,7 @@ from gridlink.plan.summing import summed_early
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
-from tests.plan.exchange import Exchange, couple, dealt, globe, tripolar
+from tests.plan.exchange import Exchange, couple, dealt, globe, loaded, tripolar
 
 FIELDS = {"f": FieldSpec(), "g": FieldSpec(), "deep": FieldSpec(dtype="float32", levels=2)}
 
@@ -31,7 +31,7 @@ def _sample(source, target, method="conservative", weight_by="", **settings):
     reads["deep"] = ReadField(source="deep", method=method, weight_by=weight_by)
     coupling = couple(FIELDS, reads, **settings)
     cells = dealt(source, 3, 1), dealt(target, 2)
-    exchange = Exchange(coupling, source, target, *cells, load=lambda intake: intake)
+    exchange = Exchange(coupling, source, target, *cells, load=lambda _, intake: intake)
     noise = np.random.default_rng(0).random((4, source.size))
     put = {"f": np.ma.masked_less(noise[0], 0.2), "g": noise[1], "deep": noise[2:]}
     return exchange, put, exchange.pieces([put] * coupling.input.every)
@@ -83,7 +83,7 @@ def _contained(work):
 
 def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
     coupling = exchange.coupling
-    tray = Tray(coupling, intake := summed_early(intake))
+    tray = Tray(coupling, intake := loaded(coupling, intake))
     for shard, table in intake.tables.items():
         packer, asked = Packer(coupling, table), [[r] for r in table.needs] if alone else [None]
         bundles = pack_together([(packer, pieces, ranks) for ranks in asked])

@@ -7,6 +7,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
 from gridlink.grids.grid import Grid
 from gridlink.plan import planner, tiles
+from gridlink.plan.beginning import begun_early
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.footprint import footprint, is_sound, may_need
 from gridlink.plan.packing import Packer, Tray
@@ -19,6 +20,10 @@ from gridlink.plan.summing import summed_early
 
 def carried(struct):
     return decode(encode(struct), type(struct))
+
+
+def loaded(coupling, intake):
+    return begun_early(coupling, summed_early(intake))
 
 
 def couple(fields=None, reads=None, steps=1, **settings):
@@ -70,7 +75,7 @@ class Exchange:
         shards=(2, 2),
         halos=None,
         everything=False,
-        load=summed_early,
+        load=loaded,
     ):
         """With `everything`, the planner is given all source cells, whatever it asks for."""
         self.coupling, self.everything = coupling, everything
@@ -80,7 +85,7 @@ class Exchange:
         self.b = Side(consumer, target, targets, shards[1])
         assert self.a.sound and self.b.sound
         self.tiles = self.most_sources = 0
-        self.intakes = {shard: load(self._plan(shard)) for shard in self.b.shards}
+        self.intakes = {shard: load(coupling, self._plan(shard)) for shard in self.b.shards}
         self.writers = [PieceWriter(coupling.output, each) for each in self.a.ranks.values()]
         self.finishers = {
             rank: Finisher(coupling, carried(part), self.b.ranks[rank])
@@ -143,7 +148,7 @@ class Exchange:
                     needed = {
                         k: pieces[k] for rank in ranks or table.needs for k in table.needs[rank]
                     }
-                    tray.add(shard, ranks, Packer(coupling, table).pack(needed, ranks))
+                    tray.add(shard, ranks, Packer(coupling, carried(table)).pack(needed, ranks))
             for rank in intake.parts:
                 frames[rank] = self.finishers[rank].finish(t, tray.take(rank))
         return frames

@@ -29,6 +29,10 @@ def put(seed):
     return fields | {"deep": random.random((5, FINE.size)), "holes": holes}
 
 
+def as_stored(coupling, intake):
+    return intake
+
+
 def dense(coupling, **options):
     return Exchange(
         coupling, FINE, COARSE, dealt(FINE, 9, 1), dealt(COARSE, 6, 2), (3, 3), **options
@@ -44,10 +48,44 @@ def test_a_cell_has_the_same_bits_whether_the_broker_or_the_rank_sums_it(setting
     reads = READS if "reduce" not in settings else {name: READS[name] for name in FIELDS}
     coupling = couple(FIELDS, reads, delivery="bundled", **settings)
     puts = [put(step) for step in range(settings.get("steps", 1))]
-    at_broker, at_rank = dense(coupling), dense(coupling, load=lambda stored: stored)
+    at_broker, at_rank = dense(coupling), dense(coupling, load=as_stored)
     assert all(intake.sums for intake in at_broker.intakes.values())
     assert not any(intake.sums for intake in at_rank.intakes.values())
     assert bits(at_broker.read(*puts, path=path)) == bits(at_rank.read(*puts, path=path))
+
+
+@pytest.mark.parametrize("path", ["bundled", "alone"])
+@pytest.mark.parametrize("holes", ["none", "in one shard", "everywhere"])
+@pytest.mark.parametrize(
+    "settings",
+    [{}, {"normalize": "cell"}, {"reduce": "mean", "steps": 3}, {"reduce": "sum", "steps": 3}],
+)
+def test_a_sum_that_a_producer_shard_begins_has_the_same_bits(settings, holes, path):
+    """Each shard has rows of the source, and every target cell spans several shards."""
+    fields = {name: FIELDS[name] for name in ("deep", "holes", "share")}
+    reads = {
+        name: READS[name] for name in [*fields, "weighted"][: 3 if "reduce" in settings else 4]
+    }
+    coupling = couple(fields, reads, delivery="bundled", **settings)
+    rows = np.arange(FINE.size).reshape(FINE.shape)
+    sources = [rows[rank // 2 :: 3, rank % 2 :: 2].ravel() for rank in range(6)]
+    puts = [{name: put(step)[name] for name in fields} for step in range(settings.get("steps", 1))]
+    for each in puts:
+        each["deep"][0, ::97], each["deep"][1, ::89], each["deep"][2] = np.inf, np.nan, -0.0
+        if holes != "everywhere":
+            each["holes"].mask[rows[1::3] if holes == "in one shard" else rows] = False
+            each["holes"].mask[rows[2::3]] = False
+
+    def exchange(**options):
+        return Exchange(coupling, FINE, COARSE, sources, dealt(COARSE, 6, 2), (2, 3), **options)
+
+    def rows_sent(exchange):
+        tables = [table for each in exchange.intakes.values() for table in each.tables.values()]
+        return sum(len(table.routes[0].recipe) for table in tables)
+
+    begun, plain = exchange(), exchange(load=as_stored)
+    assert rows_sent(begun) < 0.85 * rows_sent(plain)
+    assert bits(begun.read(*puts, path=path)) == bits(plain.read(*puts, path=path))
 
 
 def test_a_rank_is_handed_one_row_for_each_cell_and_may_ask_for_it_again():

@@ -13,6 +13,7 @@ from gridlink.broker.holding import Holding
 from gridlink.broker.registry import Ranks, Registry, as_failure
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec, planner, tiles
+from gridlink.plan.beginning import begun_early
 from gridlink.plan.schedule import Intake
 from gridlink.plan.splicing import splice
 from gridlink.plan.summing import summed_early
@@ -29,8 +30,8 @@ class Loaded(NamedTuple):
     """A large plan's tables, compressed, or they would fill this machine's link for seconds."""
 
 
-def load(stored: Buffer) -> Loaded:
-    intake = summed_early(codec.decode(stored, Intake))
+def load(coupling: Coupling, stored: Buffer) -> Loaded:
+    intake = begun_early(coupling, summed_early(codec.decode(stored, Intake)))
     routes = (route for table in intake.tables.values() for route in table.routes)
     if sum(len(route.recipe.sources) for route in routes) <= 2 * tiles.SOURCES:
         return Loaded(intake, {})

@@ -38,7 +38,7 @@ class Procurement:
             holding.compute(
                 "plan",
                 [blob],
-                lambda buffers: load(buffers[0]),
+                lambda buffers: load(coupling, buffers[0]),
                 self._loaded,
                 lambda error: self._give_up(as_failure(error, coupling.consumer)),
             )

@@ -75,7 +75,9 @@ class Packer:
             routes = list(map(Route.take, routes, self._table.rows[rank]))
         steps = self._steps[rank] = [
             _Step(
-                route.recipe.compile(route.sizes, strand.packing, strand.arithmetic),
+                route.recipe.compile(
+                    route.sizes, strand.packing, strand.arithmetic, route.unfinished
+                ),
                 route.producers,
                 strand.sources if strand.weighted and not self._reduced else b"",
             )
@@ -166,7 +168,8 @@ class Tray:
             sizes, inbox = _inbox(tables, rank, k)
             sums = intake.sums.get((rank, k))
             recipe = Recipe.moving(inbox) if sums is None else sums.reading(inbox[sums.sources])
-            programs.append(recipe.compile(sizes, strand.passing, strand.arithmetic))
+            begun = intake.begun.get((rank, k))
+            programs.append(recipe.compile(sizes, strand.passing, strand.arithmetic, begun=begun))
         known[rank, keys] = programs
         return programs
 

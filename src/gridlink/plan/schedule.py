@@ -12,18 +12,20 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from gridlink.grids.arrays import Floats, starts_of
+from gridlink.grids.arrays import Bools, Floats, starts_of
 from gridlink.regrid.recipe import Index, Recipe
 from gridlink.regrid.stages import Stages
 
 
-class Route(Struct, frozen=True, eq=False):
+class Route(Struct, frozen=True, eq=False, omit_defaults=True):
     """How one strand's rows are made from the pieces of some producer ranks."""
 
     producers: list[int]
     sizes: list[int]
     """The rows of each one's piece."""
     recipe: Recipe
+    unfinished: Bools | None = None
+    """For each row: is it a running total? Only `beginning` sets it, on loading."""
 
     def take(self, rows: NDArray[Any]) -> "Route":
         """The route of just these rows, which reads only the pieces that they need."""
@@ -37,6 +39,7 @@ class Route(Struct, frozen=True, eq=False):
             [self.producers[k] for k in np.flatnonzero(used)],
             sizes[used].tolist(),
             recipe.reading(recipe.sources - skipped[piece]),
+            None if self.unfinished is None else self.unfinished[rows],
         )
 
 
@@ -93,6 +96,8 @@ class Intake(Struct, frozen=True, eq=False, dict=True, omit_defaults=True):
     """Source cells that travel because a target cell spans several senders."""
     sums: dict[tuple[int, int], Recipe] = {}
     """By rank and strand: what the broker makes of an inbox. Only `summing` sets it, on loading."""
+    begun: dict[tuple[int, int], Floats] = {}
+    """For sums that go on from running totals, as `Recipe.compile` takes it. From `beginning`."""
 
     @cached_property
     def senders(self) -> dict[int, tuple[str, ...]]:

@@ -48,7 +48,7 @@ def _finish(finishes: Sequence[Finish], sizes: Ints) -> Finish:
         shard, step = spread(counts)
         recipes.append(finish.recipe.reading((first[shard] + step)[finish.recipe.sources]))
     cover = np.concatenate([finish.cover for finish in finishes])
-    return Finish(int(sizes.sum()), _chained(recipes), cover)
+    return Finish(int(sizes.sum()), Recipe.chained(recipes), cover)
 
 
 def _table(tables: Sequence[Table]) -> Table:
@@ -76,14 +76,4 @@ def _route(routes: Sequence[Route]) -> Route:
         shifts = starts[np.searchsorted(producers, route.producers)] - own
         piece = np.searchsorted(own, sources, "right") - 1
         recipes.append(route.recipe.reading(sources + shifts[piece]))
-    return Route(producers, sizes, _chained(recipes))
-
-
-def _chained(recipes: Sequence[Recipe]) -> Recipe:
-    starts = starts_of(np.concatenate([np.diff(recipe.starts) for recipe in recipes]))
-    return Recipe(
-        starts.astype(np.int32),
-        np.concatenate([recipe.sources for recipe in recipes]),
-        np.concatenate([recipe.weights for recipe in recipes]),
-        np.concatenate([recipe.moved for recipe in recipes]),
-    )
+    return Route(producers, sizes, Recipe.chained(recipes))

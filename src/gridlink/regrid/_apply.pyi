@@ -13,6 +13,8 @@ def compile(
     sum_start: _Array,
     sum_from: _Array,
     weights: _Array,
+    unfinished: _Array,
+    begun: _Array,
     rows: int,
     steps: int,
     by_cell: bool,

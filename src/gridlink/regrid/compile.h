@@ -89,12 +89,12 @@ static bool is_whole_block(const Program *program) {
     return true;
 }
 
-enum { SIZES, PICKS, MOVE_TO, MOVE_FROM, SUM_TO, SUM_START, SUM_FROM, WEIGHTS, ARRAYS };
+enum { SIZES, PICKS, MOVE_TO, MOVE_FROM, SUM_TO, SUM_START, SUM_FROM, WEIGHTS, UNFINISHED, BEGUN, ARRAYS };
 
 /* Checks every index once, so that running the program needs no checks. */
 static bool compile_program(Program *program, const Py_buffer *arrays) {
     Arena *memory = &program->memory;
-    size_t terms, bounds;
+    size_t terms, bounds, unfinished, begun;
     for (int k = 0; k < ARRAYS; k++)
         if (arrays[k].len && (uintptr_t)arrays[k].buf % 4) return refuse("a route is not aligned");
     if (program->rows < 0 || program->steps < 1) return refuse("a route has a negative size");
@@ -105,6 +105,8 @@ static bool compile_program(Program *program, const Py_buffer *arrays) {
         !(program->sum_to = keep_array(program, arrays + SUM_TO, 4, &program->sums)) ||
         !(program->sum_start = keep_array(program, arrays + SUM_START, 4, &bounds)) ||
         !(program->weight = keep_array(program, arrays + WEIGHTS, 8, &terms)) ||
+        !(program->unfinished = keep_array(program, arrays + UNFINISHED, 1, &unfinished)) ||
+        !(program->begun = keep_array(program, arrays + BEGUN, 8, &begun)) ||
         !(program->move = borrow(memory, program->moves * sizeof(Move))) ||
         !(program->term = borrow(memory, terms * sizeof(Place))) ||
         !(program->whole = borrow(memory, program->sums * sizeof(double))) ||
@@ -114,8 +116,11 @@ static bool compile_program(Program *program, const Py_buffer *arrays) {
         return false;
     if (arrays[MOVE_FROM].len != arrays[MOVE_TO].len || (size_t)arrays[SUM_FROM].len != terms * 4 ||
         bounds != program->sums + 1 || program->sum_start[0] || program->planes > MAX_PLANES ||
-        (size_t)program->sum_start[program->sums] != terms)
+        (size_t)program->sum_start[program->sums] != terms ||
+        (unfinished && unfinished != program->sums) || (begun && begun != program->sums))
         return refuse("a route's arrays do not match");
+    if (!unfinished) program->unfinished = NULL;
+    if (!begun) program->begun = NULL;
     for (const Pick *pick = program->picks; pick < program->picks + program->planes; pick++)
         if (pick->source < 0 || (pick->width_in != 4 && pick->width_in != 8) ||
             (pick->width_out != 4 && pick->width_out != 8))

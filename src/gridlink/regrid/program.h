@@ -2,6 +2,7 @@
  *
  * A row is either moved as it is, or is a weighted sum in the order given, divided once. Producers,
  * brokers and consumers all run this one kernel, so a cell has the same bits wherever it is summed.
+ * One program may leave a sum unfinished, as its running total and count, for another to go on from.
  */
 #include <math.h>
 
@@ -31,16 +32,28 @@ typedef struct {
     Place *term;
     double *weight;
     double *whole, *divisor; /* of each sum, when all its terms are valid throughout */
+    uint8_t *unfinished;     /* of each sum, or NULL if none is */
+    double *begun;           /* of each sum that goes on from a total, that total's whole count */
     Run *gap;                /* rows that nothing is written to */
     int32_t *spread;         /* if most rows are scattered moves: each row's source; see `spread` */
     uint8_t *blank;          /* the same, as a flag for each row */
 } Program;
 
+INLINE bool is_unfinished(const Program *program, size_t sum) {
+    return program->unfinished && program->unfinished[sum];
+}
+
 /* The divisor and the count of one sum. `masks` has one entry for each block. */
 INLINE double weigh_sum(const Program *program, size_t sum, const Block *blocks,
                         const char *const *masks, double *valid) {
     double counted = 0, present = 0;
-    for (int32_t k = program->sum_start[sum]; k < program->sum_start[sum + 1]; k++) {
+    int32_t k = program->sum_start[sum];
+    if (program->begun && !isnan(program->begun[sum])) {
+        Place from = program->term[k++];
+        const char *mask = masks ? masks[from.block] : NULL;
+        counted = mask ? count_at(blocks + from.block, mask, from.row) : program->begun[sum];
+    }
+    for (; k < program->sum_start[sum + 1]; k++) {
         Place from = program->term[k];
         double count = masks ? count_at(blocks + from.block, masks[from.block], from.row)
                              : program->steps;
@@ -48,7 +61,7 @@ INLINE double weigh_sum(const Program *program, size_t sum, const Block *blocks,
         if (program->extreme) present += count ? program->weight[k] : 0;
     }
     *valid = counted;
-    if (counted == 0) return 1;
+    if (counted == 0 || is_unfinished(program, sum)) return 1;
     if (program->extreme) return program->by_cell ? 1 : present;
     double divisor = program->by_cell ? program->steps : counted;
     return program->total ? divisor / program->steps : divisor;
@@ -69,7 +82,8 @@ static void run_mask(const Program *program, const Block *blocks, const char *co
     for (size_t sum = 0; sum < program->sums; sum++) {
         double valid;
         divisors[sum] = weigh_sum(program, sum, blocks, masks, &valid);
-        counts[program->sum_to[sum]] = valid ? valid / program->whole[sum] * program->steps : 0;
+        if (valid && !is_unfinished(program, sum)) valid = valid / program->whole[sum] * program->steps;
+        counts[program->sum_to[sum]] = valid;
     }
 }
 

@@ -58,6 +58,16 @@ class Recipe(Struct, frozen=True, eq=False):
             np.arange(count + 1, dtype=np.int32), index, np.ones(count), np.ones(count, bool)
         )
 
+    @classmethod
+    def chained(cls, recipes: Sequence["Recipe"]) -> "Recipe":
+        starts = starts_of(np.concatenate([np.diff(recipe.starts) for recipe in recipes]))
+        return cls(
+            starts.astype(np.int32),
+            np.concatenate([recipe.sources for recipe in recipes]),
+            np.concatenate([recipe.weights for recipe in recipes]),
+            np.concatenate([recipe.moved for recipe in recipes]),
+        )
+
     def __len__(self) -> int:
         return len(self.moved)
 
@@ -76,17 +86,21 @@ class Recipe(Struct, frozen=True, eq=False):
         return Recipe(self.starts, sources.astype(np.int32), self.weights, self.moved)
 
     def followed_by(self, other: "Recipe") -> "Recipe":
-        return Recipe(
-            np.concatenate([self.starts, other.starts[1:] + self.starts[-1]]),
-            np.concatenate([self.sources, other.sources]),
-            np.concatenate([self.weights, other.weights]),
-            np.concatenate([self.moved, other.moved]),
-        )
+        return Recipe.chained([self, other])
 
     def compile(
-        self, sizes: Sequence[int], picks: Sequence[Pick], arithmetic: Arithmetic
+        self,
+        sizes: Sequence[int],
+        picks: Sequence[Pick],
+        arithmetic: Arithmetic,
+        unfinished: Bools | None = None,
+        begun: Floats | None = None,
     ) -> Program:
-        """A checked program that reads blocks with `sizes` rows."""
+        """A checked program that reads blocks with `sizes` rows.
+
+        An `unfinished` row is left as a running total. A sum goes on from one, its first source,
+        where `begun` is not NaN but that total's count when all its terms are valid.
+        """
         counts = np.diff(self.starts)
         summed = ~self.moved & (counts > 0)
         in_sums = np.repeat(summed, counts)
@@ -99,6 +113,8 @@ class Recipe(Struct, frozen=True, eq=False):
             starts_of(counts[summed]).astype(np.int32),
             self.sources[in_sums],
             self.weights[in_sums],
+            np.array([] if unfinished is None else unfinished[summed], bool),
+            np.array([] if begun is None else begun[summed], np.float64),
             len(self),
             *arithmetic,
         )

@@ -1,0 +1,152 @@
+"""Lets a producer shard begin a sum that the consumer's broker ends, where that saves many rows.
+
+A sum is taken in the order of its terms. If the first few lie in one shard, that shard can send
+their running total in place of them, and the broker goes on from there. These are the very same
+additions, so the cell has the same bits.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+
+from gridlink.config.coupling import Coupling
+from gridlink.grids.arrays import Bools, Floats, Ints, distinct, starts_of
+from gridlink.plan.schedule import Intake, Route
+from gridlink.plan.strands import strands
+from gridlink.regrid.recipe import Recipe
+
+_WORTH = 0.85
+"""The largest share of a strand's rows that may be left."""
+
+
+def begun_early(coupling: Coupling, intake: Intake) -> Intake:
+    """For a schedule that `summed_early` has made. A running total needs all of a float64."""
+    for k, strand in enumerate(strands(coupling)):
+        wide = all(pick.width_out == 8 for pick in strand.packing)
+        summed = any((rank, k) in intake.sums for rank in intake.parts)
+        if wide and summed and not strand.arithmetic.extreme:
+            intake = _begin(intake, k, strand.arithmetic.steps)
+    return intake
+
+
+class _Rows:
+    """The rows of one strand of all the tables, end to end."""
+
+    def __init__(self, intake: Intake, k: int) -> None:
+        self.routes = [table.routes[k] for table in intake.tables.values()]
+        sizes = np.array([len(route.recipe) for route in self.routes])
+        self.starts = starts_of(sizes)
+        self.table = np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)
+        self.raw = np.concatenate([route.recipe.moved for route in self.routes])
+        placed = list(zip(intake.tables.values(), self.starts.tolist(), strict=False))
+        self.inboxes = {
+            rank: np.concatenate([t.rows[rank][k] + at for t, at in placed if rank in t.needs])
+            for rank, senders in intake.senders.items()
+            if senders
+        }
+
+
+class _Beginnings(NamedTuple):
+    """Of one rank's sums."""
+
+    sums: Recipe
+    """Its sources are among the `_Rows`."""
+    early: Bools
+    """For each term, whether a producer shard adds it."""
+    lengths: Ints
+    """For each sum, how many of its terms that is: none, or at least two."""
+
+    @classmethod
+    def of(cls, sums: Recipe, rows: _Rows) -> "_Beginnings":
+        firsts, counts = sums.starts[:-1], np.diff(sums.starts)
+        table = rows.table[sums.sources]
+        apart = ~rows.raw[sums.sources] | (table != np.repeat(table[firsts], counts))
+        breaks = np.cumsum(apart, dtype=np.int32)
+        early = breaks == np.repeat(breaks[firsts] - apart[firsts], counts)
+        lengths = np.add.reduceat(early, firsts, dtype=np.int64)
+        lengths[lengths < 2] = 0
+        return cls(sums, early & np.repeat(lengths > 0, counts), lengths)
+
+    def totals(self) -> Recipe:
+        """A row for each sum that is begun."""
+        starts = starts_of(self.lengths[self.lengths > 0]).astype(np.int32)
+        sources, weights = self.sums.sources[self.early], self.sums.weights[self.early]
+        return Recipe(starts, sources, weights, np.zeros(len(starts) - 1, bool))
+
+    def rest(self, first_total: int) -> Recipe:
+        """The sums that go on from the totals, which are rows from `first_total` on."""
+        sums, begun = self.sums, self.lengths > 0
+        sources, weights, left = sums.sources.copy(), sums.weights.copy(), ~self.early
+        firsts = sums.starts[:-1][begun]
+        sources[firsts], weights[firsts], left[firsts] = (
+            first_total + np.arange(len(firsts)),
+            1,
+            True,
+        )
+        starts = starts_of(left.astype(np.int64))[sums.starts].astype(np.int32)
+        return Recipe(starts, sources[left], weights[left], sums.moved)
+
+    def counted(self, steps: int) -> Floats:
+        """What the kernel would have counted by the end of each total, all being valid; or NaN."""
+        counted = np.where(self.lengths > 0, 0.0, np.nan)
+        owners = np.repeat(np.arange(len(counted)), self.lengths)
+        np.add.at(counted, owners, self.sums.weights[self.early] * steps)
+        return counted
+
+
+def _begin(intake: Intake, k: int, steps: int) -> Intake:
+    rows = _Rows(intake, k)
+    kept = np.zeros(len(rows.raw), bool)
+    found: dict[int, _Beginnings] = {}
+    for rank, inbox in rows.inboxes.items():
+        if sums := intake.sums.get((rank, k)):
+            found[rank] = own = _Beginnings.of(sums.reading(inbox[sums.sources]), rows)
+            inbox = own.sums.sources[~own.early]
+        kept[inbox] = True
+    firsts = starts_of(np.array([np.count_nonzero(own.lengths) for own in found.values()]))
+    if kept.sum() + firsts[-1] > _WORTH * len(kept):
+        return intake
+
+    # The totals are numbered after the old rows, and each table gets its own after those it keeps.
+    totals = Recipe.chained([own.totals() for own in found.values()])
+    table = np.append(rows.table, rows.table[totals.sources[totals.starts[:-1]]])
+    order = np.flatnonzero(np.append(kept, np.ones(len(totals), bool)))
+    order = order[np.argsort(table[order], kind="stable")]
+    place = np.zeros(len(table), np.int64)
+    place[order] = np.arange(len(order))
+    bounds = np.searchsorted(table[order], np.arange(len(rows.routes) + 1))
+
+    inboxes = {rank: place[inbox] for rank, inbox in rows.inboxes.items()}
+    all_sums, begun = dict(intake.sums), dict(intake.begun)
+    for (rank, own), first in zip(found.items(), firsts.tolist(), strict=False):
+        rest = own.rest(len(kept) + first)
+        sources = place[rest.sources]
+        inboxes[rank] = inbox = distinct(sources)
+        all_sums[rank, k] = rest.reading(np.searchsorted(inbox, sources))
+        begun[rank, k] = own.counted(steps)
+    edges = np.arange(len(bounds))
+    cuts = {r: np.searchsorted(table[order[inbox]], edges).tolist() for r, inbox in inboxes.items()}
+
+    tables = {}
+    for at, (shard, old) in enumerate(intake.tables.items()):
+        chosen, routes, own_rows = order[bounds[at] : bounds[at + 1]], list(old.routes), {}
+        own_totals = totals.take(chosen[chosen >= len(kept)] - len(kept))
+        routes[k] = _route(
+            routes[k],
+            chosen[chosen < len(kept)] - rows.starts[at],
+            own_totals.reading(own_totals.sources - rows.starts[at]),
+        )
+        for rank in old.needs:
+            own_rows[rank] = list(old.rows[rank])
+            inbox = inboxes[rank][cuts[rank][at] : cuts[rank][at + 1]]
+            own_rows[rank][k] = (inbox - bounds[at]).astype(np.int32)
+        tables[shard] = structs.replace(old, routes=routes, rows=own_rows)
+    return structs.replace(intake, tables=tables, sums=all_sums, begun=begun)
+
+
+def _route(old: Route, kept: Ints, totals: Recipe) -> Route:
+    """These rows of the old route, and then totals of its raw rows."""
+    totals = totals.reading(old.recipe.sources[old.recipe.starts[totals.sources]])
+    recipe = old.recipe.take(kept).followed_by(totals)
+    return Route(old.producers, old.sizes, recipe, np.arange(len(recipe)) >= len(kept))
