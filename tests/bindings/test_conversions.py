@@ -50,6 +50,7 @@ def test_every_spelling_of_the_second_day(t):
         (np.timedelta64(1, "M"), "whole seconds"),
         (np.timedelta64(1500, "ms"), "whole seconds"),
         (np.datetime64("NaT", "s"), "whole seconds"),
+        (np.datetime64("10000-01-01"), "cftime date"),
         (dt.datetime(2032, 3, 1, microsecond=1), "whole seconds"),
         (dt.date(2032, 2, 29), "does not exist"),
         (cftime.Datetime360Day(2032, 3, 1), "360_day calendar"),

@@ -33,7 +33,9 @@ def model_time(run: RunSpec, t: Any) -> int:
     if isinstance(t, np.datetime64):
         if np.isnat(t) or t != t.astype("datetime64[s]"):
             raise _not_whole(t)
-        t = t.astype("datetime64[s]").item()
+        given, t = t, t.astype("datetime64[s]").item()
+        if isinstance(t, int):
+            raise UsageError(f"{given} is outside the years 1 to 9999. Give it as a cftime date.")
     if isinstance(t, datetime.date) or hasattr(t, "calendar"):
         return _whole_seconds(_in_calendar(run, t) - start_date(run), t)
     if isinstance(t, int | np.integer) and not isinstance(t, bool):
