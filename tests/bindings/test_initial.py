@@ -5,6 +5,7 @@ from gridlink import ConfigError, UsageError
 from gridlink.client.initial import initial_frame
 from gridlink.config.coupling import couplings
 from gridlink.config.runfile import parse
+from gridlink.plan.registration import register
 from tests.bindings.netcdf_files import dataset, grid_of
 
 RUN = """
@@ -21,7 +22,9 @@ VALUES = np.arange(8.0).reshape(2, 4)
 def first_frame(data, folder, levels=0, t=0, **options):
     data.to_netcdf(folder / "first.nc", **options)
     run = parse(RUN.format(file=folder / "first.nc", levels=levels))
-    return initial_frame(couplings(run.components)["b.in"], grid_of(4), None, t)
+    grid = grid_of(4)
+    share = register(run.components["b"], {"": grid}, {}, {}).grids[""]
+    return initial_frame(couplings(run.components)["b.in"], grid, share, t)
 
 
 def test_the_file_answers_until_the_first_window(start_run, tmp_path):
@@ -101,3 +104,12 @@ def test_the_array_of_cells_may_be_reused_after_join(run_with_a_gap):
     with run_with_a_gap.join("b", grid=grid_of(4), cells=cells) as b:
         cells[:] = 0
         assert b.get("in", 0)["y"].tolist() == [7, None, 5]
+
+
+def test_an_early_read_has_a_budget_that_closes(start_run, tmp_path):
+    dataset(np.where(VALUES == 2, np.nan, VALUES)).to_netcdf(tmp_path / "first.nc")
+    text = RUN.format(file=tmp_path / "first.nc", levels=0).replace("lag =", "budget = true, lag =")
+    grid = grid_of(4)
+    with start_run(text).join("b", grid=grid, cells=[7, 2, 5, 1], halo=[0, 0, 0, 1]) as b:
+        sent, received = b.get("in", 0).budget("y")
+    assert sent == received == pytest.approx((7 + 5) * np.pi / 2)

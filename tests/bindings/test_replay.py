@@ -14,7 +14,7 @@ ranks = 1
 outputs.out = { every = 60, fields = { x = { dtype = "float32" }, ice = { levels = 2 } } }
 [components.air]
 ranks = 2
-inputs.in = { from = "sea.out", every = 120, reduce = "mean" }
+inputs.in = { from = "sea.out", every = 120, reduce = "mean", budget = true }
 outputs.out = { every = 120, fields.q = {} }
 """
 GRID = grid_of(5, mask=np.arange(10) != 3)
@@ -82,6 +82,28 @@ def test_a_replay_on_another_decomposition_has_the_same_bits_and_rules(recorded,
     monkeypatch.setenv("GRIDLINK_REPLAY_FROM", "240")
     with gridlink.join("air", grid=GRID, cells=GRID.index[1]) as link:
         assert contents(link.get("in", link.restart_time)) == contents(frames[240][1])
+
+
+def test_a_replay_has_the_budgets_of_the_run(recorded):
+    root, frames = recorded
+
+    def replayed(*parts):
+        links = [gridlink.join("air", rank, GRID, cells) for rank, cells in enumerate(parts)]
+        return [link.get("in", 120) for link in links]
+
+    def budgets(frames, name):
+        return np.array([frame.budget(name) for frame in frames])
+
+    assert not np.allclose(*budgets(frames[120], "ice").sum(axis=0)), "some must fall on land"
+    for name in ("x", "ice"):
+        live = budgets(frames[120], name)
+        np.testing.assert_array_equal(budgets(replayed(*GRID.index), name), live)
+        others = budgets(replayed([9, 0], [1, 2, 3], range(4, 9)), name)
+        np.testing.assert_allclose(others.sum(axis=0), live.sum(axis=0), rtol=1e-14)
+
+    (root / "in" / "sent").unlink()
+    sent, received = replayed(GRID.index[0])[0].budget("x")
+    assert np.isnan(sent) and received == frames[120][0].budget("x").received
 
 
 def test_a_recording_that_is_damaged_or_of_something_else_is_never_used(

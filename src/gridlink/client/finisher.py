@@ -6,7 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from gridlink.client.frame import Budget, Frame, Out, check_out
+from gridlink.client.budgets import budget, integrals
+from gridlink.client.frame import Frame, Out, check_out
 from gridlink.client.sheets import Field, Sheets, handed_over
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
@@ -76,6 +77,13 @@ class _StrandFinisher:
             if name in out:
                 fields[name] = handed_over(fields[name], out[name], copy=not in_place)
         return masks
+
+    def kinds(self, masks: _Masks) -> dict[str, bytes]:
+        """For each field, which masks its planes have."""
+        if masks is None:
+            return dict.fromkeys(self.planes, b"")
+        numbers = blocks.mask_numbers(masks[0])
+        return {name: numbers[planes].tobytes() for name, planes in self.planes.items()}
 
     def fraction(self, masks: _Masks, name: str) -> Floats:
         cover, steps = self._finish.cover, self.strand.arithmetic.steps
@@ -169,31 +177,9 @@ class Finisher:
                 continue
             sent = finisher.totals(size, inbox)
             k = strand_of[next(iter(finisher.planes))]
-            received = self._received(finishers[k], masks[k], fields)
+            kinds = finishers[k].kinds(masks[k])
+            assert self._areas is not None
+            received = integrals(self._coupling, self._areas, fields, fraction, kinds)
             for name, planes in finisher.planes.items():
-                if self._specs[name].levels:
-                    budgets[name] = Budget(sent[planes], received[name])
-                else:
-                    budgets[name] = Budget(float(sent[planes.start]), float(received[name][0]))
+                budgets[name] = budget(self._specs[name], sent[planes], received[name])
         return Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)
-
-    @np.errstate(invalid="ignore")
-    def _received(
-        self, finisher: _StrandFinisher, masks: _Masks, fields: dict[str, Field]
-    ) -> dict[str, Floats]:
-        """For a budget: each plane's integral over the cells that this rank owns."""
-        assert self._areas is not None
-        by_cell = self._coupling.input.normalize == "cell"
-        numbers = None if masks is None else blocks.mask_numbers(masks[0])
-        received, last = {}, None
-        for name, planes in finisher.planes.items():
-            shape = planes.stop - planes.start, len(self._areas)
-            kind = shape if numbers is None else numbers[planes].tobytes()
-            if kind != last:  # Neighbouring fields are mostly valid in the same cells.
-                fraction = 1 if by_cell else finisher.fraction(masks, name).reshape(shape)
-                area = self._areas * fraction
-                counted = (area != 0) & ~fields[name].mask.reshape(shape)
-                amounts, last = np.zeros(shape), kind
-            values = np.asarray(fields[name]).reshape(shape)
-            received[name] = np.multiply(values, area, out=amounts, where=counted).sum(axis=1)
-        return received

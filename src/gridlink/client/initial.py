@@ -3,20 +3,21 @@
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
 
+from gridlink.client.budgets import from_storage
 from gridlink.client.frame import Frame
 from gridlink.config.coupling import Coupling
 from gridlink.grids.grid import Grid
+from gridlink.plan.registration import Share
+from gridlink.plan.weighting import budget_areas
 
 
-def initial_frame(coupling: Coupling, grid: Grid, cells: ArrayLike | None, t: int) -> Frame:
+def initial_frame(coupling: Coupling, grid: Grid, share: Share, t: int) -> Frame:
     """The file is on the consumer's grid. It has one record for all such reads, or one for each."""
     from gridlink.client.stored_field import GridCheck, StoredField
     from gridlink.grids.files.netcdf import open_file
 
-    index = np.atleast_1d(np.asarray(grid.index if cells is None else cells, np.int64))
-    absent = ~grid.mask[np.unravel_index(index, grid.shape)]
+    index, absent = share.cells.index[share.places], ~share.cells.mask[share.places]
     reads = coupling.first // coupling.input.every
     fields: dict[str, Any] = {}
     specs, check = {}, GridCheck(grid)
@@ -34,4 +35,5 @@ def initial_frame(coupling: Coupling, grid: Grid, cells: ArrayLike | None, t: in
         values = np.where(absent, np.nan, values).astype(spec.dtype)
         fields[name] = np.ma.MaskedArray(values, np.isnan(values))
     fractions = {name: (~values.mask).astype(np.float64) for name, values in fields.items()}
-    return Frame(t, coupling.window(t), fields, fractions.__getitem__, specs=specs)
+    budgets = from_storage(coupling, budget_areas(coupling, share), fields, fractions)
+    return Frame(t, coupling.window(t), fields, fractions.__getitem__, budgets, specs)

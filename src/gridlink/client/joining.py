@@ -3,7 +3,6 @@
 import os
 import socket
 from collections.abc import Callable, Mapping
-from copy import deepcopy
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -111,12 +110,14 @@ def enter(
 ) -> Link:
     run = directory.manifest.run
     try:
-        registration, grids, rank_cells = _register(spec, grid, cells, halo)
+        registration, grids = _register(spec, grid, cells, halo)
         make_link: Callable[..., Link] = Link
         if not guest and (recording := os.environ.get(RECORD)):
             from gridlink.client.replay import recorder
 
-            make_link = recorder(Path(recording), directory.folder, run, component, registration)
+            make_link = recorder(
+                Path(recording), directory.folder, run, component, rank, registration
+            )
         writers = {name: PieceWriter(output, registration) for name, output in spec.outputs.items()}
         session = Session(port, directory, {name: w.capacity for name, w in writers.items()})
         patience = max(session.patience, _START_PATIENCE)
@@ -149,17 +150,17 @@ def enter(
         if coupling.consumer == component
     }
     starting = {use.grid for use in spec.inputs.values() if use.initial}
-    kept = {name: (grids[name], deepcopy(rank_cells.get(name))) for name in starting}
+    kept = {name: (grids[name], registration.grids[name]) for name in starting}
     initial = partial(_initial, inputs, kept)
     return make_link(directory.folder, run, spec, registration, session, outputs, inputs, initial)
 
 
 def _register(
     spec: ComponentSpec, grid: Grids, cells: Cells, halo: Cells
-) -> tuple[Registration, dict[str, Grid], dict[str, Any]]:
+) -> tuple[Registration, dict[str, Grid]]:
     names = {use.grid for use in spec.outputs.values()} | {use.grid for use in spec.inputs.values()}
-    grids, rank_cells = _grids(spec, names, grid), _by_grid(cells, names)
-    return register(spec, grids, rank_cells, _by_grid(halo, names)), grids, rank_cells
+    grids = _grids(spec, names, grid)
+    return register(spec, grids, _by_grid(cells, names), _by_grid(halo, names)), grids
 
 
 def _by_grid(given: Any, names: set[str]) -> dict[str, Any]:
@@ -185,5 +186,5 @@ def _initial(
     from gridlink.client.initial import initial_frame
 
     coupling = inputs[name].coupling
-    grid, cells = grids[coupling.input.grid]
-    return copy_out(initial_frame(coupling, grid, cells, time), out)
+    grid, share = grids[coupling.input.grid]
+    return copy_out(initial_frame(coupling, grid, share, time), out)

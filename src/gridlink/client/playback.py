@@ -5,19 +5,23 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from gridlink.client.budgets import from_storage
 from gridlink.client.frame import Frame
-from gridlink.client.recording import PARTS, Track, frame_layout
+from gridlink.client.recording import PARTS, Sent, Track, frame_layout
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError, DataLost, EndOfStream
 from gridlink.grids.arrays import locate
 from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import Share
+from gridlink.plan.weighting import budget_areas
 
 
 class Playback:
     """One input. A cell may be in several tracks, as halo or from jobs that split the grid anew."""
 
-    def __init__(self, root: Path, coupling: Coupling, share: Share) -> None:
+    def __init__(self, root: Path, coupling: Coupling, share: Share, rank: int) -> None:
+        self._rank, self._sent = rank, Sent(root, coupling)
+        self._areas = budget_areas(coupling, share)
         self.coupling, self._shape = coupling, share.places.shape
         self._layout = frame_layout(coupling, share.places.size)
         self._index = share.cells.index[share.places.ravel()]
@@ -56,7 +60,9 @@ class Playback:
             shape = field_shape(specs[name], self._shape)
             values, mask, fractions[name] = (whole[name][p].reshape(shape).copy() for p in PARTS)
             fields[name] = np.ma.MaskedArray(values, mask)
-        return Frame(t, self.coupling.window(t), fields, fractions.__getitem__, specs=specs)
+        sent = self._sent.share(t, self._rank) if t >= self.coupling.first else None
+        budgets = from_storage(self.coupling, self._areas, fields, fractions, sent)
+        return Frame(t, self.coupling.window(t), fields, fractions.__getitem__, budgets, specs)
 
     def _lack(self, t: int, wanted: NDArray[np.bool_]) -> DataLost | EndOfStream:
         name, producer = self.coupling.name, self.coupling.producer

@@ -3,6 +3,7 @@
     recording.json          the label
     INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
     INPUT/HASH.frames       that rank's frames
+    INPUT/sent              with a budget, what the producer sent
 
 Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
 same place. Each has a checksum, so one that was torn or never written is not taken for data.
@@ -16,11 +17,13 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from gridlink.client.budgets import budgeted
 from gridlink.client.frame import Frame
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import locate
+from gridlink.grids.arrays import Floats, locate
+from gridlink.plan.excerpts import BUDGET_RANK
 from gridlink.plan.registration import Share
 from gridlink.wire.folder import RunFolder, write_whole
 
@@ -86,14 +89,50 @@ def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> 
         draft.unlink()
 
 
-class Track:
+class Reel:
+    """A file with a record of one layout for each read."""
+
+    def __init__(self, path: Path, coupling: Coupling, layout: np.dtype[np.void]) -> None:
+        self.path, self.layout = path, layout
+        self._every = coupling.input.every
+
+    def store(self, t: int, record: NDArray[np.void]) -> None:
+        content = record.tobytes()
+        with self.path.open("r+b") as file:
+            file.seek(self._offset(t))
+            file.write(xxhash.xxh3_64_digest(content, t))
+            file.write(content)
+
+    def read(self, t: int) -> NDArray[np.void] | None:
+        """None if the record is not in the file, or is damaged."""
+        try:
+            with self.path.open("rb") as file:
+                file.seek(self._offset(t))
+                checksum, content = file.read(8), file.read(self.layout.itemsize)
+        except FileNotFoundError:
+            return None
+        if checksum != xxhash.xxh3_64_digest(content, t):
+            return None
+        return np.frombuffer(content, self.layout).reshape(())
+
+    def reaches(self, t: int) -> bool:
+        """Whether the file is long enough to hold the record at `t`."""
+        return self.path.exists() and self.path.stat().st_size >= self._offset(t + self._every)
+
+    def sync(self) -> None:
+        with self.path.open("rb") as file:
+            os.fsync(file.fileno())
+
+    def _offset(self, t: int) -> int:
+        return t // self._every * (8 + self.layout.itemsize)
+
+
+class Track(Reel):
     """The frames of one input on one set of cells."""
 
     def __init__(self, path: Path, coupling: Coupling, index: NDArray[np.int64]) -> None:
-        self.path = path
+        super().__init__(path, coupling, frame_layout(coupling, index.size))
         self.index = index
-        self._every = coupling.input.every
-        self.layout = frame_layout(coupling, index.size)
 
     @classmethod
     def create(cls, root: Path, coupling: Coupling, share: Share) -> "Track":
@@ -125,39 +164,34 @@ class Track:
         return [track for _, track in sorted(found, key=lambda pair: -pair[0])]
 
     def write(self, frame: Frame) -> None:
-        t, stored = frame.time, np.zeros((), self.layout)
+        stored = np.zeros((), self.layout)
         for name, field in frame.items():
             parts = field.data, np.ma.getmaskarray(field), frame.fraction(name)
             for into, part in zip(PARTS, parts, strict=True):
                 stored[name][into] = part.reshape(stored[name][into].shape)
-        content = stored.tobytes()
-        with self.path.open("r+b") as file:
-            file.seek(self._offset(t))
-            file.write(xxhash.xxh3_64_digest(content, t))
-            file.write(content)
+        self.store(frame.time, stored)
 
-    def read(self, t: int) -> NDArray[np.void] | None:
-        """None if the frame is not in the file, or is damaged."""
-        try:
-            with self.path.open("rb") as file:
-                file.seek(self._offset(t))
-                checksum, content = file.read(8), file.read(self.layout.itemsize)
-        except FileNotFoundError:
-            return None
-        if checksum != xxhash.xxh3_64_digest(content, t):
-            return None
-        return np.frombuffer(content, self.layout).reshape(())
 
-    def reaches(self, t: int) -> bool:
-        """Whether the file is long enough to hold the frame at `t`."""
-        return self.path.exists() and self.path.stat().st_size >= self._offset(t + self._every)
+class Sent(Reel):
+    """One input's integrals sent. The others follow from the frames, on any decomposition."""
 
-    def sync(self) -> None:
-        with self.path.open("rb") as file:
-            os.fsync(file.fileno())
+    def __init__(self, root: Path, coupling: Coupling) -> None:
+        planes = [(name, "f8", (spec.levels or 1,)) for name, spec in budgeted(coupling).items()]
+        super().__init__(root / coupling.name / "sent", coupling, np.dtype(sorted(planes)))
 
-    def _offset(self, t: int) -> int:
-        return t // self._every * (8 + self.layout.itemsize)
+    def write(self, frame: Frame) -> None:
+        stored = np.zeros((), self.layout)
+        for name in self.layout.names or ():
+            stored[name] = frame.budget(name).sent
+        self.store(frame.time, stored)
+
+    def share(self, t: int, rank: int) -> dict[str, Floats]:
+        """NaN stands for what is damaged, or was never recorded."""
+        stored = self.read(t) if rank == BUDGET_RANK else np.zeros((), self.layout)
+        return {
+            name: np.full(self.layout[name].shape, np.nan if stored is None else stored[name])
+            for name in self.layout.names or ()
+        }
 
 
 def frame_layout(coupling: Coupling, cells: int) -> np.dtype[np.void]:

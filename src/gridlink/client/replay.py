@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +17,11 @@ from gridlink.client.environment import REPLAY_FROM, find_rank
 from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.link import Link, Receipt
 from gridlink.client.playback import Playback
-from gridlink.client.recording import Track, read_label, write_label
+from gridlink.client.recording import Sent, Track, read_label, write_label
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError, GridlinkError, UsageError
+from gridlink.plan.excerpts import BUDGET_RANK
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration
 from gridlink.wire.folder import RunFolder
@@ -27,29 +29,38 @@ from gridlink.wire.status import Timing
 
 
 def recorder(
-    root: Path, folder: RunFolder, run: RunSpec, component: str, registration: Registration
+    root: Path,
+    folder: RunFolder,
+    run: RunSpec,
+    component: str,
+    rank: int,
+    registration: Registration,
 ) -> Callable[..., Link]:
     """Prepare a rank's files, and give what makes its link."""
+    reels: dict[str, list[Track | Sent]] = {}
     with _writing(root):
         write_label(root, folder, run, component)
-        tracks = {
-            coupling.name: Track.create(root, coupling, registration.grids[coupling.input.grid])
-            for coupling in _inputs_of(run, component)
-        }
-    return partial(RecordingLink, tracks)
+        for coupling in _inputs_of(run, component):
+            share = registration.grids[coupling.input.grid]
+            reels[coupling.name] = [Track.create(root, coupling, share)]
+            if coupling.input.budget and rank == BUDGET_RANK:
+                reels[coupling.name].append(sent := Sent(root, coupling))
+                sent.path.touch()
+    return partial(RecordingLink, reels)
 
 
 class RecordingLink(Link):
-    def __init__(self, tracks: dict[str, Track], *arguments: Any) -> None:
+    def __init__(self, reels: dict[str, list[Track | Sent]], *arguments: Any) -> None:
         super().__init__(*arguments)
-        self._tracks = tracks
+        self._reels = reels
 
     def get(
         self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
     ) -> Frame:
         frame = super().get(input, t, timeout, out)
-        with _writing(self._tracks[input].path):
-            self._tracks[input].write(frame)
+        for reel in self._reels[input]:
+            with _writing(reel.path):
+                reel.write(frame)
         return frame
 
     def checkpoint(self, t: Any) -> None:
@@ -63,9 +74,9 @@ class RecordingLink(Link):
             super().close()
 
     def _sync(self) -> None:
-        for track in self._tracks.values():
-            with _writing(track.path):
-                track.sync()
+        for reel in chain.from_iterable(self._reels.values()):
+            with _writing(reel.path):
+                reel.sync()
 
 
 @dataclass
@@ -97,7 +108,7 @@ class ReplayLink(Link):
         self.cell_shapes = {name: share.places.shape for name, share in registration.grids.items()}
         self.couplings = {each.name: each for each in _inputs_of(self.run, component)}
         self._inputs = {
-            name: Playback(root, coupling, registration.grids[coupling.input.grid])
+            name: Playback(root, coupling, registration.grids[coupling.input.grid], self.rank)
             for name, coupling in self.couplings.items()
         }
         self._outputs = {

@@ -9,7 +9,7 @@ from msgspec import structs
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import Method
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Floats, Ints, distinct, starts_of
+from gridlink.grids.arrays import Ints, distinct, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.plan import delivery
 from gridlink.plan.excerpts import BUDGET_RANK, Excerpt, Query, excerpt, query, target_shares
@@ -18,7 +18,7 @@ from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import Finish, Intake, Part, Table
 from gridlink.plan.sources import Sources
 from gridlink.plan.strands import Strand, strands
-from gridlink.plan.weighting import Weighting, areas, weighting
+from gridlink.plan.weighting import Weighting, areas, budget_areas, weighting
 from gridlink.regrid.recipe import Recipe
 from gridlink.regrid.rows import Rows
 
@@ -60,7 +60,7 @@ def build(
         parts[rank] = Part(
             {sources.ranks[piece]: lane for piece, lane in lanes.items()},
             [inbox.finish for inbox in mine],
-            _budget_areas(coupling, shares[rank]),
+            budget_areas(coupling, shares[rank]),
         )
     bare = np.logical_or.reduce([d.router.counts == 0 for d in demands if not d.strand.budget])
     return Intake(
@@ -110,13 +110,6 @@ def _totals(coupling: Coupling, sources: Sources, wanted: bool) -> Weighting:
         starts_of(counts[counts > 0]), counted.index[order], areas(coupling, counted)[order]
     )
     return Weighting(rows, rows.sums())
-
-
-def _budget_areas(coupling: Coupling, share: Share) -> Floats | None:
-    if not coupling.input.budget:
-        return None
-    counted = areas(coupling, share.cells) * (1 if share.repeats is None else ~share.repeats)
-    return np.where(share.owned, counted[share.places.ravel()], 0)
 
 
 def _traffic(demands: list[_Demand], sources: Sources) -> delivery.Traffic:
@@ -184,4 +177,4 @@ def _empty_part(coupling: Coupling, share: Share) -> Part:
             Recipe.moving([]), starts=np.zeros(count + 1, np.int32), moved=np.zeros(count, bool)
         )
         finishes.append(Finish(0, recipe, np.zeros(count)))
-    return Part({}, finishes, _budget_areas(coupling, share))
+    return Part({}, finishes, budget_areas(coupling, share))

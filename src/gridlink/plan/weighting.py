@@ -63,6 +63,14 @@ def areas(coupling: Coupling, cells: Cells) -> Floats:
     return cells.area()
 
 
+def budget_areas(coupling: Coupling, share: Share) -> Floats | None:
+    """For an input with a budget: each position's area, or 0 if it does not count at this rank."""
+    if not coupling.input.budget:
+        return None
+    counted = areas(coupling, share.cells) * (1 if share.repeats is None else ~share.repeats)
+    return np.where(share.owned, counted[share.places.ravel()], 0)
+
+
 def _refuse_overlaps(rows: Rows, target: Cells, producer: str) -> None:
     """Source cells that overlap, and are not repeats, would count twice."""
     cover = rows.sums()

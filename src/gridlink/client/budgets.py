@@ -1,0 +1,61 @@
+"""The integrals behind `frame.budget`."""
+
+from collections.abc import Callable, Mapping
+
+import numpy as np
+
+from gridlink.client.frame import Budget, Field
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import FieldSpec
+from gridlink.grids.arrays import Floats
+from gridlink.plan.strands import strands
+
+
+def budgeted(coupling: Coupling) -> dict[str, FieldSpec]:
+    """The fields that have a budget."""
+    return {n: spec for each in strands(coupling) if each.budget for n, spec in each.fields.items()}
+
+
+def budget(spec: FieldSpec, sent: Floats, received: Floats) -> Budget:
+    """From an integral for each plane."""
+    return Budget(sent, received) if spec.levels else Budget(float(sent[0]), float(received[0]))
+
+
+@np.errstate(invalid="ignore")
+def integrals(
+    coupling: Coupling,
+    areas: Floats,
+    fields: Mapping[str, Field],
+    fraction: Callable[[str], Floats],
+    kinds: Mapping[str, object],
+) -> dict[str, Floats]:
+    """For each field named in `kinds`, each plane's integral over the cells that a rank owns.
+
+    Neighbours of one kind are valid in the same cells, and share the work on their fractions.
+    """
+    by_cell = coupling.input.normalize == "cell"
+    received, last = {}, None
+    for name, kind in kinds.items():
+        shape = coupling.output.fields[coupling.input.fields[name].source].levels or 1, len(areas)
+        if (shape, kind) != last:
+            area = areas * (1 if by_cell else fraction(name).reshape(shape))
+            counted = (area != 0) & ~fields[name].mask.reshape(shape)
+            amounts, last = np.zeros(shape), (shape, kind)
+        values = np.asarray(fields[name]).reshape(shape)
+        received[name] = np.multiply(values, area, out=amounts, where=counted).sum(axis=1)
+    return received
+
+
+def from_storage(
+    coupling: Coupling,
+    areas: Floats | None,
+    fields: Mapping[str, Field],
+    fractions: Mapping[str, Floats],
+    sent: Mapping[str, Floats] | None = None,
+) -> dict[str, Budget]:
+    """The budgets of a frame that was read from a file. Without `sent`, nothing was lost."""
+    if areas is None:
+        return {}
+    specs = budgeted(coupling)
+    received = integrals(coupling, areas, fields, fractions.__getitem__, {n: n for n in specs})
+    return {n: budget(spec, (sent or received)[n], received[n]) for n, spec in specs.items()}
