@@ -58,7 +58,14 @@ class Progress:
         """For a new life: the oldest read kept, the first unread, and the last it may begin at."""
         cursor = self.members[rank].cursors[self._coupling.name]
         unread, asked = self._known(rank, cursor), self._advances.get(rank)
-        reach = max(cursor.reach, unread)
-        if cursor.advance and not (asked and asked.time == cursor.advance):
-            reach = max(reach, cursor.advance + cursor.every)
-        return max(cursor.kept, unread - cursor.every), unread, reach
+        watched = asked is not None and asked.time == cursor.advance
+        return max(cursor.kept, unread - cursor.every), unread, max(unread, reach(cursor, watched))
+
+
+def reach(cursor: Cursor, watched: bool = False) -> int:
+    """The last read at which a new life may begin.
+
+    Unless the rank's word is `watched`, a read that it asked for in advance may have been made.
+    """
+    past_advance = cursor.advance + cursor.every if cursor.advance and not watched else 0
+    return max(cursor.reach, cursor.unread, past_advance)

@@ -11,7 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
-from gridlink.broker.ledger import Cursor, Feed, Member
+from gridlink.broker.ledger import Feed, Member
+from gridlink.broker.progress import reach
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.launch.remains import Remains
@@ -183,9 +184,6 @@ def _keep(remains: Remains, coupling: Coupling, feed: Feed, floor: int, end: int
 
 
 def _standing(members: list[Member], checkpoint: int) -> Standing:
-    def reach(cursor: Cursor) -> int:
-        return max(cursor.reach, cursor.unread, cursor.advance and cursor.advance + cursor.every)
-
     cursors = {}
     for name in set.intersection(*(set(member.cursors) for member in members)):
         each = [member.cursors[name] for member in members]
