@@ -5,6 +5,7 @@ import numpy as np
 from gridlink.broker import context, seeding
 from gridlink.broker.bypass import Bypass
 from gridlink.broker.head import Head
+from gridlink.broker.inlet import Inlet
 from gridlink.broker.progress import Progress
 from gridlink.broker.sessions import Sessions
 from gridlink.client import inflow
@@ -141,6 +142,11 @@ def no_storage_check(real, roster, component):
 @_around(Bypass, "pipe")
 def tunnels_lead_nowhere(real, bypass, peer, tunnel):
     peer.close()
+
+
+@_around(Inlet, "is_sounding")
+def next_time_waits_for_ranks(real, inlet, rank):
+    return False
 
 
 def wait_for_packets_alone(monkeypatch):

@@ -6,10 +6,11 @@ from dataclasses import dataclass
 import pytest
 
 from gridlink import errors
+from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator.clock import Breach, sleep
-from tests.simulator.scenario import Scenario
+from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way
 from tests.simulator.world import World
 
@@ -235,6 +236,25 @@ def later_packets_fill_a_route_and_then_it_stands_still(world):
     with holding(world, m.Packet) as routes:
         expect(lambda: routes)
         world.finish()
+
+
+def _two_way():
+    components = {
+        "ocean": component(1, "air", checkpoint_every=20),
+        "air": component(1, "ocean", every=2, reduce="mean", lag=1, delivery="bundled"),
+    }
+    return Scenario(RunSpec(components=components), {OCEAN: HOME, AIR: "b4"}, brokers=5)
+
+
+@case(_two_way(), mutations.next_time_waits_for_ranks, "^error: Deadlock")
+def next_time_waits_for_a_shard_while_its_producer_waits_for_a_put(world):
+    world.start()
+    after(world, OCEAN, "put", 4)
+    with holding(world, m.Sounded, lambda _, sent: sent.coupling == "air.in") as held:
+        faults.power_cut(world, 1)
+        expect(lambda: held)
+        sleep(8)
+    world.finish()
 
 
 def _named(case):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulator import mutations
+from tests.simulator import mutations, variety
 from tests.simulator.clock import Breach
 from tests.simulator.nemesis import simulate
 
@@ -27,9 +27,16 @@ def test_random_faults_break_no_promise(first):
             raise
 
 
-@pytest.mark.parametrize("seed", [111207, 112651])
-def test_next_time_that_waits_for_a_shard_is_no_deadlock(seed):
-    assert simulate(seed).faults
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_models_that_do_rarer_things_break_no_promise(first):
+    for seed in range(first, first + 10):
+        try:
+            variety.simulate(seed)
+        except Breach as breach:
+            breach.add_note(
+                f"See it with: python -m tests.simulator --first {seed} --trace --varied"
+            )
+            raise
 
 
 def test_a_seed_sends_the_same_messages_at_the_same_times_in_any_process():
@@ -51,9 +58,3 @@ def test_random_faults_alone_find_a_missing_rule(mutation, monkeypatch):
     with pytest.raises(Breach):
         for seed in range(200):
             simulate(seed)
-
-
-@pytest.mark.parametrize("seed", [105312, 113523])
-def test_a_sound_copy_in_memory_outlives_a_rotten_one_on_disk(seed):
-    """One holder's disk rots unseen, and the other holder is then lost."""
-    simulate(seed)
