@@ -16,6 +16,7 @@ from tests.chaos.guests import (
     guests_begin_with_the_next_window,
     guests_get_every_step,
     guests_hold_their_producers,
+    guests_keep_their_place,
 )
 from tests.chaos.record import CLOCKS, clock
 from tests.chaos.workload import OUTPUT, PATTERNS, STEP, Workload
@@ -62,6 +63,20 @@ class History:
                         key = life.birth.power_cuts, life.birth.layout, call.step
                         found.setdefault(key, []).append((life, call))
         return found
+
+    def could_read(self, life, name, step, moment):
+        """Whether all the puts in a read had been begun by then."""
+        consumer, rank = life.birth.component, life.birth.rank
+        use = self.workload.components[consumer].inputs[name]
+        last, producers = use.window(step)[-1], self.of(use.producer)
+        return all(
+            any(
+                call.step >= last and call.began < moment + CLOCKS
+                for producer in producers[needed]
+                for call in producer.made("put")
+            )
+            for needed in self.answers(consumer, name, life.birth.layout).needs[rank]
+        )
 
     @cached_property
     def _unsaved(self):
@@ -181,12 +196,16 @@ def kept_frames_do_not_change(history):
 
 
 def no_read_is_skipped_or_doubled(history):
-    """A read that was under way at a kill counts as made if Gridlink says so to the next life."""
+    """A read that was under way at a kill counts as made if Gridlink says so to the next life.
+
+    It cannot have been made before its steps were put.
+    """
     for consumer, name, use in history.inputs(guest=[False]):
         for rank, lives in enumerate(history.of(consumer)):
             made, begun = set(), set()
             for life in lives:
-                made |= {step for step in begun if step < life.join.next.get(name, 0)}
+                passed = (step for step in begun if step < life.join.next.get(name, 0))
+                made |= {s for s in passed if history.could_read(life, name, s, life.join.ended)}
                 gets = life.made("get", name)
                 steps = [call.step for call in gets if call.returned]
                 for before, after in pairwise(steps):
@@ -234,6 +253,13 @@ def puts_wait_for_slow_consumers(history):
                         yield f"{life} put {call.step} before {consumer} rank {rank} read {due}"
 
 
+def storage_is_bounded(history):
+    """However long the run, and however often its shards have moved."""
+    for fault in history.faults:
+        if fault.stored > (most := history.workload.most_stored()):
+            yield f"the brokers kept {fault.stored} bytes at {clock(fault.settled)}, not {most}"
+
+
 def checkpoints_hold(history):
     """A rank restarts from the last checkpoint that was complete, and never from a later one."""
     for name, component in history.workload.components.items():
@@ -278,7 +304,10 @@ def _is_warranted(history, lives, life, call):
         replaced = life is not lives[-1] and _successor(lives, life).began < call.ended + CLOCKS
         return replaced and "taken its place" in call.text
     if call.error == "EndOfStream":
-        return history.end is not None and call.step >= history.end
+        use = history.workload.components[life.birth.component].inputs.get(call.name)
+        return bool(history.end and use) and use.window(call.step)[-1] >= history.end
+    if call.error == "Timeout":
+        return call.timeout is not None and call.ended - call.began >= call.timeout
     during = [f for f in history.faults if f.began < call.ended < (f.settled or np.inf)]
     if call.error == "RunStopped":
         return any(fault.kind.startswith("down") for fault in during)
@@ -288,7 +317,7 @@ def _is_warranted(history, lives, life, call):
     if call.error in ("PeerLost", "NotSaved"):
         outages = [fault for fault in during if not fault.kind.startswith("abandon")]
         return any(fault.began < call.ended - lost + 1 for fault in outages)
-    return call.error in ("ReplayMismatch", "Timeout")
+    return (call.call, call.error) == ("put", "ReplayMismatch")
 
 
 def _successor(lives, life):
@@ -338,12 +367,14 @@ CHECKS = [
     no_read_is_skipped_or_doubled,
     replays_are_told_apart,
     puts_wait_for_slow_consumers,
+    storage_is_bounded,
     checkpoints_hold,
     errors_have_a_cause,
     a_dead_producer_is_named,
     every_rank_finishes,
     guests_begin_with_the_next_window,
     guests_get_every_step,
+    guests_keep_their_place,
     guests_hold_their_producers,
 ]
 

@@ -206,7 +206,14 @@ class Cluster:
             return False
         running = {(self.names[machine], broker.pid) for machine, broker in self.brokers.items()}
         serving = {(broker.name, broker.pid) for broker in status.brokers if broker.state == "up"}
-        return serving == running and all(len(rank.holders) == 2 for rank in status.ranks)
+        return serving == running and all(len(set(rank.holders)) == 2 for rank in status.ranks)
+
+    def stored(self):
+        total = sum(broker.memory_bytes for broker in self.wait("a status", self.status).brokers)
+        for path in (path for m in self.machines for path in self.disk(m).glob("*.shard")):
+            with suppress(FileNotFoundError):
+                total += path.stat().st_size
+        return total
 
     def wait(self, what, condition):
         deadline = time.monotonic() + PATIENCE

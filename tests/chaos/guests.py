@@ -37,10 +37,29 @@ def guests_get_every_step(history):
             if steps != list(range(first, first + len(steps) * use.every, use.every)):
                 yield f"{life} began {name} at {first}, and read {steps}"
         for last, life in pairwise(lives):
-            asked = (call.step + use.every for call in last.made("get", name))
-            unread, first = max(asked, default=last.join.next[name]), life.join.next[name]
+            made = (
+                call.step + use.every
+                for call in last.made("get", name)
+                if call.returned
+                or (not call.ended and history.could_read(last, name, call.step, life.join.ended))
+            )
+            unread, first = max(made, default=last.join.next[name]), life.join.next[name]
             if last.join.name == life.join.name and not last.made("close") and first > unread:
                 yield f"{life} takes the place of one that had not read {name} at {unread}"
+
+
+def guests_keep_their_place(history):
+    """One that comes back within `lost` is not dropped, unless the whole run has started anew."""
+    anew = [f for f in history.faults if f.kind.startswith(("down", "power"))]
+    for guest in {guest for guest, _, _ in history.inputs(guest=[True])}:
+        for last, life in pairwise(history.of(guest)[0]):
+            began = (c.began for c in last.calls if c.began < life.birth.began)
+            left, back = max(began, default=last.birth.began), life.join.ended
+            dropped = back - left > history.workload.lost - 1 or any(
+                fault.began < back and left < (fault.settled or inf) for fault in anew
+            )
+            if last.join.name != life.join.name and not (dropped or last.made("close")):
+                yield f"{life} is {life.join.name}, {back - left:.1f} s after {last.join.name} died"
 
 
 def guests_hold_their_producers(history):

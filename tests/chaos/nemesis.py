@@ -132,6 +132,7 @@ class Nemesis:
         self._settle()
         for fault in self.faults[first:]:
             fault.settled = time.time()
+        fault.stored = cluster.stored()
 
     def _draw(self, chance):
         def one_of(names):

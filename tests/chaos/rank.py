@@ -139,8 +139,8 @@ class Rank:
             receipt.wait()
 
     def _get(self, call):
-        timeout = self._chance.random() * 0.03 if self._chance.random() < 0.05 else None
-        frame = self._link.get(call.name, call.step * STEP, timeout)
+        call.timeout = self._chance.random() * 0.03 if self._chance.random() < 0.05 else None
+        frame = self._link.get(call.name, call.step * STEP, call.timeout)
         call.seen = self._look(frame)
         if self._kept is None:
             self._kept = call, frame

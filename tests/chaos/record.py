@@ -63,6 +63,7 @@ class Call(Struct, omit_defaults=True):
     next: dict[str, int] = {}
     """After a join: `link.next_time` of the output, and of inputs for which the rank asked."""
     seen: Seen | None = None
+    timeout: float | None = None
 
     @property
     def returned(self):
@@ -95,6 +96,8 @@ class Fault(Struct):
     alone: bool = True
     copied: float = 0.0
     """In a timed failover: when `status` first showed two copies again."""
+    stored: int = 0
+    """Once it had settled: the bytes in all brokers' memory and shard files."""
 
 
 class Progress(Struct):

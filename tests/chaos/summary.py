@@ -15,6 +15,11 @@ def report(history, breaches):
     print(f"\n{len(history.faults)} faults, {history.end} steps, {len(lives)} lives of ranks")
     print(f"{made['put']} puts, {made['get']} gets, {made['checkpoint']} checkpoints")
     print("Errors:", ", ".join(f"{count} {name}" for name, count in errors.items()) or "none")
+    stored, most = (
+        max((f.stored for f in history.faults), default=0),
+        history.workload.most_stored(),
+    )
+    print(f"At most {stored / 1e6:.1f} MB were stored, of the {most / 1e6:.1f} MB allowed")
     if any(fault.copied for fault in history.faults):
         _print_failovers(history, calls)
     else:

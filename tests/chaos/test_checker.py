@@ -155,6 +155,14 @@ SPOILERS = {
     checker.no_read_is_skipped_or_doubled: {
         "a gap in a life": lambda s: s.viewer[0].calls.remove(s.read(2)),
         "a gap between lives": lambda s: (s.viewer[0].calls.pop(), s.viewer[1].calls.pop(1)),
+        "a read that still waited for its put is passed": lambda s: (
+            s.viewer[0].calls.pop(),
+            s.viewer[1].calls.pop(1),
+            fail(s.lost, ""),
+            setattr(s.lost, "ended", None),
+            setattr(s.viewer[1].join, "next", {"sea": 6}),
+            setattr(s.viewer[1].join, "ended", 50),
+        ),
         "a read comes twice": lambda s: s.viewer[0].calls.insert(2, s.read(0)),
     },
     checker.replays_are_told_apart: {
@@ -163,6 +171,9 @@ SPOILERS = {
     },
     checker.puts_wait_for_slow_consumers: {
         "a put is one read too early": lambda s: setattr(s.read(1), "began", 3.2),
+    },
+    checker.storage_is_bounded: {
+        "twenty steps are kept": lambda s: setattr(s.faults[0], "stored", 20 * 2 * 12 * 6 * 8),
     },
     checker.checkpoints_hold: {
         "a complete one is forgotten": lambda s: setattr(s.join, "restart", 0),
@@ -178,6 +189,12 @@ SPOILERS = {
         "NotSaved with no outage": lambda s: fail(s.replay, "NotSaved"),
         "RunStopped with no stop": lambda s: fail(s.replay, "RunStopped"),
         "EndOfStream before the end": lambda s: fail(s.repeat, "EndOfStream"),
+        "Timeout in a call with none": lambda s: fail(s.repeat, "Timeout"),
+        "Timeout comes early": lambda s: (
+            fail(s.repeat, "Timeout"),
+            setattr(s.repeat, "timeout", 1),
+        ),
+        "ReplayMismatch in a get": lambda s: fail(s.repeat, "ReplayMismatch"),
         "DataLost": lambda s: fail(s.repeat, "DataLost"),
         "the newest life is fenced": lambda s: fail(s.repeat, "UsageError", "taken its place"),
     },
@@ -196,6 +213,10 @@ SPOILERS = {
     checker.guests_get_every_step: {
         "a gap in a visit": lambda s: s.probe[1].calls.pop(2),
         "a gap after a death": lambda s: s.probe[0].calls.pop(),
+        "a get that timed out is passed": lambda s: fail(s.probe[0].calls[-1], "Timeout"),
+    },
+    checker.guests_keep_their_place: {
+        "it is dropped at once": lambda s: setattr(s.attach_again, "name", "probe-2"),
     },
     checker.guests_hold_their_producers: {
         "a put passes a guest": lambda s: setattr(s.probe[1].calls[3], "began", 107.2),

@@ -149,6 +149,18 @@ class Workload:
         }
         return replace(self, components=components, layout=layout) if layout else self
 
+    def most_stored(self):
+        """Two copies of all that every consumer may make its producers keep at once."""
+        total = 0
+        for consumer in self.components.values():
+            for use in consumer.inputs.values():
+                producer = self.components[use.producer]
+                reads = use.max_behind + 2 + 3 * consumer.checkpoint_every // use.every
+                pieces = reads * (2 if use.mean else 1) + use.every  # A total has its counts too.
+                levels = producer.levels or self.levels
+                total += 2 * pieces * producer.mesh.mask.sum() * 8 * (levels + len(PATTERNS))
+        return total
+
     def sampled(self, count):
         """The places, among a rank's `count` cells, of those that are recorded."""
         return np.linspace(0, count - 1, min(count, self.sample)).round().astype(int)
