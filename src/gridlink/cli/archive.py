@@ -33,7 +33,9 @@ def command(
     every: Annotated[str, options.guest("The period of the files.", "1d")] = "",
     reduce: Annotated[str, options.guest("mean, instant, sum, min or max.", "mean")] = "",
     lag: Annotated[str, options.guest("One put's period, for fluxes stamped early.", "0")] = "",
-    ranks: Annotated[int, options.guest("How many processes share the work.", "1")] = 0,
+    ranks: Annotated[
+        int | None, options.guest("How many processes share the work.", "1", min=1)
+    ] = None,
     name: options.Name = "",
 ) -> None:
     """Write a run's fields as CF NetCDF: by default, daily means of them all."""

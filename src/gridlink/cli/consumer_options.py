@@ -8,8 +8,8 @@ import typer
 _GUEST = "As a guest"
 
 
-def guest(meaning: str, default: str) -> Any:
-    return typer.Option(help=meaning, show_default=default, rich_help_panel=_GUEST)
+def guest(meaning: str, default: str, min: int | None = None) -> Any:
+    return typer.Option(help=meaning, show_default=default, min=min, rich_help_panel=_GUEST)
 
 
 Component = Annotated[
