@@ -2,20 +2,34 @@ from types import SimpleNamespace
 
 from gridlink.apps import pacer
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.report import Headway
 from gridlink.wire.status import ComponentStatus, RankStatus, Status
 from tests.plan.exchange import couple
 
 
-def test_a_rank_that_needs_nobody_never_asks_a_large_run_twice_in_quick_succession(
-    tmp_path, monkeypatch
-):
-    def status(unput):
-        ranks = [RankStatus(component="a", rank=k, outputs={"out": unput}) for k in range(3000)]
-        producer = ComponentStatus(name="a", ranks=3000, joined=3000, time=0, restart_time=0)
-        return Status(run="large", generation=1, ranks=ranks, components=[producer])
+def status(unput):
+    ranks = [RankStatus(component="a", rank=k, outputs={"out": unput}) for k in range(3000)]
+    producer = ComponentStatus(name="a", ranks=3000, joined=3000, time=0, restart_time=0)
+    producer.detached = True  # That ends only what it reads.
+    return Status(run="large", generation=1, ranks=ranks, components=[producer])
 
-    answers, pauses = iter(map(status, (0, 0, 1))), []
-    monkeypatch.setattr(pacer, "control", SimpleNamespace(status=lambda _: next(answers)))
+
+def pauses_of(monkeypatch, tmp_path, headways, statuses):
+    """Until the first put, with a coordinator that has just these answers."""
+    control = SimpleNamespace(headway=lambda _: headways.pop(0), status=lambda _: statuses.pop(0))
+    pauses = []
+    monkeypatch.setattr(pacer, "control", control)
     monkeypatch.setattr(pacer, "time", SimpleNamespace(sleep=pauses.append))
     pacer.Pacer(RunFolder(tmp_path)).await_put(couple(), 0)
+    assert not headways and not statuses
+    return pauses
+
+
+def test_a_rank_that_needs_nobody_asks_for_no_status_while_its_producer_runs(tmp_path, monkeypatch):
+    headways = [Headway(["a"], {"a.out": unput}) for unput in (0, 0, 1)]
+    assert len(pauses_of(monkeypatch, tmp_path, headways, [])) == 2
+
+
+def test_it_never_asks_a_large_run_for_its_status_twice_in_quick_succession(tmp_path, monkeypatch):
+    pauses = pauses_of(monkeypatch, tmp_path, [Headway()] * 3, list(map(status, (0, 0, 1))))
     assert len(pauses) == 2 and min(pauses) >= 10

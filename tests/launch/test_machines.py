@@ -34,6 +34,40 @@ def test_one_command_on_each_machine_runs_the_whole_run_and_ends(start_run):
     assert reads(run, "ocean", 1) == reads(run, "atmosphere", 1) == EVERY_STEP
 
 
+def test_every_machine_s_folder_knows_that_the_run_has_ended(start_run):
+    run = start_run(coupled(), up=False)
+    results(start_machines(run))
+    for index in range(4):
+        assert "is stopped" in cli("status", "--dir", run.path / f"disk{index}").stderr
+    down = cli("down", "--dir", run.path / "disk3")
+    assert (down.returncode, down.stderr) == (0, "")
+    reports = [cli("report", "--dir", run.path / f"disk{seed}") for seed in range(3)]
+    assert any("atmosphere" in report.stdout for report in reports)
+
+
+def test_seeds_whose_ranks_have_finished_ask_for_no_status_while_others_run(start_run):
+    run, seeds = start_run(coupled(ranks=1), up=False), free_seeds()
+    (hold := run.path / "hold-ocean-6").touch()
+    shares = ["0/4", "2/4", "1/4", "3/4"]  # The first two have no ranks.
+    machines = [start_machine(run, seeds, index, share) for index, share in enumerate(shares)]
+    wait_until((run.path / "ocean.0.held").exists)
+    time.sleep(3)
+    assert not list(run.path.glob("disk*/status.json"))
+    hold.unlink()
+    results(machines)
+    assert list(run.path.glob("disk*/status.json"))
+
+
+def test_the_run_ends_without_a_detached_consumer_that_never_came(start_run):
+    viewer = '[components.viewer]\nranks = 1\ninputs.sea = "ocean.state"\n'
+    run = start_run(coupled() + viewer, up=False)
+    machines = start_machines(run)
+    wait_until((run.path / "ocean.0.reads").exists)
+    assert cli("detach", "viewer", "--dir", run.path / "disk0").returncode == 0
+    results(machines)
+    assert reads(run, "atmosphere", 1) == EVERY_STEP
+
+
 def start_etcd(run):
     clients, peers, _ = (f"http://{address}" for address in free_seeds().split(","))
     etcd = [find_etcd(), "--listen-client-urls", clients, "--advertise-client-urls", clients]

@@ -1,9 +1,10 @@
 """Keeps a rank whose cells need no producer, as over land, in step with the run.
 
-Its gets return at once and without end, so it follows the producer in the run's status instead.
+Its gets return at once and without end, so it asks the coordinator about the producer instead.
 """
 
 import time
+from contextlib import suppress
 
 from gridlink.client import control
 from gridlink.config.coupling import Coupling
@@ -28,18 +29,23 @@ class Pacer:
         while self._unput.get(coupling.name, 0) <= last:
             if self._folder.stopped_file.exists():
                 raise STOPPED.error()
-            try:
-                status = control.status(self._folder)
-            except Timeout:
-                continue
-            ranks = [rank for rank in status.ranks if rank.component == coupling.producer]
-            unput = (rank.outputs.get(coupling.input.output, 0) for rank in ranks)
-            self._unput[coupling.name] = max(unput, default=0)
-            if self._unput[coupling.name] > last:
-                return
-            producer = next(each for each in status.components if each.name == coupling.producer)
-            closed = sum(rank.state == "closed" for rank in ranks)
-            if producer.detached or closed == producer.ranks:
-                raise EndOfStream(f"{producer.name} has ended before t={last}.", producer.name)
-            time.sleep(max(pause, len(status.ranks) / RANKS_A_SECOND))
-            pause = min(2 * pause, _LONGEST_PAUSE)
+            with suppress(Timeout):
+                rest = self._look(coupling, last)
+                if self._unput[coupling.name] <= last:
+                    time.sleep(max(pause, rest))
+                    pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _look(self, coupling: Coupling, last: int) -> float:
+        """Gives the seconds that the coordinator should now be left alone."""
+        headway, output = control.headway(self._folder), coupling.input.output
+        self._unput[coupling.name] = headway.unput.get(f"{coupling.producer}.{output}", 0)
+        if coupling.producer in headway.running or self._unput[coupling.name] > last:
+            return 0
+        status = control.status(self._folder)
+        ranks = [rank for rank in status.ranks if rank.component == coupling.producer]
+        self._unput[coupling.name] = max((rank.outputs.get(output, 0) for rank in ranks), default=0)
+        producer = next(each for each in status.components if each.name == coupling.producer)
+        closed = sum(rank.state == "closed" for rank in ranks)
+        if closed == producer.ranks and self._unput[coupling.name] <= last:
+            raise EndOfStream(f"{producer.name} has ended before t={last}.", producer.name)
+        return len(status.ranks) / RANKS_A_SECOND

@@ -1,9 +1,11 @@
 """One broker, without its sockets, threads and clock: messages in, messages out."""
 
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 from gridlink.broker.context import Context
+from gridlink.broker.headway import headway_of
 from gridlink.broker.pace import Pacemaker
 from gridlink.broker.replica import Replica
 from gridlink.broker.reporting import report
@@ -26,6 +28,8 @@ from gridlink.wire.report import Failure, Health
 
 TICK = 0.1
 _LOOK_TICKS = 10
+LINGER = 10.0
+"""The longest that a seed of a stopped run waits for the other brokers to leave."""
 _TO_SHARD = frozenset(m.kinds_of(m.ToShard))
 
 
@@ -46,7 +50,9 @@ class Node:
             self._replica(shard, files)
         self._watchers: dict[Peer, str] = {}
         self._watch = Watch(self._context)
-        self._uplink = Uplink(self._context, lambda: m.Enlist(card, self._disks(), self._health()))
+        self._uplink = Uplink(
+            self._context, card.seed, lambda: m.Enlist(card, self._disks(), self._health())
+        )
         self.candidate = Candidate(env, spec, card, store) if store else None
         self._ticks = self._unsurveyed_ticks = 0
         env.later(0, self._tick)
@@ -123,7 +129,16 @@ class Node:
         elif isinstance(message, m.AllWell):
             self._reassure()
         elif isinstance(message, m.Retire):
-            self._env.later(0.2, self._leave_unless_needed if message.drained else self._env.exit)
+            leave = partial(self._leave_last, self._env.now() + LINGER)
+            self._env.later(0.2, self._leave_unless_needed if message.drained else leave)
+
+    def _leave_last(self, deadline: float) -> None:
+        """A seed's exit would reset the connections on which `Retire` is still on its way."""
+        others = self.candidate and self.candidate.serves_others
+        if others and self.view.run.stopping and self._env.now() < deadline:
+            self._env.later(TICK, partial(self._leave_last, deadline))
+        else:
+            self._env.exit()
 
     def _leave_unless_needed(self) -> None:
         if not any(self._context.me in p.holders for p in self.view.placements.values()):
@@ -249,15 +264,17 @@ class Node:
         """In a large run, waits that come and go with each step cause no messages for each."""
         last, shards = self._last_beat, len(self.view.placements)
         news = shards <= membership.FEW and waiting != last.waiting
-        pace = last.pace
+        pace, headway = last.pace, last.headway
         if self._ticks % _LOOK_TICKS == 0:
             self._context.forget_closed()
             pace = self._pacemaker.look(self.replicas.values(), self._env.now())
+            headway = headway_of(self.replicas.values())
             news |= waiting > last.waiting or pace != last.pace
+            news |= headway.running != last.headway.running
             news |= self._disk_error() != last.health.disk_error
             news |= self._ticks % (_LOOK_TICKS * membership.beat_seconds(shards)) == 0
         if news:
-            self._last_beat = m.Beat(self._health(), waiting, pace)
+            self._last_beat = m.Beat(self._health(), waiting, pace, headway)
             self._context.tell(self._last_beat, "beat")
 
     def _mind_waits(self) -> bool:

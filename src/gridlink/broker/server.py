@@ -44,8 +44,8 @@ def serve(
     advertise: str = "",
     store: Store | None = None,
     share: str = "",
-) -> None:
-    """Be a broker until the run stops or SIGTERM comes. A broker with a store is a seed."""
+) -> bool:
+    """Be a broker until the run stops, which gives True, or SIGTERM comes. A seed has a store."""
     _tune_process()
     try:
         listener = sockets.listen(f"{listen}:{port}")
@@ -82,6 +82,7 @@ def serve(
             loop.run_forever()
         finally:
             server.close()
+    return server.node.view.run.stopping
 
 
 def _tune_process() -> None:

@@ -14,8 +14,8 @@ from gridlink.wire.env import Peer
 
 
 class Uplink:
-    def __init__(self, context: Context, enlistment: Callable[[], m.Enlist]) -> None:
-        self._context, self._enlistment = context, enlistment
+    def __init__(self, context: Context, seed: bool, enlistment: Callable[[], m.Enlist]) -> None:
+        self._context, self._seed, self._enlistment = context, seed, enlistment
         self._seeds: dict[str, Peer] = {}
         self.term = 0
         self._tickets = count(1)
@@ -29,7 +29,7 @@ class Uplink:
             for address in self._context.env.seeds():
                 if address not in self._seeds:
                     self._seeds[address] = self._context.env.dial(address)
-                    self._seeds[address].send(m.Seek())
+                    self._seeds[address].send(m.Seek(self._seed))
 
     def follow(self, peer: Peer, lead: m.Lead) -> None:
         if lead.term >= self.term and peer in self._seeds.values():

@@ -20,24 +20,48 @@ from gridlink.plan.schedule import Intake
 from gridlink.plan.summary import summarize, worst_storage
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.folder import Card, RunFolder, write_whole
+from gridlink.wire.folder import Card, Manifest, RunFolder, write_whole
 from gridlink.wire.plan_report import PlanReport
+from gridlink.wire.report import Headway
 from gridlink.wire.status import Status
 
 _SECOND_OPINION = 0.5
 """After this long without an answer, another broker is asked too."""
+_PATIENCE = 5.0
+"""How long `stop` waits for a sign of a coordinator, and then for the last status."""
+_MANY_RANKS = 1000
+"""Past this, those two grow with the run."""
+_LAST_STATUS = "status.json"
 
 
-def status(folder: RunFolder, timeout: float = 10) -> Status:
-    found: Status = _ask(folder, m.Inquire(1), timeout).status
+def status(folder: RunFolder, timeout: float = 10, via: Card | None = None) -> Status:
+    """With `via`, here and below, only that broker is asked, and only for as long as it runs."""
+    found: Status = _ask(folder, m.Inquire(1), timeout, via).status
     return found
 
 
-def stop(folder: RunFolder, timeout: float = 60) -> None:
-    """Have every broker write what it holds to disk and exit. The last status is kept."""
-    last = status(folder, min(timeout, 5))
-    write_whole(folder.path / "status.json", msgspec.json.encode(last))
-    _ask(folder, m.Stop(1), timeout)
+def headway(folder: RunFolder, timeout: float = 10, via: Card | None = None) -> Headway:
+    """It may be some seconds old, but costs the coordinator no survey."""
+    found: Headway = _ask(folder, m.Peek(1), timeout, via).headway
+    return found
+
+
+def stop(
+    folder: RunFolder, timeout: float = 60, via: Card | None = None, keep_status: bool = True
+) -> None:
+    """Have every broker write what it holds to disk and exit."""
+    patience = min(timeout, _PATIENCE * _size(folder.manifest()))
+    headway(folder, patience, via)  # Without a coordinator, give up early.
+    if keep_status:
+        (folder.path / _LAST_STATUS).unlink(missing_ok=True)  # It may be an earlier job's.
+        with suppress(Timeout):
+            keep(folder, status(folder, patience, via))
+    _ask(folder, m.Stop(1), timeout, via)
+
+
+def keep(folder: RunFolder, last: Status) -> None:
+    """For `gridlink report`, once the run has stopped."""
+    write_whole(folder.path / _LAST_STATUS, msgspec.json.encode(last))
 
 
 def detach(folder: RunFolder, component: str, timeout: float = 10) -> None:
@@ -64,10 +88,10 @@ def restart(folder: RunFolder, card: Card, component: str, seen: int, timeout: f
 
 def restarts(folder: RunFolder, card: Card, timeout: float = 1) -> dict[str, int]:
     """How often each component has restarted, as far as this broker can tell just now."""
-    with _caller(folder) as caller:
-        caller.send(card.address, m.Glance(1))
-        caller.wait(timeout)
-    return caller.reply.counts if isinstance(caller.reply, m.Restarted) else {}
+    with suppress(Timeout):
+        if isinstance(reply := _ask(folder, m.Glance(1), timeout, card), m.Restarted):
+            return reply.counts
+    return {}
 
 
 def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
@@ -128,10 +152,19 @@ def _inspect(
     return bodies or None
 
 
-def _ask(folder: RunFolder, request: m.Request, timeout: float) -> Any:
-    """Any broker passes a request on, and every request may be repeated."""
+def _ask(folder: RunFolder, request: m.Request, timeout: float, via: Card | None = None) -> Any:
+    """Any broker passes a request on, also to the next coordinator. Each may be repeated."""
+    if via:
+        with _caller(folder) as caller:
+            caller.send(via.address, request)
+            if caller.wait(timeout):
+                return caller.reply
+            why = f"in {timeout:g} s" if caller.open else "before its end"
+        raise Timeout(f"No coordinator has answered broker {via.name} {why}.")
     directory = Directory(folder, folder.manifest())
     deadline, attempt, patience = time.monotonic() + timeout, 1, _SECOND_OPINION
+    if isinstance(request, m.Inquire):  # Each copy may cost a survey of its own.
+        patience *= _size(directory.manifest)
     with _caller(folder) as caller:
         while (left := deadline - time.monotonic()) > 0:
             if address := directory.address(attempt):
@@ -147,6 +180,10 @@ def _ask(folder: RunFolder, request: m.Request, timeout: float) -> Any:
         f"No coordinator of the run in {folder.path} has answered in {timeout:g} s. "
         "If its brokers are not running, start them with `gridlink up`."
     )
+
+
+def _size(manifest: Manifest) -> float:
+    return max(1, sum(spec.ranks for spec in manifest.run.components.values()) / _MANY_RANKS)
 
 
 class _Caller:

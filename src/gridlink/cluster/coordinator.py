@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridlink.cluster.generations import Generations
 from gridlink.cluster.membership import TICK, Broker, Membership
+from gridlink.cluster.overview import headway
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.records import Records
 from gridlink.cluster.roster import Roster, refusal
@@ -68,7 +69,7 @@ class Coordinator:
         if isinstance(message, m.Beat):
             self._brokers.changed |= message.health.disk_error != broker.health.disk_error
             broker.health, broker.waiting = message.health, message.waiting
-            broker.pace = message.pace
+            broker.pace, broker.headway = message.pace, message.headway
         elif isinstance(message, m.Request):
             self._request(broker, message)
         elif isinstance(message, m.Surveyed):
@@ -132,6 +133,8 @@ class Coordinator:
         reply: m.Reply
         if isinstance(request, m.Inquire):
             return self._surveyor.inquire(lambda s: broker.peer.send(m.Told(request.ticket, s)))
+        if isinstance(request, m.Peek):
+            return broker.peer.send(m.Peeked(request.ticket, headway(self.view, self._brokers)))
         if run.waking:
             return self._deferred.append((broker, request))
         if isinstance(request, m.Stop):

@@ -33,7 +33,8 @@ class Candidate:
     def __init__(self, env: Env, spec: RunSpec, card: Card, store: Store) -> None:
         self._env, self._spec, self._card, self._store = env, spec, card, store
         self.coordinator: Coordinator | None = None
-        self._seekers: dict[Peer, None] = {}
+        self._seekers: dict[Peer, bool] = {}
+        """For each, whether it is a seed."""
         self._term = 0
         self._ballot = b""
         self._pulses = count()
@@ -49,7 +50,7 @@ class Candidate:
     def receive(self, peer: Peer, message: Any) -> bool:
         """True if the message was for the coordinator's role, even if this seed has not got it."""
         if isinstance(message, m.Seek):
-            self._seekers[peer] = None
+            self._seekers[peer] = message.seed
             if self.coordinator:
                 peer.send(m.Lead(self._term))
         elif peer not in self._seekers:
@@ -66,6 +67,11 @@ class Candidate:
         elif ended_term is not None:
             self._ended_term = ended_term
             self._alarm.set()
+
+    @property
+    def serves_others(self) -> bool:
+        """Whether a broker that is no seed is connected."""
+        return not all(self._seekers.values())
 
     def _poll(self) -> None:
         if self._busy:

@@ -5,7 +5,7 @@ Time is counted in the coordinator's own ticks, so that its own pauses convict n
 
 import logging
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec import Struct
 
@@ -14,7 +14,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 from gridlink.wire.folder import Card
 from gridlink.wire.records import DiskState, Holder
-from gridlink.wire.report import Health, Pace
+from gridlink.wire.report import Headway, Health, Pace
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +60,7 @@ class Broker:
     silent: bool = False
     waiting: bool = False
     pace: Pace = "overdue"
+    headway: Headway = field(default_factory=Headway)
     stored: bool = False
 
 

@@ -1,4 +1,4 @@
-"""The run's status, from a survey."""
+"""The run's status from a survey, and its headway from the heartbeats."""
 
 from gridlink.cluster.causes import call_text
 from gridlink.cluster.membership import Membership, natural_order
@@ -6,7 +6,7 @@ from gridlink.cluster.roots import Findings
 from gridlink.cluster.roster import Roster
 from gridlink.cluster.view import View
 from gridlink.config.coupling import Coupling
-from gridlink.wire.report import Health, RankReport
+from gridlink.wire.report import Headway, Health, RankReport
 from gridlink.wire.status import (
     BrokerStatus,
     Cause,
@@ -63,6 +63,18 @@ def overview(
         )
     status.inputs = [_input(coupling, by_component) for coupling in view.couplings.values()]
     return status
+
+
+def headway(view: View, brokers: Membership) -> Headway:
+    """A component counts as running too while some of its ranks have yet to join."""
+    running = [
+        name
+        for name, record in view.components.items()
+        if record.registration == "open" and not (record.fault or record.detached)
+    ]
+    parts = [broker.headway for broker in brokers.live()]
+    running += [name for part in parts for name in part.running]
+    return Headway.of(running, (pair for part in parts for pair in part.unput.items()))
 
 
 def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:

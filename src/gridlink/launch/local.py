@@ -25,6 +25,8 @@ log = logging.getLogger(__name__)
 START_TIMEOUT = 120.0
 """Beyond `timeouts.lost`, which a cold start may spend waiting for a holder."""
 STOP_TIMEOUT = 60.0
+_SEEING_OFF = 15.0
+"""A seed stays until the other machines' brokers have left, and SIGTERM would cut that short."""
 ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 
@@ -78,16 +80,19 @@ def down(folder: RunFolder) -> None:
         processes = claims.processes(folder)
         relatives = _relatives(processes.values())
         _signal(processes.values(), signal.SIGCONT)
-        unsaved = None
+        unsaved, told = None, False
         may_lead = manifest.seeds or set(manifest.local[:3]) & set(processes)
         if may_lead and (processes or not folder.stopped_file.exists()):
             try:
                 control.stop(folder, timeout=STOP_TIMEOUT)
+                told = True
             except NotSaved as error:
-                unsaved = error
+                unsaved, told = error, True
             except GridlinkError as error:
                 log.warning("%s Stopping this machine's brokers one by one.", error)
         write_whole(folder.stopped_file, b"")
+        if told and manifest.seeds:
+            _outliving(processes.values(), _SEEING_OFF)
         _end(processes.values(), relatives)
         drop_taken(folder)
     if unsaved:

@@ -23,10 +23,13 @@ log = logging.getLogger(__name__)
 
 SPARE = "spare"
 _LOOK_SECONDS = 1.0
+_LONGEST_REST = 10.0
 _STANDBY_SECONDS = 0.1
 """Short enough to hear that the run is stopping, before its brokers are gone."""
 _KNOCKS = 6
 """How often, in `timeouts.lost`, a machine whose ranks have finished looks for the seeds."""
+_WITNESSES = 16
+"""Only the first machines keep the last status of a run that failed, since all may fail at once."""
 
 
 def parse_share(text: str) -> tuple[int, int]:
@@ -132,10 +135,11 @@ class Share(Site):
         if self._station.seed is not None and (asked := time.monotonic()) > self._next_look:
             with suppress(Timeout):
                 if self._all_finished():
-                    control.stop(self.folder)
+                    control.stop(self.folder, via=self._card, keep_status=False)
+                    self.await_stop()
                 self._unanswered_knocks = 0  # There is a coordinator, perhaps this very seed.
             now = time.monotonic()
-            self._next_look = now + max(_LOOK_SECONDS, 10 * (now - asked))
+            self._next_look = now + min(max(_LOOK_SECONDS, 10 * (now - asked)), _LONGEST_REST)
         return not self._keeper.watch() or self._is_left_behind()
 
     def await_stop(self) -> None:
@@ -144,9 +148,11 @@ class Share(Site):
     def stop(self, failed: bool) -> None:
         try:
             if failed and self._keeper.watch():
-                control.stop(self.folder)
+                control.stop(self.folder, via=self._card, keep_status=self._index < _WITNESSES)
+                self.await_stop()
         except GridlinkError as error:
-            log.warning("The other machines may still be running: %s", error)
+            if self._keeper.watch():
+                log.warning("The other machines may still be running: %s", error)
         finally:
             self._keeper.stop()
 
@@ -179,13 +185,24 @@ class Share(Site):
         return left
 
     def _all_finished(self) -> bool:
-        ranks = control.status(self.folder).ranks
-        states = [rank.state for rank in ranks if rank.component in self.run.components]
-        expected = sum(spec.ranks for spec in self.run.components.values())
-        if len(states) < expected or set(states) - {"closed", "lost"}:
+        """A status keeps a large run's coordinator busy for seconds, so it only has to confirm."""
+        running = control.headway(self.folder, via=self._card).running
+        states = {"running"} if self.run.components.keys() & running else self._states()
+        if states - {"closed", "lost"}:
             self._last_activity = time.monotonic()
             return False
         return "lost" not in states or time.monotonic() - self._last_activity > self.run.lost
+
+    def _states(self) -> set[str]:
+        """Of the run file's ranks. Nobody waits for a detached one to join."""
+        control.keep(self.folder, status := control.status(self.folder, via=self._card))
+        detached = {component.name for component in status.components if component.detached}
+        return {
+            rank.state
+            for rank in status.ranks
+            if rank.component in self.run.components
+            and not (rank.state == "absent" and rank.component in detached)
+        }
 
 
 def _listens(seed: str) -> bool:

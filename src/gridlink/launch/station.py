@@ -15,7 +15,7 @@ from gridlink.cluster.store import Store
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import claims
 from gridlink.launch.logs import log_as_broker
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import Manifest, RunFolder, write_whole
 
 LOOPBACK = "127.0.0.1"
 EVERYWHERE = ("0.0.0.0", "::")
@@ -43,7 +43,7 @@ class Station(Struct, frozen=True, kw_only=True):
             claimed()
             if store := self._store(folder):
                 cleanup.callback(store.close)
-            serve(
+            stopped = serve(
                 folder,
                 self.name,
                 machine=self.machine,
@@ -53,6 +53,8 @@ class Station(Struct, frozen=True, kw_only=True):
                 store=store,
                 share=self.share,
             )
+            if stopped and not self.shared_host:  # `down` may have been given another folder.
+                write_whole(folder.stopped_file, b"")
 
     def _store(self, folder: RunFolder) -> Store | None:
         if self.seed is None:

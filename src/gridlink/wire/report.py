@@ -1,5 +1,6 @@
 """What a broker tells the coordinator when it surveys the run."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -77,6 +78,20 @@ class Holdup(Struct, array_like=True):
 
 Pace = Literal["steady", "overdue", "none"]
 """Whether all of a broker's producer ranks keep putting, if it has any that are not closed."""
+
+
+class Headway(Struct, array_like=True):
+    """What the coordinator knows of the ranks without a survey."""
+
+    running: list[str] = []
+    """The components with a rank that has a process and has not closed."""
+    unput: dict[str, int] = {}
+    """For each `component.output`, the first step that none of its ranks has put."""
+
+    @classmethod
+    def of(cls, running: Iterable[str], unput: Iterable[tuple[str, int]]) -> "Headway":
+        """Names may repeat."""
+        return cls(sorted(set(running)), dict(sorted(unput)))
 
 
 class Health(Struct, array_like=True):

@@ -1,15 +1,18 @@
 """Between a broker and the coordinator."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from gridlink.wire.folder import Card
 from gridlink.wire.messages.base import Message
 from gridlink.wire.records import DiskState
-from gridlink.wire.report import Failure, Health, Holdup, Pace, RankReport
+from gridlink.wire.report import Failure, Headway, Health, Holdup, Pace, RankReport
 
 
 class Seek(Message):
     """Asks a seed to say so whenever it is the coordinator."""
+
+    seed: bool = False
+    """Whether the sender is one too."""
 
 
 class Lead(Message):
@@ -32,6 +35,7 @@ class Beat(Message):
     health: Health
     waiting: bool
     pace: Pace = "overdue"
+    headway: Headway = field(default_factory=Headway)
 
 
 class Ready(Message):

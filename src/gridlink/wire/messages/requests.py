@@ -2,6 +2,7 @@
 
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.messages.base import Message, Reply
+from gridlink.wire.report import Headway
 from gridlink.wire.status import Status
 
 
@@ -88,6 +89,14 @@ class Restarted(Reply):
 
 class Stop(Request):
     pass
+
+
+class Peek(Request):
+    """Unlike `Inquire`, it is answered from the last heartbeats, and costs next to nothing."""
+
+
+class Peeked(Reply):
+    headway: Headway
 
 
 class Inquire(Request):
