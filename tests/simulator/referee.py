@@ -122,18 +122,21 @@ class Referee:
         pieces = [(*producer, step) for step in steps for producer in needs]
         shares = np.hstack(list(needs.values()))
         found = np.array([values.filled(-1), frame.fraction(FIELD)])
-        for variants in product(*(self._candidates(piece, binding) for piece in pieces)):
+
+        def explains(variants):
             puts = [self._offered[piece][v] for piece, v in zip(pieces, variants, strict=True)]
             window = np.concatenate(puts).reshape(len(steps), -1)
-            if abs(found - _regridded(window, shares, coupling.input.reduce)).max() < 1e-11:
-                break
-        else:
+            return abs(found - _regridded(window, shares, coupling.input.reduce)).max() < 1e-11
+
+        matches = filter(explains, product(*(self._candidates(piece, binding) for piece in pieces)))
+        if (match := next(matches, None)) is None:
             raise Breach("wrong", f"{reader} at {time} got {values}, which no saved puts give")
         if not binding:
             return
-        for piece, variant in zip(pieces, variants, strict=True):
+        for piece, *variants in zip(pieces, match, *matches, strict=True):
             self._require_saved(piece)
-            self._settle(piece, variant)
+            if len(set(variants)) == 1:  # Invalid cells, or an extreme, may hide a put.
+                self._settle(piece, variants[0])
         if self._bits.setdefault((reader, time), values.tobytes()) != values.tobytes():
             raise Breach("wrong", f"{reader} at {time} got other bits than before")
 
