@@ -143,6 +143,7 @@ def test_detach_frees_a_producer_from_a_consumer_that_never_came(start_run):
     producer = run.spawn(ocean)
     wait_until(lambda: any(rank.state == "waiting" for rank in run.status().ranks))
     assert cli("detach", "viewr", "--dir", run.dir).returncode == 1
+    assert "ocean has no inputs" in cli("detach", "ocean", "--dir", run.dir).stderr
     assert cli("detach", "viewer", "--dir", run.dir).returncode == 0
     assert producer.result() == 90
 

@@ -22,7 +22,6 @@ def reads_to_the_end(world):
     assert not world.ranks[GUEST].error and 39 in world.referee.made[(*GUEST, INPUT)]
 
 
-@pytest.mark.xfail(strict=True, reason="not yet mended")
 def test_the_producer_s_head_hears_late_of_a_guest():
     def story(world):
         after(world, OCEAN, "put", 2)

@@ -18,7 +18,7 @@ from gridlink.wire.report import Holdup
 
 _AHEAD = 16
 """The most steps of credit given at once, so that a consumer that attaches is soon heeded."""
-_GATHER = 0.01
+_GATHER = 0.1
 """The longest that cursors are collected before they are acted on, if no put is held."""
 _LEISURE = 0.3
 
@@ -50,6 +50,7 @@ class Flow:
         self._awaited: dict[str, set[str]] = {}
         """For each coupling whose cursors are coming in, the shards yet to send theirs."""
         self._held: dict[Session, None] = {}
+        self._early: dict[tuple[str, int], tuple[Peer, m.Sound]] = {}
         self._stale = True
         self._alarm = holding.alarm(self._settle)
         self.handlers: Handlers = {
@@ -123,13 +124,16 @@ class Flow:
             self.stir(at_once=not awaited)
 
     def _sound(self, peer: Peer, sound: m.Sound, _: None) -> None:
-        oldest = 0
-        if coupling := self._ledger.couplings.get(sound.coupling):
-            follower = self._followers[sound.coupling][sound.origin]
-            place = follower.ranks.index(sound.rank)
-            for rank, places in follower.serves.items():
-                if place in places and self._ledger.member(coupling.producer, rank):
-                    oldest = max(oldest, self._ledger.feed(coupling, rank).floor)
+        """A guest may ask before this shard has heard of it, and so before it has a first read."""
+        coupling = self._ledger.couplings.get(sound.coupling)
+        if coupling is None:
+            self._early[sound.coupling, sound.rank] = peer, sound
+            return
+        follower = self._followers[sound.coupling][sound.origin]
+        place, oldest = follower.ranks.index(sound.rank), 0
+        for rank, places in follower.serves.items():
+            if place in places and self._ledger.member(coupling.producer, rank):
+                oldest = max(oldest, self._ledger.feed(coupling, rank).floor)
         peer.send(m.Sounded(*sound.way_back(), sound.rank, sound.ticket, oldest))
 
     def _unheard(self, coupling: Coupling) -> list[str] | None:
@@ -171,6 +175,9 @@ class Flow:
 
     def _settle(self) -> None:
         self._stale, self._awaited = False, {}
+        early, self._early = self._early, {}
+        for peer, sound in early.values():
+            self._sound(peer, sound, None)
         ledger = self._ledger
         limits = {
             (component, rank, output): (m.ANY, m.ANY)

@@ -110,6 +110,8 @@ class Roster:
         if detach.component not in self._view.components:
             names = ", ".join(self._view.components)
             return refusal(detach, f"The run has no component {detach.component}. It has {names}.")
+        if (spec := self._view.specs[detach.component]).outputs and not spec.inputs:
+            return refusal(detach, f"{detach.component} has no inputs, so there is none to end.")
         self._change(detach.component, detached=True)
         return m.Okay(detach.ticket)
 
