@@ -6,10 +6,11 @@ from gridlink.client.finisher import Finisher
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
 from gridlink.grids.grid import Grid
-from gridlink.plan import planner, tiles
+from gridlink.plan import deputing, planner, tiles
 from gridlink.plan.beginning import begun_early
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.footprint import footprint, is_sound, may_need
+from gridlink.plan.gathering import unpack_registrations
 from gridlink.plan.packing import Packer, Tray
 from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
@@ -85,7 +86,10 @@ class Exchange:
         self.b = Side(consumer, target, targets, shards[1])
         assert self.a.sound and self.b.sound
         self.tiles = self.most_sources = 0
-        self.intakes = {shard: load(coupling, self._plan(shard)) for shard in self.b.shards}
+        self.deputies = {}
+        """The intake of each."""
+        self.intakes = {shard: self._plan(shard) for shard in self.b.shards}
+        self.intakes = {k: v if v.deputies else load(coupling, v) for k, v in self.intakes.items()}
         self.writers = [PieceWriter(coupling.output, each) for each in self.a.ranks.values()]
         self.finishers = {
             rank: Finisher(coupling, carried(part), self.b.ranks[rank])
@@ -100,7 +104,24 @@ class Exchange:
             for name, theirs in self.a.footprints.items()
             if may_need(coupling, theirs, self.b.footprints[shard])
         }
-        cut = tiles.cut(coupling, targets, near, sum(len(self.a.shards[name]) for name in near))
+        ranks = sum(len(self.a.shards[name]) for name in near)
+        others = [f"{name}'" for name in self.a.shards]  # Both sides count their shards from 0.
+        eligible = deputing.eligible(shard, self.b.shards, others)
+        commissions = deputing.commissions(coupling, targets, near, ranks, eligible)
+        if not commissions:
+            return self._draft(coupling, targets, near, ranks)
+        outlines = []
+        for name, cells in commissions.items():
+            assert name not in self.deputies
+            run = unpack_registrations(np.frombuffer(cells, np.uint8))
+            drafted = self._draft(tiles.bundled(coupling), run, near, 0)
+            intake = summed_early(drafted, gain=0)
+            self.deputies[name] = begun_early(coupling, intake)
+            outlines.append(carried(deputing.outline(coupling, name, cells, intake)))
+        return decode(encode(deputing.assemble(outlines), compact=True), Intake)
+
+    def _draft(self, coupling, targets, near, ranks):
+        cut = tiles.cut(coupling, targets, near, ranks)
         self.tiles += len(cut)
         if len(cut) == 1:
             return carried(self._plan_tile(coupling, targets, near))
@@ -142,16 +163,25 @@ class Exchange:
                     ]
                     frames[rank] = self.finishers[rank].finish_packets(t, packets)
                 continue
-            tray = Tray(coupling, intake)
-            for shard, table in intake.tables.items():
-                for ranks in [[rank] for rank in table.needs] if path == "alone" else [None]:
-                    needed = {
-                        k: pieces[k] for rank in ranks or table.needs for k in table.needs[rank]
-                    }
-                    tray.add(shard, ranks, Packer(coupling, carried(table)).pack(needed, ranks))
+            tray = self._tray(intake, pieces, path)
             for rank in intake.parts:
                 frames[rank] = self.finishers[rank].finish(t, tray.take(rank))
         return frames
+
+    def _tray(self, intake, pieces, path):
+        if intake.deputies:
+            tray = Tray(self.coupling, deputing.from_deputies(intake))
+            for name, charge in intake.deputies.items():
+                theirs = self._tray(self.deputies[name], pieces, path)
+                for rank in charge.rows:
+                    tray.add(name, [rank], theirs.take(rank))
+            return tray
+        tray = Tray(self.coupling, intake)
+        for shard, table in intake.tables.items():
+            for ranks in [[rank] for rank in table.needs] if path == "alone" else [None]:
+                needed = {k: pieces[k] for rank in ranks or table.needs for k in table.needs[rank]}
+                tray.add(shard, ranks, Packer(self.coupling, carried(table)).pack(needed, ranks))
+        return tray
 
     def read(self, *puts, path="best"):
         """For each field: its masked values and its fractions on the whole target grid, flat."""

@@ -8,18 +8,21 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
 
+Question = type[m.Consult | m.Commission]
+
 
 class Canvass:
     def __init__(
         self,
         holding: Holding,
         topic: str,
+        kind: Question,
         questions: Mapping[str, Body | None],
         done: Callable[[dict[str, Buffer]], None],
         failed: Callable[[Failure], None],
         tile: int = 0,
     ) -> None:
-        self._holding, self._topic, self._tile = holding, topic, tile
+        self._holding, self._topic, self._kind, self._tile = holding, topic, kind, tile
         self.unanswered = dict(questions)
         self._asked: dict[str, Line] = {}
         self._answers: dict[str, Buffer] = {}
@@ -35,7 +38,7 @@ class Canvass:
             if line and line != self._asked.get(shard):
                 self._asked[shard] = peer, epoch = line
                 origin = holding.shard, holding.epoch, self._topic
-                peer.send(m.Consult(shard, epoch, *origin, self._tile), question)
+                peer.send(self._kind(shard, epoch, *origin, self._tile), question)
 
     def answer(self, advice: m.Advice, body: Body | None) -> None:
         """A shard that was asked twice about one tile may answer again during the next."""

@@ -106,7 +106,7 @@ class Holding:
         pool: Pool,
         blobs: Sequence[Blob],
         job: Callable[[list[Buffer]], T],
-        done: Callable[[T], None],
+        done: Callable[[T], object],
         failed: Callable[[Exception], None],
     ) -> None:
         """Run a job on the blobs' bytes. One that is unreadable here is fetched from the partner.

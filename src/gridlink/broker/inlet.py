@@ -4,11 +4,13 @@ It forwards the ranks' cursors, pulls bundles for all its ranks at once, and han
 delivery when every shard that the rank needs has answered for exactly that read.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
 from gridlink.broker.holding import Holding
 from gridlink.broker.lull import Lull
+from gridlink.broker.mandate import Mandate
 from gridlink.broker.planning import Loaded
 from gridlink.broker.procurement import Procurement
 from gridlink.broker.progress import Progress
@@ -45,6 +47,8 @@ class Inlet:
         self.procurement = Procurement(holding, registry, coupling, self._subscribe, self._fail_all)
         self._intake: Intake | None = None
         self._subscriptions: dict[str, Subscription] = {}
+        self._senders: Mapping[str, Subscription | Mandate] = {}
+        """Whom bundles are pulled from: the shards of the subscriptions, or else the deputies."""
         self._shards_of: dict[int, list[str]] = {}
         self._asking: dict[int, tuple[Session, m.Ask]] = {}
         self._pushing: dict[int, tuple[Session, int]] = {}
@@ -163,7 +167,10 @@ class Inlet:
         if (missing := self._soundings.missing(session.rank)) is not None:
             return missing, True
         read = self._reads.get(session.waiting.time) if session.waiting else None
-        return sorted(read.missing.get(session.rank, ())) if read else [], True
+        unheard = sorted(read.missing.get(session.rank, ())) if read else []
+        if unheard and self._senders is not self._subscriptions:
+            unheard += self._shards_of[session.rank]  # A deputy may be waiting for any of them.
+        return unheard, True
 
     def receive(self, message: Any, body: Body | None) -> None:
         """A bundle, a refusal, or the answer to a sounding."""
@@ -185,7 +192,7 @@ class Inlet:
         shard = message.origin
         read.tray.add(shard, message.ranks, body.data)
         read.addresses.update(message.addresses)
-        for rank in message.ranks or self._subscriptions[shard].needs:
+        for rank in message.ranks or self._senders[shard].needs:
             if missing := read.missing.get(rank):
                 missing.discard(shard)
                 if not missing and self._wants(rank, message.time):
@@ -252,10 +259,10 @@ class Inlet:
             read = self._reads[time] = Read(Tray(self.coupling, self._intake))
         ranks = [rank for rank in ranks if rank not in read.missing]
         for rank in ranks:
-            read.missing[rank] = set(self._shards_of[rank])
+            read.missing[rank] = set(self._intake.senders[rank])
         if ranks:
-            for subscription in self._subscriptions.values():
-                subscription.pull(time, ranks)
+            for sender in self._senders.values():
+                sender.pull(time, ranks)
         for rank in ranks:
             if not read.missing[rank] and self._wants(rank, time):
                 self._deliver(rank, time, read)
@@ -273,18 +280,23 @@ class Inlet:
                 self._pull(time, [])
 
     def _subscribe(self, loaded: Loaded) -> None:
-        holding, coupling, (intake, offers) = self._holding, self.coupling, loaded
+        holding, coupling = self._holding, self.coupling
+        intake, followed, offers, commissions = loaded
         self._intake = intake
         self._shards_of = {rank: [] for rank in intake.parts}
         shards = len(holding.view.components[coupling.consumer].shards)
         relayed = is_relayed(coupling, intake, shards)
         for shard in holding.view.producers_for(coupling, holding.shard):
-            table = intake.tables.get(shard)
+            table = followed.get(shard)
             self._subscriptions[shard] = Subscription(
                 holding, coupling, shard, table, intake.direct, relayed, offers.get(shard)
             )
             for rank in table.needs if table else ():
                 self._shards_of[rank].append(shard)
+        self._senders = {
+            shard: Mandate(holding, coupling.key, shard, intake.tables[shard], commission)
+            for shard, commission in commissions.items()
+        } or self._subscriptions
         for rank, member in self.progress.members.items():
             self._position.setdefault(rank, member.cursors[coupling.name].unread)
         self._renew()
@@ -292,14 +304,13 @@ class Inlet:
 
     def _renew(self) -> None:
         members, unread = self.progress.members, self.progress.unread()
-        for shard, subscription in self._subscriptions.items():
+        for subscription in self._subscriptions.values():
             if subscription.renew_head(members, unread):
                 self._soundings.ask_again(subscription)
-            if subscription.renew_tail():
+        for shard, sender in self._senders.items():
+            if sender.renew_tail():
                 for time, read in self._reads.items():
-                    subscription.pull(
-                        time, [r for r, left in read.missing.items() if shard in left]
-                    )
+                    sender.pull(time, [r for r, left in read.missing.items() if shard in left])
         for rank in self._soundings.unasked():
             subscriptions = [self._subscriptions[shard] for shard in self._shards_of[rank]]
             for subscription in subscriptions:

@@ -5,38 +5,48 @@ starts it again. Its result goes down the chain like any write, and the first on
 """
 
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from functools import partial
+from typing import NamedTuple
 
-from gridlink.broker.canvass import Canvass
 from gridlink.broker.context import Line
+from gridlink.broker.drafting import Drafting
 from gridlink.broker.holding import Holding
-from gridlink.broker.registry import Ranks, Registry, as_failure
+from gridlink.broker.registry import Ranks, Registry
 from gridlink.config.coupling import Coupling
-from gridlink.plan import codec, planner, tiles
+from gridlink.plan import codec, deputing, tiles
 from gridlink.plan.beginning import begun_early
-from gridlink.plan.schedule import Intake
-from gridlink.plan.splicing import splice
+from gridlink.plan.schedule import Intake, Table
 from gridlink.plan.summing import summed_early
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
 
-T = TypeVar("T")
+_Division = dict[str, bytes] | list[tiles.Tile]
+"""Commissions for deputies, or else the tiles that are planned here."""
 
 
 class Loaded(NamedTuple):
     intake: Intake
+    """Its tables are of the shards that send bundles here."""
+    followed: dict[str, Table]
+    """Of the shards whose ranks are needed. They are the same unless there are deputies."""
     offers: dict[str, Body]
     """A large plan's tables, compressed, or they would fill this machine's link for seconds."""
+    commissions: dict[str, Body]
 
 
 def load(coupling: Coupling, stored: Buffer) -> Loaded:
-    intake = begun_early(coupling, summed_early(codec.decode(stored, Intake)))
-    routes = (route for table in intake.tables.values() for route in table.routes)
+    intake = codec.decode(stored, Intake)
+    if intake.deputies:
+        commissions = {name: Body.of(each.commission) for name, each in intake.deputies.items()}
+        return Loaded(deputing.from_deputies(intake), intake.tables, {}, commissions)
+    intake = begun_early(coupling, summed_early(intake))
+    tables = intake.tables
+    routes = (route for table in tables.values() for route in table.routes)
     if sum(len(route.recipe.sources) for route in routes) <= 2 * tiles.SOURCES:
-        return Loaded(intake, {})
-    tables = intake.tables.items()
-    return Loaded(intake, {s: Body.of(codec.encode(table, compact=True)) for s, table in tables})
+        return Loaded(intake, tables, {}, {})
+    offers = {shard: Body.of(codec.encode(table, compact=True)) for shard, table in tables.items()}
+    return Loaded(intake, tables, offers, {})
 
 
 class Planning:
@@ -49,17 +59,21 @@ class Planning:
     ) -> None:
         self._holding, self._registry, self._coupling = holding, registry, coupling
         self._failed = failed
-        self._tiles: list[tiles.Tile] = []
-        self._planned: list[Intake] = []
         self._intake: Body | None = None
         self._sent: Line | None = None
-        self._producers = producers = holding.view.producers_for(coupling, holding.shard)
-        ranks = sum(holding.view.components[coupling.producer].shards[name] for name in producers)
+        view = holding.view
+        self._producers = producers = view.producers_for(coupling, holding.shard)
+        senders, readers = (
+            view.components[c].shards for c in (coupling.producer, coupling.consumer)
+        )
+        ranks = sum(senders[name] for name in producers)
+        deputies = deputing.eligible(holding.shard, readers, senders)
 
-        def cut(targets: Ranks) -> list[tiles.Tile]:
-            return tiles.cut(coupling, targets, producers, ranks)
+        def divide(targets: Ranks) -> _Division:
+            commissions = deputing.commissions(coupling, targets, producers, ranks, deputies)
+            return commissions or tiles.cut(coupling, targets, producers, ranks)
 
-        registry.compute(coupling.consumer, cut, self._begin, failed)
+        registry.compute(coupling.consumer, divide, self._begin, failed)
 
     @property
     def unanswered(self) -> list[str]:
@@ -75,50 +89,30 @@ class Planning:
                     m.Planned(holding.shard, holding.epoch, self._coupling.key), self._intake
                 )
 
-    def _begin(self, found: list[tiles.Tile]) -> None:
-        self._tiles = found
-        if len(found) > 1:
-            self._coupling = tiles.bundled(self._coupling)
-        self._work(self._queries, self._canvass)
-
-    def _queries(self) -> dict[str, Body]:
-        queries = planner.query(self._coupling, self._tiles[len(self._planned)], self._producers)
-        return {shard: Body.of(codec.encode(query)) for shard, query in queries.items()}
-
-    def _canvass(self, queries: dict[str, Body]) -> None:
-        key = self._coupling.key
-        self._registry.canvasses[key] = Canvass(
-            self._holding, key, queries, self._build, self._failed, tile=len(self._planned)
-        )
-
-    def _build(self, answers: dict[str, Buffer]) -> None:
-        tile, cores = self._tiles[len(self._planned)], self._holding.context.cores
-
-        def build() -> Intake:
-            excerpts = {s: codec.decode(answer, planner.Excerpt) for s, answer in answers.items()}
-            return planner.build(self._coupling, tile, excerpts, cores)
-
-        self._work(build, self._tile_built)
-
-    def _tile_built(self, intake: Intake) -> None:
-        self._planned.append(intake)
-        if len(self._planned) < len(self._tiles):
-            self._work(self._queries, self._canvass)
+    def _begin(self, division: _Division) -> None:
+        registry, coupling = self._registry, self._coupling
+        if isinstance(division, dict):
+            asked = {name: Body.of(commission) for name, commission in division.items()}
+            registry.canvass(coupling.key, m.Commission, asked, self._assemble, self._failed)
         else:
-            self._work(self._encoded, self._built)
+            finish = partial(_encoded, compact=len(division) > 1)
+            task = coupling, self._producers, division
+            Drafting(self._holding, registry, *task, finish, self._built, self._failed)
 
-    def _encoded(self) -> Body:
-        """A plan of many tiles would hold up the shard's puts on its way down the chain."""
-        if len(self._planned) == 1:
-            return Body.of(codec.encode(self._planned[0]))
-        return Body.of(codec.encode(splice(self._planned), compact=True))
+    def _assemble(self, answers: dict[str, Buffer]) -> None:
+        """The runs were dealt out in order of name, as the answers are."""
+
+        def assemble() -> Body:
+            outlines = [codec.decode(answer, Intake) for answer in answers.values()]
+            return _encoded(deputing.assemble(outlines), compact=True)
+
+        self._registry.work(self._coupling.consumer, assemble, self._built, self._failed)
 
     def _built(self, intake: Body) -> None:
-        self._intake, self._tiles, self._planned = intake, [], []
+        self._intake = intake
         self.review()
 
-    def _work(self, job: Callable[[], T], done: Callable[[T], None]) -> None:
-        def failed(error: Exception) -> None:
-            self._failed(as_failure(error, self._coupling.consumer))
 
-        self._holding.compute("plan", [], lambda _: job(), done, failed)
+def _encoded(intake: Intake, compact: bool) -> Body:
+    """A large plan would hold up the shard's puts on its way down the chain, unless `compact`."""
+    return Body.of(codec.encode(intake, compact))

@@ -1,11 +1,11 @@
 """The registrations of a shard's ranks: their footprint, and the answers that planners need."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import TypeVar
 
-from gridlink.broker.canvass import Canvass
+from gridlink.broker.canvass import Canvass, Question
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.storage import Unreadable
 from gridlink.errors import GridlinkError
@@ -58,6 +58,29 @@ class Registry:
         blobs = [member.registration for member in members.values()]
         self._holding.compute("plan", blobs, run, done, lambda e: failed(as_failure(e, component)))
 
+    def work(
+        self,
+        component: str,
+        job: Callable[[], T],
+        done: Callable[[T], object],
+        failed: Callable[[Failure], None],
+    ) -> None:
+        """Run a job of planning that needs no registrations."""
+        self._holding.compute(
+            "plan", [], lambda _: job(), done, lambda e: failed(as_failure(e, component))
+        )
+
+    def canvass(
+        self,
+        topic: str,
+        kind: Question,
+        questions: Mapping[str, Body | None],
+        done: Callable[[dict[str, Buffer]], None],
+        failed: Callable[[Failure], None],
+        tile: int = 0,
+    ) -> None:
+        self.canvasses[topic] = Canvass(self._holding, topic, kind, questions, done, failed, tile)
+
     def review(self) -> None:
         shard = self._holding.shard
         for component, members in self._ledger.members.items():
@@ -75,9 +98,9 @@ class Registry:
                 )
             audits = record.registration == "suspect" and shard == min(record.shards)
             if audits and not record.fault and component not in self.canvasses:
-                self.canvasses[component] = Canvass(
-                    self._holding,
+                self.canvass(
                     component,
+                    m.Consult,
                     dict.fromkeys(record.shards),
                     partial(self._audit, component),
                     partial(self._blame, component),

@@ -14,6 +14,8 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
     """A broker that no longer holds the shard still tells which ranks are connected to it."""
     role, ledger, sessions = replica.role, replica.ledger, replica.sessions.by_rank
     holdups: list[Holdup] = list(role.outlets.holdups()) if isinstance(role, Tail) else []
+    for deputy in role.deputies.values() if isinstance(role, Tail) else ():
+        holdups += deputy.holdups()
     members = {(c, r): member for c, r, member in ledger.everyone()} if ledger else {}
     inlets = role.inlets.values() if isinstance(role, Tail) else ()
     unread = {inlet.coupling.key: inlet.progress.unread() for inlet in inlets}

@@ -7,8 +7,10 @@ A write that must be on disk is answered, and shown, only when both disks have i
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from gridlink.broker.blob import Blob
+from gridlink.broker.deputy import Deputy
 from gridlink.broker.folding import Folding
 from gridlink.broker.head import detached
 from gridlink.broker.holding import Handlers, Holding
@@ -30,6 +32,7 @@ class Tail:
         self._registry = Registry(holding, self.review)
         self.outlets = Outlets(holding)
         self.inlets: dict[str, Inlet] = {}
+        self.deputies: dict[str, Deputy] = {}
         self._folding = Folding(holding, self.outlets.arrived)
         self._unsynced: deque[tuple[int, int, Callable[[], None]]] = deque()
         """Answers in order, each with the write that this disk and the head's must have."""
@@ -42,6 +45,8 @@ class Tail:
             m.Bundle: self._to_inlet,
             m.Refusal: self._to_inlet,
             m.Sounded: self._to_inlet,
+            m.Commission: self._commission,
+            m.Requisition: self._requisition,
             **self._registry.handlers,
             **self.outlets.handlers,
         }
@@ -59,6 +64,10 @@ class Tail:
         self._registry.review()
         for inlet in self.inlets.values():
             inlet.review()
+        for key, deputy in list(self.deputies.items()):
+            deputy.review()
+            if deputy.dismissed:
+                del self.deputies[key]
 
     def tick(self) -> None:
         self.holding.tick()
@@ -186,6 +195,16 @@ class Tail:
             else:
                 session.fail(probe.ticket, detached(session.component))
 
-    def _to_inlet(self, _: Peer, message: m.FromShard, body: Body | None) -> None:
-        if inlet := self.inlets.get(message.coupling):
-            inlet.receive(message, body)
+    def _to_inlet(self, _: Peer, message: Any, body: Body | None) -> None:
+        if reader := self.inlets.get(message.coupling) or self.deputies.get(message.coupling):
+            reader.receive(message, body)
+
+    def _commission(self, peer: Peer, commission: m.Commission, body: Body) -> None:
+        key = commission.coupling
+        if key not in self.deputies:
+            self.deputies[key] = Deputy(self.holding, self._registry, key, commission.origin, body)
+        self.deputies[key].commissioned(peer, commission, body)
+
+    def _requisition(self, peer: Peer, requisition: m.Requisition, _: None) -> None:
+        if deputy := self.deputies.get(requisition.coupling):
+            deputy.requisitioned(peer, requisition)

@@ -22,8 +22,8 @@ from gridlink.wire.body import Body, Buffer
 from gridlink.wire.folder import sync_folder
 from gridlink.wire.records import DiskState
 
-FORMAT = 2
-"""Format 1 is the same, but no plan in it has deflated arrays."""
+FORMAT = 3
+"""The earlier ones are the same, but no plan has deputies in 2, nor deflated arrays in 1."""
 _MAGIC = b"GRIDLINK"
 _TRAILER = struct.Struct("<8sIQ16s")
 """The magic, the format, and the manifest's length and digest."""

@@ -72,7 +72,7 @@ def query(
         farthest = _distances(cells.cover(COARSE), sources).max()
         distance = max(distance, farthest + _BIN_ACROSS + across[0])
     rows = COARSE
-    while rows < _FINEST and 180 / rows > max(*across, distance) and read.strays == "drop":
+    while rows < _FINEST and 180 / rows > max(across[0], distance) and read.strays == "drop":
         rows *= 2
     bins = cells.cover(rows, min(distance, 180))
     if read.strays == "nearest":

@@ -84,6 +84,19 @@ class Part(Struct, frozen=True, eq=False):
     """For a budget: each position's area, or 0 if this rank does not own it."""
 
 
+class Charge(Struct, frozen=True, eq=False):
+    """What one deputy does for a consumer shard."""
+
+    commission: bytes
+    """The ranks' registrations, with only the deputy's run of their cells."""
+    rows: dict[int, list[int]]
+    """For each consumer rank that needs anything, the finished rows of each strand."""
+    bundles: int
+    """How many the deputy takes in for each read."""
+    size: int
+    """The bytes of the values in those."""
+
+
 class Intake(Struct, frozen=True, eq=False, dict=True, omit_defaults=True):
     direct: bool
     tables: dict[str, Table]
@@ -98,6 +111,8 @@ class Intake(Struct, frozen=True, eq=False, dict=True, omit_defaults=True):
     """By rank and strand: what the broker makes of an inbox. Only `summing` sets it, on loading."""
     begun: dict[tuple[int, int], Floats] = {}
     """For sums that go on from running totals, as `Recipe.compile` takes it. From `beginning`."""
+    deputies: dict[str, Charge] = {}
+    """If there are any, all rows come from them, in this order, and `tables` have only needs."""
 
     @cached_property
     def senders(self) -> dict[int, tuple[str, ...]]:

@@ -8,6 +8,7 @@ from msgspec import Struct
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import OutputSpec
 from gridlink.plan.delivery import is_relayed, value_bytes
+from gridlink.plan.deputing import from_deputies
 from gridlink.plan.schedule import Intake
 from gridlink.plan.strands import planes_of, strands, width_of
 
@@ -38,10 +39,14 @@ def summarize(coupling: Coupling, intakes: Iterable[Intake], shards: int) -> Sum
         pairs = sum(len(producers) for table in sent for producers in table.needs.values())
         if intake.direct:
             sent = [lane for part in intake.parts.values() for lane in part.lanes.values()]
+        charges = intake.deputies.values()
+        if charges:
+            intake = from_deputies(intake)
+            sent = list(intake.tables.values())
         own = (
             pairs,
-            len(sent),
-            value_bytes(coupling, sent),
+            len(sent) + sum(charge.bundles for charge in charges),
+            value_bytes(coupling, sent) + sum(charge.size for charge in charges),
             intake.border,
             intake.uncovered,
             intake.direct,

@@ -7,7 +7,7 @@ raw. The consumer's broker has to read every source anyway, to hand it on. It ma
 import numpy as np
 from msgspec import structs
 
-from gridlink.grids.arrays import Bools, starts_of
+from gridlink.grids.arrays import Bools, Floats, starts_of
 from gridlink.plan.schedule import Finish, Intake
 from gridlink.regrid.recipe import Recipe
 
@@ -15,7 +15,7 @@ _GAIN = 2
 """How many times shorter a delivery must become."""
 
 
-def summed_early(intake: Intake) -> Intake:
+def summed_early(intake: Intake, gain: int = _GAIN) -> Intake:
     """The schedule as a tail serves it. Its ranks' frames have the same bits as by `intake`."""
     if intake.direct:
         return intake
@@ -24,16 +24,16 @@ def summed_early(intake: Intake) -> Intake:
         finishes = list(part.finishes)
         for k, finish in enumerate(finishes):
             filled = np.diff(finish.recipe.starts) > 0
-            if finish.stages is None and 0 < _GAIN * filled.sum() <= finish.size:
+            if finish.stages is None and filled.any() and gain * filled.sum() <= finish.size:
                 sums[rank, k] = finish.recipe.take(np.flatnonzero(filled))
-                finishes[k] = _placing(finish, filled)
+                finishes[k] = placing(filled, finish.cover)
         parts[rank] = structs.replace(part, finishes=finishes)
     return structs.replace(intake, parts=parts, sums=sums)
 
 
-def _placing(finish: Finish, filled: Bools) -> Finish:
+def placing(filled: Bools, cover: Floats) -> Finish:
     """For an inbox that has one finished row for each filled position."""
     count = int(filled.sum())
     starts = starts_of(filled.astype(np.int64)).astype(np.int32)
     recipe = Recipe(starts, np.arange(count, dtype=np.int32), np.ones(count), filled)
-    return Finish(count, recipe, finish.cover)
+    return Finish(count, recipe, cover)

@@ -31,21 +31,37 @@ def cut(
 
     Most shards are one tile, which is `targets` itself.
     """
-    if not _divisible(coupling, producer_ranks / len(targets)):
+    if not divisible(coupling, producer_ranks / len(targets)):
         return [targets]
+    under = loads(coupling, targets, producers)
+    if sum(load.sum() for load in under.values()) <= 2 * SOURCES:
+        return [targets]
+    found = runs(coupling, targets, under, SOURCES)
+    return found if len(found) > 1 else [targets]
+
+
+def loads(
+    coupling: Coupling, targets: Tile, producers: Mapping[str, Footprint]
+) -> dict[int, Floats]:
+    """For each rank and position, about how many source cells lie under it."""
     shares, density = target_shares(coupling, targets), _density(coupling, producers)
-    loads = {rank: _load(s.cells, density)[s.places.ravel()] for rank, s in shares.items()}
+    return {rank: _load(s.cells, density)[s.places.ravel()] for rank, s in shares.items()}
+
+
+def runs(coupling: Coupling, targets: Tile, under: dict[int, Floats], size: float) -> list[Tile]:
+    """Tiles whose loads add up to about `size`."""
+    shares = target_shares(coupling, targets)
     tiles: dict[int, dict[int, Registration]] = {}
     before = 0.0
-    for rank, load in loads.items():
-        numbers = (before + np.cumsum(load) - load) // SOURCES
+    for rank, load in under.items():
+        numbers = (before + np.cumsum(load) - load) // size
         before += load.sum()
         ends = np.flatnonzero(numbers[1:] > numbers[:-1]) + 1
         for begin, end in zip([0, *ends], [*ends, len(load)], strict=True):
             share = _narrowed(shares[rank], slice(begin, end))
-            number = int(numbers[begin] if len(load) else before // SOURCES)
+            number = int(numbers[begin] if len(load) else before // size)
             tiles.setdefault(number, {})[rank] = Registration({coupling.input.grid: share})
-    return list(tiles.values()) if before > 2 * SOURCES and len(tiles) > 1 else [targets]
+    return list(tiles.values())
 
 
 def bundled(coupling: Coupling) -> Coupling:
@@ -53,7 +69,7 @@ def bundled(coupling: Coupling) -> Coupling:
     return structs.replace(coupling, input=structs.replace(coupling.input, delivery="bundled"))
 
 
-def _divisible(coupling: Coupling, producers_a_rank: float) -> bool:
+def divisible(coupling: Coupling, producers_a_rank: float) -> bool:
     """A budget is of the whole grid. A staged strand's schedule is itself its sources' geometry."""
     if any(strand.budget or strand.staged for strand in strands(coupling)):
         return False

@@ -20,6 +20,12 @@ class Consult(FromShard):
     tile: int = 0
 
 
+class Commission(FromShard):
+    """The body is a run of target cells, for the shard to sum as a deputy. Advice answers it."""
+
+    tile: int = 0
+
+
 class Advice(FromShard):
     """The body is the answer."""
 
@@ -62,6 +68,13 @@ class Offer(FromShard):
 
 
 class Pull(FromShard):
+    time: int
+    ranks: list[int]
+
+
+class Requisition(FromShard):
+    """A pull from a deputy, which answers each rank apart."""
+
     time: int
     ranks: list[int]
 

@@ -1,0 +1,128 @@
+"""Shares out the work of a shard that reads much of a large grid onto a far coarser one.
+
+Many of its cells span several senders, so their sources and weights would all come to its one
+broker. Instead it *commissions* some of the producer's shards, each with a run of its cells. Such a
+*deputy* plans the run, and pulls and sums it, as if it were a consumer shard. Each cell is still
+summed in one place and in one order.
+"""
+
+import math
+from collections.abc import Collection, Mapping, Sequence
+
+import numpy as np
+from msgspec import structs
+
+from gridlink.config.coupling import Coupling
+from gridlink.plan import tiles
+from gridlink.plan.delivery import value_bytes
+from gridlink.plan.footprint import Footprint
+from gridlink.plan.gathering import pack_registrations
+from gridlink.plan.schedule import Charge, Finish, Intake, Part, Route, Table
+from gridlink.plan.summing import placing
+from gridlink.regrid.recipe import Recipe
+
+SOURCES = 60_000
+"""About how many source cells lie under one deputy's run, if there are deputies enough."""
+FEWEST = 4
+"""Fewer deputies would only move the load elsewhere."""
+COARSER = 8
+"""How many source cells a target cell must have on average, for its sum to be worth a hop."""
+
+
+def eligible(shard: str, consumers: Collection[str], producers: Collection[str]) -> list[str]:
+    """The shards that this one may commission. None reads this input on behalf of two."""
+    others = sorted(set(producers) - set(consumers))
+    return others[sorted(consumers).index(shard) :: len(consumers)]
+
+
+def commissions(
+    coupling: Coupling,
+    targets: tiles.Tile,
+    producers: Mapping[str, Footprint],
+    producer_ranks: int,
+    shards: Sequence[str],
+) -> dict[str, bytes]:
+    """For some of `shards`, their runs of the target cells, in order. Most shards have none.
+
+    A deputy plans anew after a failover, when a map file may have changed. Strays would take the
+    whole target grid to each deputy.
+    """
+    read = coupling.input
+    if len(shards) < FEWEST or read.weights or read.strays != "drop":
+        return {}
+    if not tiles.divisible(coupling, producer_ranks / len(targets)):
+        return {}
+    loads = tiles.loads(coupling, targets, producers)
+    total = sum(load.sum() for load in loads.values())
+    if total <= max(2 * tiles.SOURCES, COARSER * sum(map(np.count_nonzero, loads.values()))):
+        return {}
+    count = min(len(shards), math.ceil(total / SOURCES))
+    runs = tiles.runs(coupling, targets, loads, total // count + 1)
+    return {
+        shards[(2 * k + 1) * len(shards) // (2 * len(runs))]: pack_registrations(run)
+        for k, run in enumerate(runs)
+    }
+
+
+def outline(coupling: Coupling, deputy: str, commission: bytes, intake: Intake) -> Intake:
+    """What the consumer shard must know of a deputy's intake, whose sums are all made early."""
+    rows = {
+        rank: [finish.size for finish in part.finishes]
+        for rank, part in intake.parts.items()
+        if intake.senders[rank]
+    }
+    size = value_bytes(coupling, intake.tables.values())
+    return Intake(
+        False,
+        {shard: Table(table.needs, [], {}) for shard, table in intake.tables.items()},
+        intake.parts,
+        intake.uncovered,
+        intake.border,
+        deputies={deputy: Charge(commission, rows, len(intake.tables), size)} if rows else {},
+    )
+
+
+def assemble(outlines: Sequence[Intake]) -> Intake:
+    """The shard's intake, from its deputies' outlines in the order of their runs."""
+    needs: dict[str, dict[int, set[int]]] = {}
+    runs: dict[int, list[list[Finish]]] = {}
+    for each in outlines:
+        for shard, table in each.tables.items():
+            for rank, producers in table.needs.items():
+                needs.setdefault(shard, {}).setdefault(rank, set()).update(producers)
+        for rank, part in each.parts.items():
+            runs.setdefault(rank, []).append(part.finishes)
+    return Intake(
+        False,
+        {
+            shard: Table({rank: sorted(found[rank]) for rank in sorted(found)}, [], {})
+            for shard, found in sorted(needs.items())
+        },
+        {rank: Part({}, [*map(_chained, zip(*own, strict=True))]) for rank, own in runs.items()},
+        sum(each.uncovered for each in outlines),
+        sum(each.border for each in outlines),
+        deputies={name: charge for each in outlines for name, charge in each.deputies.items()},
+    )
+
+
+def _chained(finishes: Sequence[Finish]) -> Finish:
+    filled = np.concatenate([np.diff(finish.recipe.starts) > 0 for finish in finishes])
+    return placing(filled, np.concatenate([finish.cover for finish in finishes]))
+
+
+def from_deputies(intake: Intake) -> Intake:
+    """The intake as a tail serves it: with the deputies for senders."""
+    tables = {name: _table(charge.rows) for name, charge in intake.deputies.items()}
+    return structs.replace(intake, tables=tables, deputies={})
+
+
+def _table(counts: dict[int, list[int]]) -> Table:
+    """Each rank's finished rows, end to end."""
+    sizes = np.array(list(counts.values()), np.int32)
+    ends = sizes.cumsum(axis=0, dtype=np.int32)
+    rows = {
+        rank: [np.arange(*span, dtype=np.int32) for span in zip(end - size, end, strict=True)]
+        for rank, size, end in zip(counts, sizes, ends, strict=True)
+    }
+    routes = [Route([], [], Recipe.moving(np.arange(count))) for count in ends[-1]]
+    return Table({rank: [] for rank in counts}, routes, rows)

@@ -1,0 +1,116 @@
+"""The archive's cells are summed by two of the ocean's three shards."""
+
+import pytest
+
+from gridlink import errors
+from gridlink.client import control
+from gridlink.config.spec import RunSpec
+from gridlink.plan import planner
+from gridlink.wire import messages as m
+from tests.simulator.clock import sleep
+from tests.simulator.scenario import Scenario, component
+from tests.simulator.scripting import ARCHIVE, after, expect, holding, play
+from tests.simulator.test_large_runs import listen, texts
+from tests.simulator.world import World
+
+DEPUTIES = {"b3", "b4"}
+
+
+def viewed(ranks=1, guest=None, **settings):
+    components = {
+        "ocean": component(3),
+        "archive": component(ranks, "ocean", produces=False, **settings),
+    }
+    homes = {("ocean", 0): "b3", ("ocean", 1): "b4", ("ocean", 2): "b5", ("guest", 0): "b1"}
+    homes |= {("archive", rank): "b5" for rank in range(ranks)}
+    run = RunSpec(components=components, lost=10.0, stalled=70.0)
+    return Scenario(run, homes, brokers=7, steps=14, as_if_large=True, guest=guest)
+
+
+def tail(world, shard):
+    return world.brokers[world.placements()[shard].tail.name]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("settings", [{}, {"every": 2, "reduce": "mean"}, {"delivery": "relayed"}])
+def test_the_reader_has_its_rows_from_deputies_alone(ranks, settings):
+    def script(world):
+        bundles = listen(world, m.Bundle)
+        world.start()
+        world.finish()
+        assert {bundle.origin for bundle in bundles if bundle.shard == "b5"} == DEPUTIES
+
+    World(viewed(ranks, **settings), seed=0).play(script)
+
+
+@pytest.mark.parametrize("victim", ["b3", "b5"])
+@pytest.mark.parametrize("kind", [m.Commission, m.Consult, m.Advice, m.Requisition, m.Bundle])
+def test_the_tail_of_a_deputy_or_of_the_reader_dies_with_a_message_under_way(kind, victim):
+    def script(world):
+        with holding(world, kind) as ends:
+            world.start()
+            expect(lambda: ends)
+            tail(world, victim).kill()
+        world.finish()
+
+    World(viewed(2), seed=0).play(script)
+
+
+def test_a_dead_producer_is_named_though_only_a_deputy_waits_for_it():
+    def script(world):
+        world.start()
+        world.foreseen = (errors.PeerLost,)
+        after(world, ("ocean", 2), "put", 5).kill()
+        failures = listen(world, m.Failed)
+        expect(lambda: failures, 12)
+        failure = failures[0].failure
+        assert (failure.kind, failure.component, failure.rank) == ("PeerLost", "ocean", 2)
+
+    World(viewed(), seed=0).play(script)
+
+
+def test_a_deputy_that_plans_anew_is_not_taken_for_unreachable():
+    def story(world):
+        after(world, ARCHIVE, "get", 3)
+        with holding(world, m.Advice, lambda _, advice: advice.shard == "b3"):
+            tail(world, "b3").kill()
+            verdicts = listen(world, m.Verdicts)
+            expect(lambda: any("being given its schedule" in text for text in texts(verdicts)), 8)
+
+    play(viewed(), story)
+
+
+def test_a_get_fails_while_a_deputy_cannot_plan_anew_and_not_after(monkeypatch):
+    def build(*_):
+        raise errors.GridlinkError("out of memory")
+
+    def story(world):
+        world.foreseen = (errors.GridlinkError,)
+        archive = after(world, ARCHIVE, "get", 3)
+        with monkeypatch.context() as patch:
+            patch.setattr(planner, "build", build)
+            failures = listen(world, m.Failed)
+            tail(world, "b3").kill()
+            expect(lambda: archive.error)
+        assert [failed.failure.text for failed in failures] == ["out of memory"]
+
+    play(viewed(), story)
+
+
+def test_the_deputies_of_a_guest_are_dismissed_when_it_is_detached():
+    def deputies(world):
+        return [s for s in ("b3", "b4", "b5") if "guest.in" in role(world, s).deputies]
+
+    def role(world, shard):
+        return tail(world, shard).node.replicas[shard].role
+
+    def story(world):
+        after(world, ARCHIVE, "get", 1)
+        world.start_rank(("guest", 0))
+        expect(lambda: len(deputies(world)) > 1)
+        world.foreseen = (errors.StepReleased,)
+        control.detach(world.folder, "guest")
+        sleep(1)
+        assert not deputies(world)
+
+    play(viewed(guest=component(1, "ocean", produces=False)), story)
