@@ -87,8 +87,8 @@ def test_fields_that_agree_but_leave_the_sources_range_are_wrong():
 def test_three_bands_onto_two_weigh_by_the_sine_of_latitude():
     values = np.array([[10.0, 20.0, 50.0]])
 
-    def sample(cells):
-        return values[:, cells], cells != 2
+    def sample(row, _):
+        return values[:, row], row != 2
 
     means, fraction = regrid(Lattice(3, 1), sample, Lattice(2, 1), np.arange(2))
     assert means[0] == pytest.approx([15, 20])
@@ -99,7 +99,8 @@ def test_the_reference_conserves_between_grids_that_do_not_nest():
     source, target = LatticeDomain(Lattice(27, 36), land=True), LatticeDomain(Lattice(7, 15))
     there, here = np.arange(27 * 36), np.arange(7 * 15)
 
-    def sample(cells):
+    def sample(row, column):
+        cells = row * 36 + column
         return source.patterns(cells), source.exists(cells)
 
     means, fraction = regrid(source.lattice, sample, target.lattice, here)

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from gridlink.apps.demo.decomposition import blocks
+from gridlink.apps.demo.decomposition import blocks, dealt
 from gridlink.apps.demo.lattice import Continents, Lattice
 from gridlink.apps.demo.model import Model
 from gridlink.apps.demo.scenario import HALVARD, LARGE, MODELS
@@ -29,6 +29,15 @@ def owners(split, ranks, size):
 def test_blocks_give_each_cell_to_one_rank(shape, loads):
     size = np.prod(shape)
     assert len(owners(blocks(shape, loads), len(loads), size)) == size
+
+
+@pytest.mark.parametrize("size", [5, 400_001])
+def test_cells_are_dealt_group_by_group(size):
+    groups = np.random.default_rng(0).integers(0, 300, size, np.uint16)
+    order = np.argsort(groups, kind="stable")
+    split = dealt(groups, 7)
+    for rank in range(7):
+        assert np.array_equal(split(rank), np.sort(order[rank::7]))
 
 
 def test_halvards_ocean_is_cut_into_equal_blocks():
@@ -72,7 +81,7 @@ def test_the_demo_expects_the_reads_that_its_run_file_declares():
 def test_the_land_is_the_same_cell_by_cell_as_in_the_whole_mask(shape):
     land = Continents(Lattice(*shape))
     for row, sea in enumerate(land.mask()):
-        assert (land.is_sea(row * len(sea) + np.arange(len(sea))) == sea).all()
+        assert (land.is_sea(np.array(row), np.arange(len(sea))) == sea).all()
 
 
 def test_an_atmosphere_rank_of_the_large_run_makes_nothing_of_the_oceans_size():

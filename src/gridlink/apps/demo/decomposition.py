@@ -5,10 +5,13 @@ from collections.abc import Callable, Sequence
 from itertools import accumulate
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridlink.apps.demo.synthetic import Indices
 
 Split = Callable[[int], Indices]
+
+_CELLS_AT_ONCE = 1 << 17
 
 
 def blocks(shape: tuple[int, ...], loads: Sequence[int], bands: int | None = None) -> Split:
@@ -36,3 +39,19 @@ def _squarest(ranks: int) -> int:
     root = math.isqrt(ranks)
     divisor = max(n for n in range(1, root + 1) if ranks % n == 0)
     return divisor if 2 * divisor > root else root
+
+
+def dealt(groups: NDArray[np.unsignedinteger], ranks: int) -> Split:
+    """The cells of group 0, then of group 1 and so on, dealt out like cards.
+
+    Each cell's group is overwritten by its rank. Nothing else of the grid's size is made, since
+    every rank on a small machine may be doing this.
+    """
+    parts = np.array_split(groups, 1 + groups.size // _CELLS_AT_ONCE)
+    count = int(groups.max()) + 1
+    sizes = np.stack([np.bincount(part, minlength=count) for part in parts])
+    firsts = np.cumsum(sizes.T).reshape(count, -1).T - sizes
+    for part, size, first in zip(parts, sizes, firsts, strict=True):
+        turns = np.arange(part.size) + np.repeat(first - (np.cumsum(size) - size), size)
+        part[np.argsort(part, kind="stable")] = turns % ranks
+    return lambda rank: np.flatnonzero(groups == rank)

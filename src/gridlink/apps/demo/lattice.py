@@ -7,9 +7,12 @@ import numpy as np
 
 from gridlink.apps.demo.synthetic import Flags, Floats, Indices
 
-_OVERLAPS_AT_ONCE = 1 << 18
+_OVERLAPS_AT_ONCE = 1 << 15
 _ROWS_AT_ONCE = 8
 _SHORE = 0.29
+
+Sample = Callable[[Indices, Indices], tuple[Floats, Flags]]
+"""The values and their validity, at rows and columns that broadcast."""
 
 
 class Lattice(NamedTuple):
@@ -20,9 +23,8 @@ class Lattice(NamedTuple):
         """Longitudes and latitudes, in degrees."""
         return np.linspace(0, 360, self.columns + 1), np.linspace(-90, 90, self.rows + 1)
 
-    def centres(self, cells: Indices) -> tuple[Floats, Floats]:
-        """Longitudes and latitudes, in radians."""
-        row, column = np.divmod(cells, self.columns)
+    def centres(self, row: Indices, column: Indices) -> tuple[Floats, Floats]:
+        """The columns' longitudes and the rows' latitudes, in radians."""
         return (column + 0.5) * (2 * np.pi / self.columns), ((row + 0.5) / self.rows - 0.5) * np.pi
 
 
@@ -31,8 +33,7 @@ class Continents:
 
     def __init__(self, lattice: Lattice) -> None:
         self._lattice = lattice
-        lon, _ = lattice.centres(np.arange(lattice.columns))
-        _, lat = lattice.centres(np.arange(lattice.rows) * lattice.columns)
+        lon, lat = lattice.centres(np.arange(lattice.rows), np.arange(lattice.columns))
         across = [np.sin(3 * lon + 1), np.sin(5 * lon), np.cos(11 * lon), np.sin(29 * lon)]
         along = [
             np.cos(2 * lat - 0.5),
@@ -44,8 +45,7 @@ class Continents:
         self._first_row = np.searchsorted(lat, -1.25 + 0.08 * np.sin(2 * lon), side="right")
         """For each column, the first row north of the cap."""
 
-    def is_sea(self, cells: Indices) -> Flags:
-        row, column = np.divmod(cells, self._lattice.columns)
+    def is_sea(self, row: Indices, column: Indices) -> Flags:
         height = sum(a[row] * b[column] for a, b in zip(self._along, self._across, strict=True))
         sea: Flags = (height < _SHORE) & (row >= self._first_row[column])
         return sea
@@ -80,9 +80,7 @@ def shares(targets: int, sources: int, latitude: bool) -> tuple[Indices, Floats]
     return np.minimum(under, sources - 1), size(low, high) / size(start, stop)
 
 
-def regrid(
-    source: Lattice, sample: Callable[[Indices], tuple[Floats, Flags]], to: Lattice, cells: Indices
-) -> tuple[Floats, Floats]:
+def regrid(source: Lattice, sample: Sample, to: Lattice, cells: Indices) -> tuple[Floats, Floats]:
     """The area means over `cells` of the valid values that `sample` gives, and the valid shares."""
     rows, row_share = shares(to.rows, source.rows, latitude=True)
     columns, column_share = shares(to.columns, source.columns, latitude=False)
@@ -90,9 +88,9 @@ def regrid(
     sums, fractions = [], []
     for batch in np.array_split(cells, batches):
         j, i = np.divmod(batch, to.columns)
-        values, valid = sample(rows[j][:, :, None] * source.columns + columns[i][:, None, :])
+        values, valid = sample(rows[j][:, :, None], columns[i][:, None, :])
         weight = row_share[j][:, :, None] * column_share[i][:, None, :] * valid
-        sums.append((values * weight).sum(axis=(-2, -1)))
+        sums.append(np.einsum("pcji,cji->pc", values, weight))
         fractions.append(weight.sum(axis=(-2, -1)))
     fraction = np.concatenate(fractions)
     return np.concatenate(sums, axis=-1) / np.where(fraction > 0, fraction, 1), fraction

@@ -25,10 +25,15 @@ _WARMING = 1e-5
 
 
 def patterns(lon: Floats, lat: Floats, cells: Indices) -> Floats:
-    """A climate, with a grain that sets each cell apart, and the two phases of a daily wave."""
-    grain = cells * 0.7548776662466927 % 1
+    """A climate, with a grain that sets each cell apart, and the two phases of a daily wave.
+
+    The angles may be a row and a column that broadcast to the cells, and then cost far less.
+    """
+    grain = cells * 0.7548776662466927
+    grain -= np.floor(grain)
     warmth = np.cos(lat) ** 2
-    climate = 0.95 + 0.09 * warmth + 0.004 * np.sin(7 * lon + 5 * lat) * np.sin(6 * lat) * warmth
+    ripple = np.sin(7 * lon) * np.cos(5 * lat) + np.cos(7 * lon) * np.sin(5 * lat)
+    climate = 0.95 + 0.09 * warmth + 0.004 * np.sin(6 * lat) * warmth * ripple
     wave = 0.008 * (0.2 + warmth)
     return np.stack([climate + 0.001 * grain, wave * np.cos(lon), -wave * np.sin(lon)])
 

@@ -76,10 +76,15 @@ class LatticeDomain(Domain):
         return Grid.rectilinear(*self.lattice.edges(), mask=mask)
 
     def exists(self, cells: Indices) -> Flags:
-        return self._land.is_sea(cells) if self._land else everywhere(cells)
+        return self._exists_at(*np.divmod(cells, self.lattice.columns))
+
+    def _exists_at(self, row: Indices, column: Indices) -> Flags:
+        if self._land:
+            return self._land.is_sea(row, column)
+        return np.ones(np.broadcast_shapes(row.shape, column.shape), bool)
 
     def centres(self, cells: Indices) -> tuple[Floats, Floats]:
-        return self.lattice.centres(cells)
+        return self.lattice.centres(*np.divmod(cells, self.lattice.columns))
 
     def area(self, cells: Indices) -> Floats:
         rows, columns = self.lattice
@@ -89,8 +94,10 @@ class LatticeDomain(Domain):
     def regridded(
         self, scales: Mapping[str, float], cells: Indices, source: "LatticeDomain", valid: Validity
     ) -> ExactAnswer:
-        def sample(under: Indices) -> tuple[Floats, Flags]:
-            return source.patterns(under), source.exists(under) & valid(under)
+        def sample(row: Indices, column: Indices) -> tuple[Floats, Flags]:
+            under = row * source.lattice.columns + column
+            patterns = synthetic.patterns(*source.lattice.centres(row, column), under)
+            return patterns, source._exists_at(row, column) & valid(under)
 
         patterns, fraction = regrid(source.lattice, sample, self.lattice, cells.ravel())
         return ExactAnswer(
@@ -185,10 +192,9 @@ def dense_split(domain: Domain, ranks: int, air: Domain, air_ranks: int) -> Spli
         for fine, coarse in zip(domain.lattice, air.lattice, strict=True)
     )
     owners = np.arange(air.grid.size).reshape(air.lattice) % air_ranks
-    narrow = owners.astype(np.min_scalar_type(air_ranks))  # numpy sorts 16 bits in linear time
-    partner = np.where(domain.grid.mask, narrow[:, columns][rows], air_ranks)
-    order = np.argsort(partner, axis=None, kind="stable")
-    return lambda rank: np.sort(order[rank::ranks])
+    partner = owners.astype(np.min_scalar_type(max(ranks, air_ranks)))[:, columns][rows]
+    partner[~domain.grid.mask] = air_ranks
+    return decomposition.dealt(partner.ravel(), ranks)
 
 
 def _domain(file: str, lattice: Lattice, land: bool) -> Domain:
