@@ -6,7 +6,6 @@ producer.
 
 import json
 import threading
-import time
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
 
@@ -82,17 +81,12 @@ class Pending(Future):
 
     def __init__(self, function, *arguments, **keywords):
         super().__init__()
-        self.began = time.monotonic()
 
         def call():
             try:
-                value = function(*arguments, **keywords)
+                self.set_result(function(*arguments, **keywords))
             except BaseException as error:
-                self.ended = time.monotonic()
                 self.set_exception(error)
-            else:
-                self.ended = time.monotonic()
-                self.set_result(value)
 
         threading.Thread(target=call, daemon=True).start()
 
