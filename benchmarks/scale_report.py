@@ -16,7 +16,7 @@ import numpy as np
 
 from gridlink.apps.demo.ledger import Ledger, Records
 from gridlink.apps.demo.scenario import MODELS, Scenario
-from gridlink.apps.demo.summary import exchange_seconds, summarize
+from gridlink.apps.demo.summary import exchange_seconds, slowest_ranks, summarize
 
 Notes = dict[str, dict[int, Any]]
 Figures = dict[str, Any]
@@ -33,8 +33,8 @@ def report(options: argparse.Namespace, notes: Notes) -> Figures:
         "ranks": len(models),
         "with_first_frames": np.count_nonzero(models["resumed"]),
         "steps_done": done,
-        "shard_moves": sum(len(_logged(gathered, seed, " moves to ")) for seed in range(3)),
-        "elections": sum(len(_logged(gathered, seed, "is the coordinator")) for seed in range(3)),
+        "shard_moves": _count(gathered, " moves to ") - _count(gathered, "have started anew"),
+        "elections": _count(gathered, "is the coordinator"),
         "wrong_values": models["wrong"].sum(),
     }
     if starts := list(notes["first frames"].values()):
@@ -88,12 +88,14 @@ def _joined(before: Records, after: Records) -> Records:
 def _steps(scenario: Scenario, models: Records, done: int) -> Figures:
     wall = models["ended"][:, done].max() - models["started"].min()
     exchange = 1e3 * exchange_seconds(scenario, models)[1 : done + 1]
+    each = 1e3 * models["exchange"][slowest_ranks(scenario, models), 1 : done + 1]
     finished = models[models["private"] > 0]
     return {
         "overhead_percent": 100 * (wall / (done * scenario.step_seconds) - 1),
         "spread_of_first_steps_s": np.ptp(models["started"]),
         "overruns": models["overruns"].sum(),
         "exchange_p50_p99_ms": np.percentile(exchange, [50, 99]),
+        "one_rank_p50_p99_ms": np.percentile(each, [50, 99]),
         "exchange_ms": exchange.round().astype(int),
         "rank_private_mb": _usual_and_most(finished["private"] / 1e6),
         "rank_growth_mb": _usual_and_most((finished["private"] - finished["private_before"]) / 1e6),
@@ -150,6 +152,10 @@ def _logged(gathered: Path, machine: int, words: str) -> list[float]:
     """When a broker logged these words."""
     lines = (gathered / f"m{machine}" / f"m{machine}.log").read_text().splitlines()
     return [datetime.fromisoformat(line[:23]).timestamp() for line in lines if words in line]
+
+
+def _count(gathered: Path, words: str) -> int:
+    return sum(len(_logged(gathered, seed, words)) for seed in range(3))
 
 
 def _usual_and_most(values: Any) -> Any:

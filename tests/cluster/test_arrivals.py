@@ -42,3 +42,14 @@ def test_a_small_run_does_not_wait():
     brokers = no_brokers()
     arrive(brokers, range(2), of=5)
     assert not brokers.growing
+
+
+def test_a_new_coordinator_gives_many_brokers_longer_to_find_it():
+    earlier = no_brokers()
+    arrive(earlier, range(1000), of=1000)
+    brokers = Membership(Mock(load=lambda key, _: earlier.known if key == "broker/" else {}))
+    slow = brokers.known["b999"].card.holder
+    growing_after(brokers, 99)
+    assert brokers.awaited(slow)
+    growing_after(brokers, 1)
+    assert not brokers.awaited(slow)

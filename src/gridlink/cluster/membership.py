@@ -32,7 +32,7 @@ FEW = 16
 """A run of more brokers than this is a large one."""
 _ARRIVAL_TICKS = 5
 _MACHINES_A_TICK = 10
-"""While machines are known to be missing, a run of 1,000 waits 10 s for the next to arrive."""
+"""A run of 1,000 waits 10 s for a machine that it knows to be missing, and nobody suspects."""
 _REFUSALS = 32
 """How many refused drains are remembered."""
 
@@ -254,7 +254,8 @@ class Membership:
             return False
         if broker := self.by_name.get(holder.name):
             return not broker.admitted
-        return self.ticks < _GRACE_TICKS and holder.life not in self._missed
+        grace = max(_GRACE_TICKS, len(self.known) // _MACHINES_A_TICK)
+        return self.ticks < grace and holder.life not in self._missed
 
     def awaits_any(self) -> bool:
         return any(self.awaited(r.card.holder) for r in self.known.values() if not r.draining)

@@ -112,10 +112,14 @@ def summarize(directory: Path, whole_archive: bool = True) -> Summary:
     )
 
 
+def slowest_ranks(scenario: Scenario, models: Records) -> list[bool]:
+    """Those that a free coupler would not keep waiting."""
+    return [scenario.compute_seconds(rank) == scenario.step_seconds for rank in models["rank"]]
+
+
 def exchange_seconds(scenario: Scenario, models: Records) -> Floats:
-    """Each step's longest round trip among the ranks that a free coupler would not keep waiting."""
-    slowest = [scenario.compute_seconds(rank) == scenario.step_seconds for rank in models["rank"]]
-    longest: Floats = models["exchange"][slowest].max(axis=0)
+    """Each step's longest round trip among the slowest ranks."""
+    longest: Floats = models["exchange"][slowest_ranks(scenario, models)].max(axis=0)
     return longest
 
 
