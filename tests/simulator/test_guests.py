@@ -50,7 +50,6 @@ def test_the_producer_s_head_dies_before_its_tail_has_heard_of_a_guest():
     reads_to_the_end(play(with_a_guest(), story))
 
 
-@pytest.mark.xfail(strict=True, reason="not yet mended")
 def test_a_detached_consumer_that_starts_again_is_told_that_it_is_detached():
     def story(world):
         air = after(world, AIR, "get", 3, pause=True)

@@ -36,6 +36,7 @@ class Inflow:
         self._name = coupling.name
         detached = coupling.first, coupling.first, coupling.first
         self._kept, self._unread, self._reach = joined.inputs.get(coupling.name, detached)
+        self._detached = coupling.name not in joined.inputs
         self._may_have_gaps = guest or joined.resumed or self._reach == m.ANY
         """Whether reads after its cursor may have been released."""
         self._expected: int | None = None
@@ -159,6 +160,8 @@ class Inflow:
                 f"this input is read at {first}, {first + every}, {first + 2 * every} and so on. "
                 "link.due(input, t) says when."
             )
+        if self._detached:
+            return  # The holders refuse any read, and say why.
         if self._expected is not None:
             raise UsageError(f"gets go in order, and the next is at t={self._expected}.")
         oldest = coupling.round_up(session.restart_time) if coupling.checkpoint_every else m.ANY
