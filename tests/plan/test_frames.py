@@ -31,6 +31,7 @@ def get():
             "c": np.stack([flat] * 2),
         }
         packet = packer.pack({0: exchange.piece(0, put)}).copy()
+        exchange.finishers[0].check({} if out is None else out)
         frame = exchange.finishers[0].finish_packets(0, [packet], out)
         packet[:] = 0
         return frame

@@ -60,9 +60,11 @@ class Port:
         self.backlogs = set()
         self._lines = {}
         self._sleepers = []
+        self._bell = None
 
-    def fileno(self):
-        return self
+    def bell(self):
+        self._bell = _Bell(self)
+        return self._bell
 
     def dial(self, address, handler, callee="", share=0):
         memory = np.zeros(share, np.uint8) if share else None
@@ -76,6 +78,8 @@ class Port:
 
     def wait(self, timeout):
         if timeout > 0:
+            if self._bell:
+                self._bell.arm(False)
             self.poll(timeout)
         ready = self._ready()
         for channel, line in ready:
@@ -119,6 +123,8 @@ class Port:
     def _wake(self):
         for thread in self._sleepers:
             thread.wake()
+        if self._bell and self._bell.armed:
+            self._bell.ring()
 
 
 class _Lock:
@@ -138,31 +144,29 @@ class _Lock:
     __enter__, __exit__ = acquire, release
 
 
-class _Event:
-    _set, _waiter = False, None
+class _Bell:
+    def __init__(self, port):
+        self._port, self._waiter = port, None
+        self.armed = self._rung = False
 
-    def set(self):
-        self._set = True
+    def arm(self, armed=True):
+        self.armed = armed
+        if armed and self._port._ready():
+            self.ring()
+
+    def ring(self):
+        self.armed, self._rung = False, True
         if self._waiter:
             self._waiter.wake()
 
-    def clear(self):
-        self._set = False
-
     def wait(self, timeout):
-        if not self._set:
+        if not self._rung:
             self._waiter = getcurrent()
             self._waiter.wait(timeout)
-            self._waiter = None
-        return self._set
+        self._waiter, self._rung = None, False
 
-
-class _Poll:
-    def register(self, port, _):
-        self._port = port
-
-    def poll(self, milliseconds):
-        self._port.poll(milliseconds / 1000)
+    def close(self):
+        pass
 
 
 def _thread(target, **_):
@@ -178,10 +182,7 @@ def simulated_system(network):
     swaps = {
         joining: {"os": os, "socket": socket},
         environment: {"os": os, "socket": socket},
-        keeper: {
-            "threading": SimpleNamespace(Thread=_thread, RLock=_Lock, Event=_Event),
-            "select": SimpleNamespace(poll=_Poll, POLLIN=1),
-        },
+        keeper: {"threading": SimpleNamespace(Thread=_thread, RLock=_Lock)},
         control: {
             "time": SimpleNamespace(monotonic=lambda: network.clock.now, sleep=sleep),
             "Port": lambda folder, run: Port(network, window=1000),

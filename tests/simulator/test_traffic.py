@@ -9,7 +9,7 @@ from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
-from tests.simulator.scripting import holding, play
+from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way, play
 
 STEP, STEPS, RANKS = 2.0, 8, 3
 STEADY = range(3, STEPS - 1)
@@ -65,3 +65,40 @@ def test_an_ask_that_crosses_its_delivery_makes_no_second_pull(in_step):
     sent = in_step(0, story)
     bundles = Counter(message.time for _, message in sent if isinstance(message, m.Bundle))
     assert [bundles[time] for time in STEADY] == [2] * len(STEADY)
+
+
+def test_the_slowest_rank_is_served_first(in_step):
+    served = []
+
+    def story(world):
+        def note(end, message):
+            if isinstance(message, m.Pushed) and message.time == STEADY[0]:
+                served.append(end.other.process.key)
+
+        world.network.taps.append(note)
+        sleep(STEP * (STEADY[0] + 3) - 0.1 - world.clock.now)
+        with holding(world, m.Bundle):
+            sleep(0.2)
+
+    in_step(0.005, story)
+    assert [rank for name, rank in served if name == "air"] == [2, 1, 0]
+
+
+def test_a_lane_that_comes_during_a_put_does_not_make_the_others_drafts_go_twice():
+    sent = []
+
+    def story(world):
+        world.network.taps.append(lambda end, message: sent.append((end, type(message))))
+        with holding(world, m.Lane, lambda end, _: end.process.key != AIR) as lanes:
+            expect(lambda: lanes)
+            after(world, OCEAN, "put", 3)
+            with holding(world, m.Saved) as acknowledgements:
+                expect(lambda: acknowledgements)
+                lanes[0].release()
+                sleep(0.3)
+
+    play(one_way(air={"ranks": 2}, as_if_large=True), story)
+    counts = Counter(sent)
+    drafts = {end: count for (end, kind), count in counts.items() if kind is m.Draft}
+    assert len(drafts) == 2
+    assert all(count == counts[end, m.Packet] for end, count in drafts.items())

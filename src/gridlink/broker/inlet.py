@@ -192,11 +192,16 @@ class Inlet:
         shard = message.origin
         read.tray.add(shard, message.ranks, body.data)
         read.addresses.update(message.addresses)
+        complete = set()
         for rank in message.ranks or self._senders[shard].needs:
             if missing := read.missing.get(rank):
                 missing.discard(shard)
                 if not missing and self._wants(rank, message.time):
-                    self._deliver(rank, message.time, read)
+                    complete.add(rank)
+        # The ranks that came last are the slowest, and so the ones that the run waits for.
+        for rank in reversed(self._asking | self._pushing) if complete else ():
+            if rank in complete:
+                self._deliver(rank, message.time, read)
 
     def _asks_for(self, rank: int, time: int) -> bool:
         if rank not in self._asking:

@@ -36,6 +36,7 @@ class _Outgoing:
     every: int
     lag: int
     packer: Packer
+    number: int
     skipped: int = 0
 
 
@@ -43,8 +44,8 @@ class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
         self.routes: dict[str, dict[Line, _Outgoing]] = {}
-        self.changed = False
-        """Whether a route has come since the last packing."""
+        self.lanes = 0
+        """How many routes have ever come."""
 
     def receive(self, line: Line, message: Any, body: Body | None) -> None:
         for routes in self.routes.values():
@@ -55,15 +56,17 @@ class Sender:
             packer = Packer(message.coupling, codec.decode(body.data, Table))
         except (ValueError, LookupError):
             return line.close()
-        spec, self.changed = message.coupling.input, True
-        self.routes.setdefault(spec.output, {})[line] = _Outgoing(spec.every, spec.lag, packer)
+        spec = message.coupling.input
+        route = _Outgoing(spec.every, spec.lag, packer, self.lanes)
+        self.routes.setdefault(spec.output, {})[line] = route
+        self.lanes += 1
 
-    def pack(self, output: str, time: int, piece: Body) -> Packets:
+    def pack(self, output: str, time: int, piece: Body, first_lane: int = 0) -> Packets:
         """While the piece is in the processor's cache, and its acknowledgement on the way."""
-        packets, pieces, self.changed = [], {self._rank: piece.data}, False
+        packets, pieces = [], {self._rank: piece.data}
         for line, route in self.routes.get(output, {}).items():
             read = time + route.lag
-            if read % route.every:
+            if read % route.every or route.number < first_lane:
                 continue
             route.skipped = route.skipped + 1 if line.backlog else 0
             try:

@@ -136,6 +136,7 @@ class Finisher:
         self._sheets, self._fraction = first.sheets, first.fraction
 
     def finish(self, t: int, delivery: Buffer, out: Out | None = None) -> Frame:
+        """`out` has passed `check`."""
         if out is None and self._by_holders is not None:
             return self._plain_frame(t, self._by_holders, [delivery])
         inboxes = [[block] for block in blocks.split(delivery, len(self._finishers))]
@@ -162,8 +163,6 @@ class Finisher:
     def _frame(
         self, t: int, sizes: list[tuple[int, ...]], inboxes: list[list[Buffer]], out: Out | None
     ) -> Frame:
-        if out is not None:
-            self.check(out)
         fields, budgets = self._no_fields.copy(), {}
         masks: list[_Masks] = []
         finishers, strand_of = self._finishers, self._strand_of

@@ -67,6 +67,7 @@ class Inflow:
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
         if time != self._expected:
             self._check_order(time, deadline)
+        first = self._finisher is None
         if out is not None and self._finisher:
             self._finisher.check(out)
         try:
@@ -74,6 +75,8 @@ class Inflow:
         finally:
             self.waited += session.port.now() - began
         assert self._finisher is not None
+        if out is not None and first:
+            self._finisher.check(out)
         if delivery is None:
             assert receiver is not None
             frame = self._finisher.finish_packets(time, receiver.packets(time), out)

@@ -4,7 +4,6 @@ It follows failovers, so that the brokers always know that the rank lives, and i
 call left unsent. It never runs while a call does.
 """
 
-import select
 import signal
 import threading
 from collections.abc import Callable
@@ -19,7 +18,9 @@ class Keeper:
         """`busy` says whether something is still on its way."""
         self._session, self._busy = session, busy
         self.lock = threading.RLock()
-        self._wake = threading.Event()
+        self.minding = False
+        """Whether something was on its way at the last look."""
+        self._bell = session.port.bell()
         self._stopped = False
         # The thread inherits the mask, so the model's signals go to the model's threads.
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -28,35 +29,31 @@ class Keeper:
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
-    def wake(self) -> None:
-        self._wake.set()
+    def mind(self) -> None:
+        """For the end of a call, once the lock is free for the keeper to take."""
+        self.minding = not self._session.fatal and (self._busy() or not self._session.attached)
+        if self.minding:
+            self._bell.arm()
 
     def stop(self) -> None:
         """To be called with the lock held."""
         self._stopped = True
-        self._wake.set()
+        self._bell.ring()
 
     def _run(self) -> None:
         session, port = self._session, self._session.port
-        ready = select.poll()
-        ready.register(port.fileno(), select.POLLIN)
-        tend_at, busy = port.now() + _ROUND, False
+        tend_at = port.now() + _ROUND
         while True:
-            if busy:
-                ready.poll(100)
-            else:
-                self._wake.wait(_ROUND)
-                self._wake.clear()
-            busy = False
+            self._bell.wait(_ROUND / 10 if self.minding else _ROUND)
             if not self.lock.acquire(blocking=False):
                 continue
             try:
                 if self._stopped:
-                    return
+                    return self._bell.close()
                 port.wait(0)
                 if port.now() >= tend_at:
                     tend_at = port.now() + _ROUND
                     session.tend()
-                busy = not session.fatal and (self._busy() or not session.attached)
+                self.mind()
             finally:
                 self.lock.release()

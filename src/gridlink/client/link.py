@@ -125,10 +125,9 @@ class Link:
             except GridlinkError as error:
                 raise self._placed(error, "put", output, t) from None
             self._account(began, time)
-        if wait and not self._port.backlogs:
-            return None
-        self._keeper.wake()
-        return None if wait else Receipt(lambda: self._finish(output, call))
+        if not wait or self._port.backlogs or self._keeper.minding:
+            self._keeper.mind()
+        return None if wait else Receipt(lambda: self._redeem(output, call))
 
     def get(
         self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
@@ -148,8 +147,8 @@ class Link:
             except GridlinkError as error:
                 raise self._placed(error, "get", input, t) from None
             self._account(began, time, inflow)
-        if self._port.backlogs:
-            self._keeper.wake()
+        if self._port.backlogs or self._keeper.minding:
+            self._keeper.mind()
         return frame
 
     def checkpoint(self, t: Any) -> None:
@@ -238,6 +237,10 @@ class Link:
     def _busy(self) -> bool:
         pending = (outflow.pending for outflow in self._outputs.values())
         return bool(self._port.backlogs) or any(call and call.reply is None for call in pending)
+
+    def _redeem(self, output: str, call: Call) -> None:
+        self._finish(output, call)
+        self._keeper.mind()
 
     def _finish(self, output: str, call: Call) -> None:
         with self._lock:

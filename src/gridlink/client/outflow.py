@@ -36,6 +36,8 @@ class Outflow:
         self.pending: Call | None = None
         self._packets: Packets = []
         """Those of the put in flight."""
+        self._lanes = 0
+        """How many lanes the sender had when they were packed."""
         self.waited = 0.0
 
     def begin(self, time: int, fields: Mapping[str, ArrayLike]) -> Call:
@@ -57,6 +59,7 @@ class Outflow:
         slot = slot if slots is session.slots else -1
         self.pending = call = session.put(name, time, slot, body := Body(piece))
         self._packets = self._sender.pack(name, time, body) if self._sender.routes else []
+        self._lanes = self._sender.lanes
         call.answered = self._answered
         return call
 
@@ -82,8 +85,8 @@ class Outflow:
         saved, body, packets, self._packets = call.reply, call.body, self._packets, []
         call.body = call.answered = None
         if type(saved) is m.Saved:
-            if self._sender.changed and body:
-                packets = self._sender.pack(self._name, call.message.time, body)
+            if self._sender.lanes > self._lanes and body:
+                packets += self._sender.pack(self._name, call.message.time, body, self._lanes)
             if packets:
                 self._sender.send(packets, saved.outcome == "same")
             self._held_from = saved.held_from

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from select import EPOLLIN, EPOLLOUT, epoll
 from typing import Any
 
+from gridlink.client.bell import Bell
 from gridlink.config.spec import RunSpec
 from gridlink.wire import segment, sockets, transport
 from gridlink.wire.body import Body, Buffer, SharedFile
@@ -100,10 +101,12 @@ class Port:
         self._listener: tuple[socket.socket, Hello, Handler] | None = None
         self._callers: list[Line] = []
         self.backlogs: set[int] = set()
+        self._bell: Bell | None = None
 
-    def fileno(self) -> int:
-        """It is readable when `wait` has something to do."""
-        return self._epoll.fileno()
+    def bell(self) -> Bell:
+        """It rings when `wait` has something to do, unless a thread waits there already."""
+        self._bell = Bell(self._epoll.fileno())
+        return self._bell
 
     def dial(self, address: str, handler: Handler, callee: str = "", share: int = 0) -> Line:
         """With `share`, the line brings a segment of that many bytes to a broker on this host."""
@@ -132,6 +135,8 @@ class Port:
 
     def wait(self, timeout: float) -> bool:
         """Serve the sockets that are ready, or the first that becomes so. False if none did."""
+        if timeout and self._bell and self._bell.armed:
+            self._bell.arm(False)
         events = self._epoll.poll(timeout, 64)
         for descriptor, event in events:
             line = self._lines.get(descriptor)
