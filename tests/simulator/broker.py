@@ -11,7 +11,7 @@ from gridlink.client import direct
 from gridlink.cluster import membership
 from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import GridlinkError
-from gridlink.plan import beginning, deputing, tiles
+from gridlink.plan import beginning, delivery, deputing, tiles
 from gridlink.wire.folder import Card, local_address
 from gridlink.wire.segment import Segment
 from gridlink.wire.sockets import SILENCE
@@ -30,6 +30,7 @@ def thresholds(scenario):
             stack.enter_context(patch.object(seeding, "WINDOW", 200))
             stack.enter_context(patch.object(outlet, "_INLINE", 0))
             stack.enter_context(patch.multiple(tiles, SOURCES=2, MOST_LANES=0))
+            stack.enter_context(patch.object(delivery, "_MANY_SENDERS", 2))
             stack.enter_context(patch.object(beginning, "_WORTH", 1))
             stack.enter_context(patch.multiple(deputing, SOURCES=2, FEWEST=1, COARSER=0))
             stack.enter_context(patch.object(direct, "_DRAFT_FROM", 0))

@@ -1,6 +1,5 @@
 """A guest begins where `next_time` says, whatever its producers' holders have heard of it."""
 
-
 from gridlink import errors
 from gridlink.client import control
 from gridlink.wire import messages as m

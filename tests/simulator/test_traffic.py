@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from gridlink.config.spec import RunSpec
+from gridlink.plan import delivery
 from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
@@ -53,18 +54,30 @@ def test_cursors_and_pulls_go_once_a_step_when_the_last_rank_has_its_frame(in_st
     assert counts == {m.Cursors: 2 * len(STEADY), m.Pull: 2 * len(STEADY)}
 
 
-def test_an_ask_that_crosses_its_delivery_makes_no_second_pull(in_step):
+@pytest.mark.parametrize("late", [0.05, 0.5])
+def test_an_ask_that_crosses_its_delivery_makes_no_second_pull(in_step, late):
     def story(world):
         sleep(STEP * (STEADY[0] + 3) - 0.1 - world.clock.now)
         with holding(world, m.Ask) as asks:
             with holding(world, m.Bundle):
                 sleep(0.7)
-            sleep(0.05)
+            sleep(late)
         assert asks
 
     sent = in_step(0, story)
     bundles = Counter(message.time for _, message in sent if isinstance(message, m.Bundle))
     assert [bundles[time] for time in STEADY] == [2] * len(STEADY)
+
+
+@pytest.mark.parametrize(
+    ("many", "spread", "split"), [(2, 0.1, True), (1, 0.1, False), (1, 0.4, True)]
+)
+def test_ranks_that_need_many_shards_wait_longer_to_share_a_bundle(
+    in_step, monkeypatch, many, spread, split
+):
+    monkeypatch.setattr(delivery, "_MANY_SENDERS", many)
+    bundles = [message for _, message in in_step(spread) if isinstance(message, m.Bundle)]
+    assert {bundle.ranks is not None for bundle in bundles if bundle.time in STEADY} == {split}
 
 
 def test_the_slowest_rank_is_served_first(in_step):

@@ -20,7 +20,7 @@ from gridlink.broker.sounding import Soundings
 from gridlink.broker.subscription import Subscription
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
-from gridlink.plan.delivery import is_relayed
+from gridlink.plan.delivery import is_patient, is_relayed
 from gridlink.plan.packing import Tray
 from gridlink.plan.schedule import Intake
 from gridlink.wire import messages as m
@@ -87,11 +87,13 @@ class Inlet:
         self.procurement.given_up = failure
 
     def ask(self, rank: int, session: Session | None, ask: m.Ask) -> None:
-        self._move(rank, ask.time)
+        given_up = session is not None and ask.ticket == session.cancelled
+        if not given_up or ask.time > self._position.get(rank, -1):
+            self._move(rank, ask.time)
         self._pushing.pop(rank, None)
         self._advanced.pop(rank, None)  # If this get is given up, the next put asks anew.
         self._report_in_lull()
-        if session is None or ask.ticket == session.cancelled:
+        if session is None or given_up:
             return
         if not ask.fetch:
             return session.peer.send(m.Okay(ask.ticket))
@@ -229,14 +231,14 @@ class Inlet:
             del self._reads[time]
 
     def _deliver(self, rank: int, time: int, read: Read) -> None:
+        """The read is kept for now, since an ask may have crossed a push."""
         assert self._intake is not None
         delivery = Body(read.tray.take(rank))
         self._holding.stirred_at = self._holding.env.now()
         self._position[rank] = time + self.coupling.input.every
-        if rank in self._pushing:  # The read stays a while, for an ask that crosses the push.
+        if rank in self._pushing:
             session, _ = self._pushing.pop(rank)
             return session.peer.send(m.Pushed(self.coupling.name, time), delivery)
-        self._forget_reads()
         session, ask = self._asking.pop(rank)
         session.waiting, session.last_call = None, self._holding.env.now()
         part = self._intake.parts[rank]
@@ -291,10 +293,11 @@ class Inlet:
         self._shards_of = {rank: [] for rank in intake.parts}
         shards = len(holding.view.components[coupling.consumer].shards)
         relayed = is_relayed(coupling, intake, shards)
+        patient = is_patient(intake)
         for shard in holding.view.producers_for(coupling, holding.shard):
             table = followed.get(shard)
             self._subscriptions[shard] = Subscription(
-                holding, coupling, shard, table, intake.direct, relayed, offers.get(shard)
+                holding, coupling, shard, table, intake.direct, relayed, offers.get(shard), patient
             )
             for rank in table.needs if table else ():
                 self._shards_of[rank].append(shard)

@@ -22,6 +22,7 @@ _LINGER = 0.1
 _QUIET = 0.02
 """They wait no longer once the shard has been quiet for this long."""
 _AFTER_EXCHANGE = 0.25
+"""The quiet that a patient consumer's ranks wait for, and at most a yielding one's."""
 
 Reads = dict[tuple[str, int], None]
 """Each by its coupling and time."""
@@ -41,10 +42,10 @@ class Outlets:
         """The first put of each stream that is not saved, and so may not be seen."""
         self._fresh: Reads = {}
         self._lingering: Reads = {}
-        self._yielding: Reads = {}
+        self._deferred: Reads = {}
         self._serving = holding.alarm(self._serve_fresh)
         self._linger = Lull(holding, partial(self._serve_eagerly, self._lingering))
-        self._afterwards = Lull(holding, partial(self._serve_eagerly, self._yielding))
+        self._afterwards = Lull(holding, partial(self._serve_eagerly, self._deferred))
         self._unpacked: list[Unpacked] = []
         self._packing = holding.alarm(self._pack)
         self.handlers: Handlers = {m.Offer: self._offer, m.Pull: self._pull}
@@ -137,16 +138,22 @@ class Outlets:
                 outlet.yields
                 and (pause := min(_AFTER_EXCHANGE, (now - outlet.sent_at) / 8)) > _LINGER
             ):
-                self._yielding[outlet.offer.coupling, stock.time] = None
-                self._afterwards.expect(pause, 4 * pause)
+                self._defer(outlet, stock, pause)
             else:
                 self._serve(outlet, stock)
         self._pack()
 
     def _serve(self, outlet: Outlet, stock: Stock) -> None:
-        if outlet.serve(stock, eager=False):
-            self._lingering[outlet.offer.coupling, stock.time] = None
-            self._linger.expect(_QUIET, _LINGER)
+        if not outlet.serve(stock, eager=False):
+            return
+        if outlet.offer.patient:
+            return self._defer(outlet, stock, _AFTER_EXCHANGE)
+        self._lingering[outlet.offer.coupling, stock.time] = None
+        self._linger.expect(_QUIET, _LINGER)
+
+    def _defer(self, outlet: Outlet, stock: Stock, pause: float) -> None:
+        self._deferred[outlet.offer.coupling, stock.time] = None
+        self._afterwards.expect(pause, 4 * pause)
 
     def _serve_eagerly(self, reads: Reads) -> None:
         for outlet, stock in self._waiting(reads):

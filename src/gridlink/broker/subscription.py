@@ -22,11 +22,12 @@ class Subscription:
         direct: bool,
         relayed: bool,
         encoded: Body | None,
+        patient: bool = False,
     ) -> None:
         """Without a table, the shard is only told that nothing of it is needed."""
         self._holding, self._coupling, self.shard = holding, coupling, shard
         self._table, self._direct, self._relayed = table, direct, relayed
-        self._encoded = encoded
+        self._encoded, self._patient = encoded, patient
         self.needs = table.needs if table else {}
         self._origin = holding.shard, holding.epoch, coupling.key
         self._head: Line | None = None
@@ -51,7 +52,7 @@ class Subscription:
         if line is None or self._table is None or line == self._tail:
             return False
         self._tail = line
-        offer = m.Offer(self.shard, line[1], *self._origin, self._direct)
+        offer = m.Offer(self.shard, line[1], *self._origin, self._direct, self._patient)
         line[0].send(offer, self._encoded or Body.of(codec.encode(self._table)))
         return True
 

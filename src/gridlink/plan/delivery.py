@@ -14,6 +14,7 @@ from gridlink.plan.schedule import Intake, Table
 from gridlink.plan.strands import strands
 
 MOST_LANES = 32
+_MANY_SENDERS = 8
 
 # In seconds.
 LANE = 50e-6
@@ -72,6 +73,12 @@ def is_relayed(coupling: Coupling, intake: Intake, shards: int) -> bool:
         return coupling.input.delivery == "relayed"
     size = value_bytes(coupling, intake.tables.values())
     return not intake.direct and two_hops_pay(len(intake.tables), shards, size)
+
+
+def is_patient(intake: Intake) -> bool:
+    """Whether a rank that one shard served early would mostly go on waiting for the others."""
+    senders = [len(shards) for shards in intake.senders.values() if shards]
+    return sum(senders) >= _MANY_SENDERS * len(senders)
 
 
 def two_hops_pay(producers: int, consumers: int, size: int) -> bool:

@@ -65,6 +65,8 @@ class Offer(FromShard):
     """The body is the table by which the producer's tail is to pack bundles."""
 
     direct: bool
+    patient: bool = False
+    """Whether its ranks need so many shards that serving some of them early seldom helps."""
 
 
 class Pull(FromShard):
