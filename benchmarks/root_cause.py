@@ -82,6 +82,8 @@ def measure(folder: RunFolder, fault: str, *words: str) -> None:
         named = all(word in line.lower() for word in words)
     seconds = f"{time.monotonic() - began:.1f} s" if named else "NOT NAMED"
     print(f"{fault:14} {seconds:>9}  {line}", flush=True)
+    if not named:
+        sys.exit(f"FAILED: the cause was not named within {PATIENCE} s")
 
 
 def await_steps(folder: RunFolder) -> None:
