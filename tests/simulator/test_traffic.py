@@ -1,19 +1,30 @@
 """What two shards say to each other in a step, and when."""
 
 from collections import Counter
+from itertools import count
 
+import numpy as np
 import pytest
 
 from gridlink.config.spec import RunSpec
 from gridlink.plan import delivery
 from gridlink.wire import messages as m
+from tests.plan.exchange import globe
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
 from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way, play
+from tests.simulator.world import World
 
 STEP, STEPS, RANKS = 2.0, 8, 3
 STEADY = range(3, STEPS - 1)
+
+
+def coupled(ranks):
+    pairs = [("ocean", "air"), ("air", "ocean")]
+    run = RunSpec(components={a: component(ranks, b, delivery="bundled") for a, b in pairs})
+    homes = {(a, r): f"b{3 + k}" for k, (a, _) in enumerate(pairs) for r in range(ranks)}
+    return Scenario(run, homes, brokers=5, steps=STEPS)
 
 
 @pytest.fixture
@@ -36,10 +47,8 @@ def in_step(monkeypatch):
             story(world)
 
         monkeypatch.setattr(Rank, "_step_through", step_through)
-        pairs, sent = [("ocean", "air"), ("air", "ocean")], []
-        run = RunSpec(components={a: component(RANKS, b, delivery="bundled") for a, b in pairs})
-        homes = {(a, r): f"b{3 + k}" for k, (a, _) in enumerate(pairs) for r in range(RANKS)}
-        play(Scenario(run, homes, brokers=5, steps=STEPS), script)
+        sent = []
+        play(coupled(RANKS), script)
         return [(divmod(when - 3 * STEP, STEP), message) for when, message in sent]
 
     return run
@@ -52,6 +61,32 @@ def test_cursors_and_pulls_go_once_a_step_when_the_last_rank_has_its_frame(in_st
             counts[type(message)] += 1
             assert into_step > spread * (RANKS - 1) + 0.1
     assert counts == {m.Cursors: 2 * len(STEADY), m.Pull: 2 * len(STEADY)}
+
+
+def test_a_rank_over_land_pulls_nothing_for_the_others_as_it_runs_ahead(monkeypatch):
+    def step_through(rank):
+        link, pace = rank.link, 0.7 * STEP if rank.key == ("air", 1) else STEP
+        for time in count():
+            sleep(3 * STEP + pace * time - rank._world.clock.now)
+            link.put(OUTPUT, time, {FIELD: np.zeros(link.cell_shapes[""])})
+            link.get(INPUT, time)
+
+    def note(_, message):
+        if isinstance(message, m.Pull) and (step := world.clock.now // STEP - 3) in STEADY:
+            pulls.append((step, message.time))
+
+    def script(world):
+        world.network.taps.append(note)
+        world.start()
+        sleep(STEP * (STEPS + 3))
+
+    half_land = globe(2, 1, np.array([[True, False]]))
+    monkeypatch.setattr(Rank, "_step_through", step_through)
+    monkeypatch.setattr("tests.simulator.rank.grid", lambda _: half_land)
+    monkeypatch.setattr("tests.simulator.rank.cells", lambda _, __, rank: np.array([rank]))
+    world, pulls = World(coupled(ranks=2), seed=0), []
+    world.play(script)
+    assert pulls == sorted(2 * [(step, step + 1) for step in STEADY])
 
 
 @pytest.mark.parametrize("late", [0.05, 0.5])
@@ -112,6 +147,6 @@ def test_a_lane_that_comes_during_a_put_does_not_make_the_others_drafts_go_twice
 
     play(one_way(air={"ranks": 2}, as_if_large=True), story)
     counts = Counter(sent)
-    drafts = {end: count for (end, kind), count in counts.items() if kind is m.Draft}
+    drafts = {end: n for (end, kind), n in counts.items() if kind is m.Draft}
     assert len(drafts) == 2
-    assert all(count == counts[end, m.Packet] for end, count in drafts.items())
+    assert all(n == counts[end, m.Packet] for end, n in drafts.items())

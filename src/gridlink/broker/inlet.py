@@ -128,6 +128,8 @@ class Inlet:
     def _passed(self, rank: int, unread: int) -> None:
         spec = self.coupling.input
         self._move(rank, unread)
+        if not self._has_sources(rank):
+            return
         if unread > self._front:
             now = self._holding.env.now()
             self._slack = min(_LONGEST_WAIT, 0.6 * (now - self._front_since))
@@ -137,6 +139,10 @@ class Inlet:
             self._report_alarm.set()
         else:
             self._report_in_lull()
+
+    def _has_sources(self, rank: int) -> bool:
+        """A rank with none, as over land, may run far ahead. That concerns no other rank."""
+        return self._intake is None or bool(self._shards_of[rank])
 
     def _report_in_lull(self) -> None:
         self._lull.expect(min(_LEISURE, self._slack), self._slack)
@@ -259,7 +265,7 @@ class Inlet:
         """On a bundled schedule, the ranks that will need this read later share the pull."""
         if self._intake is None:
             return
-        if not self._intake.direct:
+        if not self._intake.direct and (not ranks or any(map(self._has_sources, ranks))):
             ranks = [rank for rank, position in self._position.items() if position <= time]
         read = self._reads.get(time)
         if read is None:
@@ -283,7 +289,8 @@ class Inlet:
         for subscription in self._subscriptions.values():
             subscription.report(members, self._reported)
         if not self._intake.direct:
-            for time in {at for rank, at in self._position.items() if not members[rank].closed}:
+            readers = (r for r in self._position if self._has_sources(r) and not members[r].closed)
+            for time in {self._position[rank] for rank in readers}:
                 self._pull(time, [])
 
     def _subscribe(self, loaded: Loaded) -> None:
