@@ -29,7 +29,7 @@ def parse():
     add("--only", choices=KINDS | EXTRAS, default=list(KINDS), **kinds)
     add("--also", choices=EXTRAS, default=[], **kinds)
     add("--failovers", type=int, metavar="N", help="instead, time each kind of failover N times")
-    add("--machines", type=int, choices=range(5, 251), metavar="N", help="default: 5, or 60")
+    add("--machines", type=int, choices=range(5, 251), metavar="N", help="default: 5, 17 or 60")
     add("--loopback", action="store_true", help="no namespaces, etcd or network faults")
     add("--tls", action="store_true", help="set network.tls")
     add("--fortran", nargs="+", default=[], metavar="COMPONENT", help="these use that client")
@@ -40,7 +40,10 @@ def parse():
     load("--grids", type=Path, metavar="FOLDER", help="use the real grids in this folder")
     load("--halvard", action="store_true", help="the full load: 960 model ranks")
     load("--bulky", action="store_true", help="pieces of up to 4 MB, and one fine grid")
+    load("--dense", action="store_true", help="shapes for which brokers take sums")
     options = parser.parse_args()
+    if options.dense and options.fortran:
+        parser.error("the Fortran program has no float64 form of the field that --dense widens")
     options.guests |= "abandon_guest" in options.only + options.also
     options.redecomposes = "down_and_redecompose" in options.only + options.also
     options.loopback |= options.redecomposes
@@ -52,6 +55,8 @@ def choose_workload(options):
         return workload.halvard(options.seed, options.machines or 60)
     if options.grids:
         return workload.real(options.seed, options.machines or 5, options.grids)
+    if options.dense:
+        return workload.dense(options.seed, options.machines or 17)
     make = workload.bulky if options.bulky else workload.small
     return make(options.seed, options.machines or 5)
 

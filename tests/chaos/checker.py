@@ -19,7 +19,7 @@ from tests.chaos.guests import (
     guests_keep_their_place,
 )
 from tests.chaos.record import CLOCKS, clock
-from tests.chaos.workload import OUTPUT, PATTERNS, STEP, Workload
+from tests.chaos.workload import OUTPUT, STEP, Workload
 
 
 class History:
@@ -134,7 +134,7 @@ def reads_hold_the_first_saved_values(history):
         for (power_cuts, layout, step), reads in history.reads(consumer, name).items():
             answers = history.answers(consumer, name, layout)
             window = {put: variants(power_cuts, put) for put in use.window(step)}
-            for field, dtype in PATTERNS.items():
+            for field, dtype in history.workload.patterns.items():
                 answer = answers.answer(field, dtype, window)
                 tolerance = 1e-3 if dtype == np.float32 else 1e-8
                 for life, call in reads:

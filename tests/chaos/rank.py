@@ -127,7 +127,7 @@ class Rank:
         cells, mask = self._cells, self._component.mesh.mask
         rubbish = self._chance.choice([np.nan, np.inf, self._chance.random()])
         fields = {"stamp": np.repeat(call.step + self._offsets, len(cells), axis=1)}
-        for name, dtype in PATTERNS.items():
+        for name, dtype in self._workload.patterns.items():
             hidden = invalid(name, cells, len(mask), call.step)
             data = values(cells, len(mask), call.step, self._variant).astype(dtype)
             data[hidden | ~mask[cells]] = rubbish

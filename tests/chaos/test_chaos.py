@@ -64,6 +64,10 @@ def test_every_promise_holds_for_large_pieces_and_guests(chaos):
     assert chaos("--seed", 7, "--faults", 4, "--bulky", "--guests", "--relayed").wait() == 0
 
 
+def test_every_promise_holds_where_brokers_take_the_sums(chaos):
+    assert chaos("--seed", 9, "--faults", 3, "--dense").wait() == 0
+
+
 def test_every_promise_holds_across_redecompositions(chaos):
     kinds = "down_and_redecompose", "kill_broker"
     assert chaos("--seed", 8, "--faults", 3, "--only", *kinds).wait() == 0

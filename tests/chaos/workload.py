@@ -95,6 +95,12 @@ class Workload:
     naps: bool = True
     """Whether pure consumers sometimes hold the others up, which would pass for a slow failover."""
     layout: int = 0
+    wide: bool = False
+    """Whether all fields are float64, which lets producers' brokers begin the sums."""
+
+    @property
+    def patterns(self):
+        return dict.fromkeys(PATTERNS, np.float64) if self.wide else PATTERNS
 
     @property
     def ranks(self):
@@ -150,7 +156,7 @@ class Workload:
         return replace(self, components=components, layout=layout) if layout else self
 
     def most_stored(self):
-        """Two copies of all that every consumer may make its producers keep at once."""
+        """All that consumers may make their producers keep, in two memories and on two disks."""
         total = 0
         for consumer in self.components.values():
             for use in consumer.inputs.values():
@@ -158,7 +164,7 @@ class Workload:
                 reads = use.max_behind + 2 + 3 * consumer.checkpoint_every // use.every
                 pieces = reads * (2 if use.mean else 1) + use.every  # A total has its counts too.
                 levels = producer.levels or self.levels
-                total += 2 * pieces * producer.mesh.mask.sum() * 8 * (levels + len(PATTERNS))
+                total += 4 * pieces * producer.mesh.mask.sum() * 8 * (levels + len(PATTERNS))
         return total
 
     def sampled(self, count):
@@ -183,7 +189,10 @@ class Workload:
                     f"[components.{name}.outputs.{OUTPUT}]",
                     f"every = {STEP}",
                     f"fields.stamp.levels = {component.levels or self.levels}",
-                    *(f'fields.{f}.dtype = "{dtype.__name__}"' for f, dtype in PATTERNS.items()),
+                    *(
+                        f'fields.{f}.dtype = "{dtype.__name__}"'
+                        for f, dtype in self.patterns.items()
+                    ),
                 ]
             for key, use in component.inputs.items():
                 lines.append(f"[components.{name}.inputs.{key}]")
@@ -319,6 +328,33 @@ def bulky(seed, machines=5):
     }
     memory = "2GiB" if base.memory == "2GiB" else "32MiB"
     return replace(base, components=components, levels=64, memory=memory, step_seconds=0.1)
+
+
+def dense(seed, machines=17):
+    """Shapes for which brokers take sums.
+
+    The ocean's cells are dealt in short runs, so that several machines feed each target cell. The
+    map is a coarse reader of the land, which is large enough for deputies.
+    """
+    base, sea = small(seed, machines), Lattice(120, 70, west=-3.0, islands=True)
+    ocean, atmosphere = base.components["ocean"], base.components["atmosphere"]
+    inputs = atmosphere.inputs | {"sea": Input("ocean", delivery="bundled")}
+    components = base.components | {
+        "ocean": replace(ocean, ranks=10, mesh=sea, blocks_a_rank=11, drifts=True),
+        "atmosphere": replace(atmosphere, ranks=6, inputs=inputs, blocks_a_rank=7),
+        "land": Component(12, Lattice(800, 400), checkpoint_every=14, drifts=True, levels=1),
+        "map": Component(
+            1,
+            Lattice(48, 20),
+            {
+                "atmosphere": Input("atmosphere", every=2),
+                "land": Input("land", every=2, max_behind=2, delivery="bundled"),
+                "means": Input("land", every=5, mean=True, max_behind=2),
+            },
+            produces=False,
+        ),
+    }
+    return replace(base, components=components, levels=4, wide=True, step_seconds=0.1)
 
 
 def halvard(seed, machines=60):
