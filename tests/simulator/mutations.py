@@ -5,6 +5,7 @@ import numpy as np
 from gridlink.broker import context, seeding
 from gridlink.broker.bypass import Bypass
 from gridlink.broker.head import Head
+from gridlink.broker.holding import Holding
 from gridlink.broker.inlet import Inlet
 from gridlink.broker.progress import Progress
 from gridlink.broker.sessions import Sessions
@@ -147,6 +148,11 @@ def tunnels_lead_nowhere(real, bypass, peer, tunnel):
 @_around(Inlet, "is_sounding")
 def next_time_waits_for_ranks(real, inlet, rank):
     return False
+
+
+@_around(Holding, "scrub")
+def no_scrub(real, holding):
+    pass
 
 
 def wait_for_packets_alone(monkeypatch):

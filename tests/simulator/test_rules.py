@@ -6,11 +6,12 @@ from dataclasses import dataclass
 import pytest
 
 from gridlink import errors
+from gridlink.client import control
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator.clock import Breach, sleep
-from tests.simulator.scenario import Scenario, component
+from tests.simulator.scenario import OUTPUT, Scenario, component
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way
 from tests.simulator.world import World
 
@@ -254,6 +255,36 @@ def next_time_waits_for_a_shard_while_its_producer_waits_for_a_put(world):
         faults.power_cut(world, 1)
         expect(lambda: held)
         sleep(8)
+    world.finish()
+
+
+@case(one_way(air={"delivery": "bundled"}), mutations.no_scrub, "only sound copy")
+def source_has_rotted_and_only_a_third_broker_has_the_steps(world):
+    world.start()
+    after(world, AIR, "get", 0, pause=True)
+    faults.destroy_broker(world, HOME)
+    after(world, OCEAN, "put", 4)
+    source, spare = (world.brokers[holder.name] for holder in world.placements()[HOME].holders)
+    feed = source.node.replicas[HOME].ledger.member(*OCEAN).streams[OUTPUT].feeds["air.in"]
+    piece, disk = bytes(feed.reads[3].data), source.disk
+    for rank in world.ranks.values():
+        rank.kill()
+    control.stop(world.folder, timeout=30)
+    expect(lambda: not any(broker.alive for broker in world.brokers.values()))
+    disk.content = {
+        file: data.replace(piece, bytes(len(piece))) for file, data in disk.content.items()
+    }
+    world.rotted = True
+    for name in world.names:
+        world.start_broker(name)
+    expect(lambda: world.placements()[HOME].complete_in == 2)
+    assert world.placements()[HOME].source.name == source.name
+    sleep(1)
+    for name in (HOME, spare.name):
+        world.brokers[name].kill()
+        sleep(1)
+    for key in world.ranks:
+        world.start_rank(key)
     world.finish()
 
 
