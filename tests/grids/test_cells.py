@@ -3,6 +3,7 @@ import pytest
 
 from gridlink.grids import polygons
 from gridlink.grids.cells import Cells
+from gridlink.grids.cover import Lookup, touching
 from gridlink.grids.grid import Grid
 from tests.grids import shapes
 
@@ -73,3 +74,15 @@ def test_axes_turn_with_the_grids_angle():
     grid = Grid.rectilinear([-1, 1, 179], [-1, 1], angle=[0, 90])
     expected = [[[0, 1, 0], [0, 0, 1]], [[0, 0, 1], [1, 0, 0]]]
     np.testing.assert_allclose(grid.cells().axes(), expected, atol=1e-15)
+
+
+@pytest.mark.parametrize("rows", [2, 9, 45, 360])
+def test_a_lookup_finds_the_same_boxes_as_touching(rows):
+    random = np.random.default_rng(rows)
+    west, south = random.uniform(-400, 400, 2000), random.uniform(-90, 90, 2000)
+    width, height = random.exponential(180 / rows, (2, 2000))
+    boxes = np.stack([west, west + width, south, np.minimum(south + height, 90)], axis=1)
+    lookup = Lookup(boxes, rows)
+    for share in (0.05, 0.3):
+        bins = random.random((rows, 2 * rows)) < share
+        assert np.array_equal(lookup.touching(bins), touching(boxes, bins))

@@ -5,11 +5,13 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import TypeVar
 
+from gridlink.broker.adviser import Adviser
 from gridlink.broker.canvass import Canvass, Question
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.storage import Unreadable
 from gridlink.errors import GridlinkError
-from gridlink.plan import codec, planner
+from gridlink.plan import codec
+from gridlink.plan.excerpts import Atlas
 from gridlink.plan.footprint import Footprint, find_fault, footprint
 from gridlink.plan.gathering import pack_registrations, unpack_registrations
 from gridlink.plan.registration import Registration
@@ -30,6 +32,8 @@ class Registry:
         self._changed = changed
         self._footprints: dict[str, Footprint | None] = {}
         self._early: list[tuple[Peer, m.Consult, Body | None]] = []
+        self._advisers: dict[tuple[str, str], Adviser] = {}
+        """By component and grid."""
         self.canvasses: dict[str, Canvass] = {}
         self.handlers: Handlers = {
             m.Consult: self._consult,
@@ -141,21 +145,20 @@ class Registry:
         component = coupling.producer if coupling else consult.coupling
         if not self.whole(component):
             return self._early.append((peer, consult, body))
-        route = consult.way_back()
 
-        def answer(ranks: Ranks) -> Body:
-            if coupling is None or body is None:
-                return _packed(ranks)
-            query = codec.decode(body.data, planner.Query)
-            excerpt = planner.excerpt(coupling, query, ranks)
-            return Body.of(codec.encode(excerpt, compact=excerpt.cells.rectilinear))
+        def done(answer: Body) -> None:
+            peer.send(m.Advice(*consult.way_back(), None, consult.tile), answer)
 
-        self.compute(
-            component,
-            answer,
-            lambda excerpt: peer.send(m.Advice(*route, None, consult.tile), excerpt),
-            lambda failure: peer.send(m.Advice(*route, failure, consult.tile)),
-        )
+        def failed(failure: Failure) -> None:
+            peer.send(m.Advice(*consult.way_back(), failure, consult.tile))
+
+        if coupling is None or body is None:
+            return self.compute(component, _packed, done, failed)
+        place = component, coupling.output.grid
+        if place not in self._advisers:
+            chart = partial(self.compute, component, partial(Atlas, coupling.output.grid))
+            self._advisers[place] = Adviser(self._holding, chart, partial(self.work, component))
+        self._advisers[place].ask(body, done, failed)
 
     def _advice(self, _: Peer, advice: m.Advice, body: Body | None) -> None:
         if canvass := self.canvasses.get(advice.coupling):

@@ -54,6 +54,23 @@ def touching(boxes: Floats, bins: Bools) -> Bools:
     return np.asarray(inside > 0)
 
 
+class Lookup:
+    """`touching`, for the same boxes and many covers. A small box needs only its corners."""
+
+    def __init__(self, boxes: Floats, rows: int) -> None:
+        (band, columns), (left, right, bottom, top) = _spans(boxes, rows)
+        down = [(y + band.start) * 2 * rows for y in (bottom, top - 1)]
+        across = [(x + columns.start) % (2 * rows) for x in (left, right - 1)]
+        self._corners = np.array([y + x for y in down for x in across])
+        self._large = np.flatnonzero((right - left > 2) | (top - bottom > 2))
+        self._boxes = boxes[self._large]
+
+    def touching(self, bins: Bools) -> Bools:
+        found = np.asarray(bins.take(self._corners).any(axis=0))
+        found[self._large] = touching(self._boxes, bins)
+        return found
+
+
 def _spans(boxes: Floats, rows: int) -> tuple[tuple[slice, slice], tuple[Ints, ...]]:
     """The window that the boxes take up, on a map that goes twice round the sphere, and their
     half-open ranges of bins within it: left, right, bottom and top."""

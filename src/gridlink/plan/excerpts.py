@@ -1,11 +1,11 @@
 """How a consumer shard learns of the source cells that it may need, and of little else."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from gridlink.config.coupling import Coupling
 from gridlink.grids import cover, polygons
@@ -29,6 +29,8 @@ class Query(Struct, frozen=True, eq=False):
     rows: Annotated[int, Meta(ge=0, le=_FINEST)] = 0
     cover: bytes = b""
     cells: Ints | None = None
+    edges: bool = True
+    """Whether a rectilinear grid's edges are wanted. Merged cells have those of the first shard."""
 
 
 class Excerpt(Struct, frozen=True, eq=False):
@@ -54,7 +56,7 @@ def query(
     patches = {shard: each.grids[coupling.output.grid] for shard, each in producers.items()}
     patches = {shard: patch for shard, patch in patches.items() if patch.owned.count}
     if read.budget and BUDGET_RANK in targets:
-        return dict.fromkeys(patches, Query())
+        return _put_to(patches, Query())
     shares = list(target_shares(coupling, targets).values())
     cells = Cells.merge([share.cells for share in shares]).unmasked()
     if not patches or not len(cells):
@@ -62,7 +64,7 @@ def query(
     if read.weights:
         from gridlink.regrid import mapfile
 
-        return dict.fromkeys(patches, Query(cells=mapfile.needed(read.weights, cells)))
+        return _put_to(patches, Query(cells=mapfile.needed(read.weights, cells)))
 
     offered = {shard: expand(patch.cover) for shard, patch in patches.items()}
     across = max(patch.diameter for patch in patches.values()), cells.diameter()
@@ -78,8 +80,13 @@ def query(
     if read.strays == "nearest":
         bins |= _catchment(sources, cells, shares[0].whole_grid(), across[0])
     coarse = bins.reshape(COARSE, rows // COARSE, 2 * COARSE, -1).any(axis=(1, 3))
-    asked = Query(rows, squeeze(bins))
-    return {shard: asked for shard, theirs in offered.items() if (theirs & coarse).any()}
+    near = [shard for shard, theirs in offered.items() if (theirs & coarse).any()]
+    return _put_to(near, Query(rows, squeeze(bins)))
+
+
+def _put_to(shards: Collection[str], query: Query) -> dict[str, Query]:
+    first, others = min(shards, default=""), structs.replace(query, edges=False)
+    return {shard: query if shard == first else others for shard in shards}
 
 
 def _distances(bins: Bools, others: Bools) -> Floats:
@@ -103,23 +110,41 @@ def _catchment(sources: Bools, own: Cells, whole: Cells, source_diameter: float)
     return bins
 
 
+class Atlas:
+    """A producer shard's owned cells on one grid, from which it answers queries."""
+
+    def __init__(self, grid: str, ranks: Mapping[int, Registration]) -> None:
+        shares = {rank: ranks[rank].grids[grid] for rank in sorted(ranks)}
+        owned = [share.cells.take(np.sort(share.piece_places)) for share in shares.values()]
+        self._sizes = sizes = {rank: len(cells) for rank, cells in zip(shares, owned, strict=True)}
+        rank = np.repeat(np.array(list(sizes), np.int32), list(sizes.values()))
+        row = np.concatenate([np.argsort(s.piece_places, kind="stable") for s in shares.values()])
+        self._cells, order, self._fault = merge_owned(owned, rank, grid)
+        self._rank, self._row = rank[order], row[order].astype(np.int32)
+        self._lookups: dict[int, cover.Lookup] = {}
+
+    def excerpt(self, query: Query) -> Excerpt:
+        kept = np.flatnonzero(self._wanted(query))
+        cells = self._cells.take(kept)
+        if cells.rectilinear and not query.edges:
+            lon, lat = cells.lon[:1], cells.lat[:1]
+            cells = structs.replace(cells, lon=lon, lat=lat, lon_centres=None, lat_centres=None)
+        return Excerpt(cells, self._rank[kept], self._row[kept], self._sizes, self._fault)
+
+    def _wanted(self, query: Query) -> Bools:
+        cells, rows = self._cells, query.rows
+        if query.cells is not None:
+            return np.isin(cells.index, query.cells)
+        if not (rows and len(cells)):
+            return cells.mask
+        if rows not in self._lookups:
+            self._lookups[rows] = cover.Lookup(cells.boxes(), rows)
+        return self._lookups[rows].touching(expand(query.cover, rows))
+
+
 def excerpt(coupling: Coupling, query: Query, ranks: Mapping[int, Registration]) -> Excerpt:
-    """A producer shard's answer."""
-    grid = coupling.output.grid
-    shares = {rank: ranks[rank].grids[grid] for rank in sorted(ranks)}
-    owned = [share.cells.take(np.sort(share.piece_places)) for share in shares.values()]
-    sizes = {rank: len(cells) for rank, cells in zip(shares, owned, strict=True)}
-    rank = np.repeat(np.array(list(sizes), np.int32), list(sizes.values()))
-    row = np.concatenate([np.argsort(s.piece_places, kind="stable") for s in shares.values()])
-    cells, order, fault = merge_owned(owned, rank, grid)
-    if query.cells is not None:
-        wanted = np.isin(cells.index, query.cells)
-    elif query.rows:
-        wanted = cells.touching(expand(query.cover, query.rows))
-    else:
-        wanted = cells.mask
-    kept = order[wanted]
-    return Excerpt(cells.take(wanted), rank[kept], row[kept].astype(np.int32), sizes, fault)
+    """A producer shard's answer, if it has just one to give."""
+    return Atlas(coupling.output.grid, ranks).excerpt(query)
 
 
 def merge_owned(parts: list[Cells], rank: Index, grid: str) -> tuple[Cells, Ints, str]:

@@ -155,4 +155,9 @@ def may_need(coupling: Coupling, producer: Footprint, consumer: Footprint) -> bo
     ):
         return True  # How far these reach is known only from all the producer's footprints.
     source, target = producer.grids[coupling.output.grid], consumer.grids[read.grid]
-    return bool((expand(source.cover) & expand(target.cover)).any())
+    return bool(_bits(source.cover) & _bits(target.cover))
+
+
+def _bits(cover: bytes) -> int:
+    """Quicker than `expand`, since every broker compares its own with every other shard's."""
+    return int.from_bytes(zlib.decompressobj().decompress(cover, COARSE * COARSE), "little")

@@ -98,7 +98,10 @@ class Router:
         finished = item >= len(sources)
         done = self._recipe.take(item[finished] - len(sources))
         both = Recipe.moving(item[~finished]).followed_by(done)
-        whole = Route(sources.ranks, sources.sizes, both.reading(sources.row[both.sources]))
+        pieces = sources.piece[both.sources]
+        own = slice(pieces.min(), pieces.max() + 1) if len(pieces) else slice(0, 0)
+        rows = sources.row[both.sources] - sources.starts[own.start]
+        whole = Route(sources.ranks[own], sources.sizes[own], both.reading(rows))
         return whole.take(_interleaved(finished))
 
     def within(self, keys: Ints, pieces: Ints) -> Ints:

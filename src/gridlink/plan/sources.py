@@ -32,7 +32,8 @@ class Sources:
         piece_of_rank = np.zeros(max(self.ranks) + 1, np.int64)
         piece_of_rank[self.ranks] = np.arange(len(self.ranks))
         piece = piece_of_rank[rank[kept]]
-        row = starts_of(np.array(self.sizes))[piece] + np.concatenate([p.row for p in parts])[kept]
+        self.starts = starts_of(np.array(self.sizes))
+        row = self.starts[piece] + np.concatenate([p.row for p in parts])[kept]
         self.place = np.argsort(row, kind="stable")
         """For each number, the cell's place in `cells`."""
         self.piece: Ints = piece[self.place]
