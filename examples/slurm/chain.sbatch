@@ -9,7 +9,8 @@
 #     sbatch chain.sbatch RUN.toml DIR [options of `gridlink run`]
 #
 # Edit the lines above, since options on sbatch's command line reach only the first job. Ask for at
-# least as many tasks as the run has ranks. DIR must be on a file system that all nodes share.
+# least as many tasks as the run has ranks, and where cores have several threads, one more core a
+# node for each component. DIR must be on a file system that all nodes share.
 
 gridlink run "$1" --dir "$2" "${@:3}"
 status=$?

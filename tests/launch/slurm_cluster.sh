@@ -3,6 +3,7 @@
 #
 #     slurm_cluster.sh FOLDER COMMAND...
 #
+# With THREADS_A_CORE=2, those are the threads of two cores.
 # Each node has its own host name, network, processes and /dev/shm. All of it lives in namespaces
 # that end with the command, and none of it can reach the machine's network. Needs root.
 set -euo pipefail
@@ -28,10 +29,10 @@ ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 MpiDefault=none
 SelectType=select/cons_tres
-SelectTypeParameters=CR_CPU_Memory
+SelectTypeParameters=CR_Core_Memory
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
 GresTypes=gpu
-NodeName=node[1-4] CPUs=4 RealMemory=4000 Gres=gpu:1
+NodeName=node[1-4] CPUs=4 ThreadsPerCore=${THREADS_A_CORE:-1} RealMemory=4000 Gres=gpu:1
 PartitionName=all Nodes=ALL Default=YES
 CONF
 echo "Name=gpu File=/dev/null" >"$state/gres.conf"

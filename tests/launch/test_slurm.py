@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from gridlink.launch.slurm import seconds_left
+from gridlink.launch.slurm import count_cpus, seconds_left
 from tests.harness import REPOSITORY, wait_until
 from tests.launch.runs import EVERY_STEP, coupled, reads
 
@@ -16,6 +16,10 @@ CLUSTER = Path(__file__).with_name("slurm_cluster.sh")
 def test_squeue_times():
     times = ["4:59", "1:00:00", "2-00:00:01", "UNLIMITED"]
     assert list(map(seconds_left, times)) == [299, 3600, 172801, float("inf")]
+
+
+def test_cpus_of_unlike_nodes():
+    assert list(map(count_cpus, ["8", "72(x2),36", "8,2(x10)"])) == [8, 180, 28]
 
 
 @pytest.fixture
@@ -95,7 +99,8 @@ def test_the_next_job_may_have_other_rank_counts(start_run, submit):
 def test_a_task_of_an_array_runs_whatever_filters_the_user_has_set(start_run, submit, monkeypatch):
     run = start_run(coupled(), up=False)
     monkeypatch.setenv("SBATCH_ARRAY_INX", "3")
-    monkeypatch.setenv("SBATCH_EXPORT", "ALL,SQUEUE_STATES=PENDING,SINFO_PARTITION=other")
+    filters = "SQUEUE_STATES=PENDING,SINFO_PARTITION=other,SLURM_CLUSTERS=test"
+    monkeypatch.setenv("SBATCH_EXPORT", f"ALL,{filters}")
     submit(run).result()
     assert reads(run, "atmosphere") == EVERY_STEP
 
@@ -149,3 +154,13 @@ def test_a_job_whose_gpus_only_one_component_would_get_is_refused(start_run, sub
     monkeypatch.setenv("SLURM_STEP_GRES", "none")
     submit(run).result()
     assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_a_component_for_which_no_whole_core_is_left_ends_the_job(start_run, submit, monkeypatch):
+    """The job has 12 CPUs in 6 cores. Seven ranks take four of those, and five need three."""
+    text = coupled(checkpoints=True, ranks=5).replace("ranks = 5", "ranks = 7", 1)
+    run = start_run(text.replace('"60s"', '"10s"'), up=False)
+    monkeypatch.setenv("THREADS_A_CORE", "2")
+    submit(run).result()
+    output = (run.path / "slurm-1.out").read_text()
+    assert "left no room for it" in output and "Restarting" not in output

@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 
 from gridlink.config.spec import RunSpec
 from gridlink.launch import claims, local
-from gridlink.launch.blame import RunFailed
+from gridlink.launch.blame import Crash, RunFailed
 from gridlink.launch.logs import tail
 from gridlink.launch.tasks import Task, tasks_of
 from gridlink.wire.folder import RunFolder
@@ -32,6 +32,9 @@ class Site(ABC):
     @abstractmethod
     def watch(self) -> None:
         """Restart the brokers that crashed. It is called several times a second."""
+
+    def check_first_start(self, crash: Crash) -> None:  # noqa: B027
+        """Raise if the task never began, for a reason that a restart would not cure."""
 
     def announce_restart(self, component: str) -> None:  # noqa: B027
         """Tasks of the component are about to start again, which other sites may need to know."""

@@ -16,7 +16,7 @@ from contextlib import suppress
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import claims, local
-from gridlink.launch.blame import RunFailed
+from gridlink.launch.blame import Crash, RunFailed, failure
 from gridlink.launch.keeper import Keeper
 from gridlink.launch.logs import open_log, tail
 from gridlink.launch.redecompose import carry_over, drop_taken
@@ -31,8 +31,13 @@ log = logging.getLogger(__name__)
 
 STOP_BEFORE = 180.0
 ASK_EVERY = 30.0
+LEAST_PATIENCE = 10
+"""Seconds for which a step waits for its CPUs, if `timeouts.lost` is shorter."""
 
-_STEP = ("env", "--unset=SLURM_NTASKS_PER_NODE", "srun", "--mem=0", "--export=ALL")
+_STEP = (
+    *("env", "--unset=SLURM_NTASKS_PER_NODE", "--unset=SLURM_CLUSTERS"),
+    *("srun", "--mem=0", "--export=ALL"),
+)
 """With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
 
 
@@ -76,7 +81,7 @@ class Allocation(Site):
         if array := os.environ.get("SLURM_ARRAY_JOB_ID"):  # One task's own id names them all.
             job = f"{array}_{os.environ['SLURM_ARRAY_TASK_ID']}"
         self._squeue = ("squeue", "--noheader", f"--jobs={job}")
-        self._cpus = int(_ask(*self._squeue, "--format=%C")[0])
+        self._cpus = count_cpus(os.environ["SLURM_JOB_CPUS_PER_NODE"])
         seconds = self._ask_what_is_left()
         self._stop_before = min(STOP_BEFORE, seconds / 2) if stop_before is None else stop_before
         if self._stop_before >= seconds:
@@ -97,6 +102,7 @@ class Allocation(Site):
                     *(*_STEP, "--exact", "--kill-on-bad-exit=1", "--wait=0", "--label"),
                     *(f"--job-name={name}", f"--ntasks={spec.ranks}", f"--cpus-per-task={threads}"),
                     f"--nodes=1-{min(spec.ranks, len(self._nodes))}",
+                    f"--immediate={max(LEAST_PATIENCE, round(self.run.lost))}",
                     *argv,
                 ]
             if spec.command:
@@ -114,6 +120,15 @@ class Allocation(Site):
                 "its own `srun --exact --gres=...`."
             )
         return tasks
+
+    def check_first_start(self, crash: Crash) -> None:
+        if re.search("Unable to create step.* busy", crash.words):
+            raise failure(
+                crash,
+                "The other components' steps left no room for it. Slurm may give a step whole "
+                "cores, so ask for one more core a node for each component, or for "
+                "--hint=nomultithread.",
+            )
 
     def _steps_take_all_gpus(self) -> bool:
         if "SLURM_STEP_GRES" in os.environ or "SLURM_OVERLAP" in os.environ:
@@ -207,6 +222,12 @@ class Allocation(Site):
             raise RunFailed(f"The brokers' job step failed. From {self._log}:\n{words}")
 
 
+def count_cpus(text: str) -> int:
+    """Slurm's `72(x2),36`. Unlike squeue's count, it leaves out threads that steps may not use."""
+    groups = re.findall(r"(\d+)(?:\(x(\d+)\))?", text)
+    return sum(int(cpus) * int(nodes or 1) for cpus, nodes in groups)
+
+
 def seconds_left(text: str) -> float:
     """squeue's `[[days-]hours:]minutes:seconds`. Its words, such as UNLIMITED, mean no limit."""
     match = re.fullmatch(r"(?:(?:(\d+)-)?(\d+):)?(\d+):(\d+)", text)
@@ -218,7 +239,8 @@ def seconds_left(text: str) -> float:
 
 def _ask(*command: str) -> list[str]:
     """Without the filters that a user's profile may set, which could hide this very job."""
-    env = {k: v for k, v in os.environ.items() if not k.startswith(("SQUEUE_", "SINFO_"))}
+    filters = ("SQUEUE_", "SINFO_", "SLURM_CLUSTERS")
+    env = {name: value for name, value in os.environ.items() if not name.startswith(filters)}
     answer = subprocess.run(command, capture_output=True, text=True, check=False, env=env)
     if answer.returncode or not answer.stdout.split():
         raise GridlinkError(

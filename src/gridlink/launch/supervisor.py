@@ -148,6 +148,8 @@ class _Supervisor:
                 continue
             if self._site.folder.stopped_file.exists() or crash.complaint.startswith("RunStopped"):
                 raise RunStopped(f"The run was stopped from outside, before {crash.task} finished.")
+            if not self._tries[crash.task]:
+                self._site.check_first_start(crash)
             group = self._restart_group(crash.task)
             if not group or self._tries[crash.task] >= self._restarts:
                 raise self._inquest(crash)
