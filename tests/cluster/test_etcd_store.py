@@ -1,5 +1,6 @@
 """A user's own etcd."""
 
+import msgspec
 import pytest
 
 from gridlink.cluster.etcd_credentials import seed_login, write_credentials
@@ -7,6 +8,7 @@ from gridlink.cluster.etcd_gateway import Gateway
 from gridlink.cluster.etcd_store import EtcdStore, Login, run_prefix
 from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import ConfigError
+from tests.cluster.etcd_load import roster
 from tests.cluster.seeds import eventually, free_address, lone_etcd
 
 
@@ -21,6 +23,25 @@ def test_runs_that_share_an_etcd_see_only_their_own_keys(url):
     assert one.swap("key", None, {"key": b"1"})
     assert other.swap("key", None, {"key": b"2"})
     assert (one.read_all(), other.read_all()) == ({"key": b"1"}, {"key": b"2"})
+
+
+def test_the_record_of_100_000_ranks_fits_into_a_default_etcds_request(url):
+    ranks = roster(100_000)
+    ranks.marks = {3600: set(range(1, 100_000))}
+    store, record = EtcdStore([url], "large"), msgspec.msgpack.encode(ranks)
+    assert len(record) > 3 << 20
+    eventually(lambda: store.swap("unset", None, {"ranks": record}))
+    assert eventually(store.read_all) == {"ranks": record}
+
+
+def test_a_large_value_that_format_1_stored_as_it_was_is_read_and_replaced(url):
+    old, new = (msgspec.msgpack.encode(roster(count)) for count in (1000, 2000))
+    Gateway([url], Login()).call("kv/put", {"key": b"old/keys/ranks", "value": old})
+    store = EtcdStore([url], "old")
+    assert store.read_all() == {"ranks": old}
+    assert store.swap("ranks", old, {"ranks": new})
+    assert store.swap("ranks", new, {"other": b"\xc1"})
+    assert (store.get("ranks"), store.get("other")) == (new, b"\xc1")
 
 
 def test_a_dead_endpoint_is_passed_over(url):

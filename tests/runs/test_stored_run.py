@@ -15,6 +15,7 @@ import pytest
 
 import gridlink
 from gridlink.plan import codec
+from gridlink.wire.folder import FORMAT
 from tests.harness import Run
 from tests.runs.stories import GRID, NORTH, SOUTH, blames, check, globe, model, put, values
 
@@ -69,6 +70,7 @@ def test_a_stored_run_resumes_with_its_steps_digests_and_part_filled_mean(story,
     with tarfile.open(archive) as tar:
         tar.extractall(run.dir)
     run.up()
+    assert run.folder.manifest().format == FORMAT
     ocean = [run.link("ocean", r, cells=c) for r, c in enumerate((SOUTH, NORTH))]
     air = run.link("air", grid=GRIDS)
     assert [link.restart_time for link in (*ocean, air)] == [40] * 3

@@ -3,12 +3,15 @@
 A swap may reach etcd twice, or long after its caller gave up, from the queue of a member that was
 frozen. Each swap therefore replaces one stamp key, and applies only if that key is still as it was
 just before. So it applies at most once, and never after a later swap.
+
+Large values are deflated, because each etcd member keeps its last 6,000 writes in memory.
 """
 
 import base64
 import hashlib
 import secrets
 import time
+import zlib
 from collections.abc import Mapping, Sequence
 
 from gridlink.cluster.etcd_gateway import TIMEOUT, Gateway, Json, Login, first_value
@@ -18,6 +21,10 @@ __all__ = ["EtcdStore", "Login", "run_prefix"]
 
 STAMP_BYTES = 8
 STAMPS_KEPT = 32 * STAMP_BYTES
+
+_LARGE = 1024
+_DEFLATED = b"\xc1"
+"""No MessagePack begins with this, so neither does any value of a run folder in format 1."""
 
 
 def run_prefix(token: str) -> str:
@@ -32,13 +39,14 @@ class EtcdStore:
         self._stamp_key = f"{prefix}/stamps".encode()
 
     def get(self, key: str) -> bytes | None:
-        return first_value(self._gateway.call("kv/range", {"key": self._keys + key.encode()}))
+        value = first_value(self._gateway.call("kv/range", {"key": self._keys + key.encode()}))
+        return value and _inflated(value)
 
     def read_all(self) -> dict[str, bytes]:
         everything = {"key": self._keys, "range_end": self._keys[:-1] + b"0"}  # "0" follows "/"
         return {
-            base64.b64decode(pair["key"]).removeprefix(self._keys).decode(): base64.b64decode(
-                pair.get("value", "")
+            base64.b64decode(pair["key"]).removeprefix(self._keys).decode(): _inflated(
+                base64.b64decode(pair.get("value", ""))
             )
             for pair in self._gateway.call("kv/range", everything).get("kvs", [])
         }
@@ -47,13 +55,13 @@ class EtcdStore:
         if len(writes) > MAX_WRITES:
             raise ValueError(f"A swap takes at most {MAX_WRITES} keys, not {len(writes)}.")
         deadline = time.monotonic() + TIMEOUT
-        puts = [_put(self._keys + key.encode(), value) for key, value in writes.items()]
+        puts = [_put(self._keys + key.encode(), _deflated(value)) for key, value in writes.items()]
         reads = [
             {"request_range": {"key": key}}
             for key in (self._keys + guard.encode(), self._stamp_key)
         ]
         held, stamps = _values(self._gateway.call("kv/txn", {"success": reads}))
-        while held == expected:
+        while (held and _inflated(held)) == expected:
             # The key holds the latest stamps, oldest first, so a doubled swap can find its own.
             stamp = secrets.token_bytes(STAMP_BYTES)
             before = stamps or b""
@@ -78,6 +86,16 @@ class EtcdStore:
 
     def close(self) -> None:
         self._gateway.close()
+
+
+def _deflated(value: bytes) -> bytes:
+    if len(value) < _LARGE and not value.startswith(_DEFLATED):
+        return value
+    return _DEFLATED + zlib.compress(value, 1)
+
+
+def _inflated(stored: bytes) -> bytes:
+    return zlib.decompress(stored[1:]) if stored.startswith(_DEFLATED) else stored
 
 
 def _put(key: bytes, value: bytes) -> Json:

@@ -11,7 +11,8 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.wire.records import Holder
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 differs only in that no value in etcd is deflated."""
 
 
 class Manifest(Struct, kw_only=True):
@@ -87,10 +88,10 @@ class RunFolder:
         try:
             text = self.manifest_file.read_bytes()
             found = msgspec.json.decode(text, type=_Versioned).format
-            if found != FORMAT:
+            if not 1 <= found <= FORMAT:
                 raise ConfigError(
-                    f"{self.path} is in format {found}, and this Gridlink reads format {FORMAT}. "
-                    "Use the release that wrote it, or a later one."
+                    f"{self.path} is in format {found}, and this Gridlink reads formats up to "
+                    f"{FORMAT}. Use the release that wrote it, or a later one."
                 )
             return msgspec.json.decode(text, type=Manifest)
         except (OSError, ValueError, msgspec.DecodeError) as error:
