@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.ledger import Stream
+from gridlink.broker.lull import Lull
 from gridlink.broker.sessions import Session, Waiting
 from gridlink.config.coupling import Coupling
 from gridlink.wire import messages as m
@@ -20,7 +21,7 @@ _AHEAD = 16
 """The most steps of credit given at once, so that a consumer that attaches is soon heeded."""
 _GATHER = 0.1
 """The longest that cursors are collected before they are acted on, if no put is held."""
-_LEISURE = 0.3
+_LEISURE, _LONGEST_WAIT = 0.3, 1.0
 
 
 Position = tuple[int, int, bool]
@@ -53,6 +54,7 @@ class Flow:
         self._early: dict[tuple[str, int], tuple[Peer, m.Sound]] = {}
         self._stale = True
         self._alarm = holding.alarm(self._settle)
+        self._lull = Lull(holding, self._settle)
         self.handlers: Handlers = {
             m.Follow: self._follow,
             m.Cursors: self._cursors,
@@ -69,7 +71,7 @@ class Flow:
         limit = self._limits.get((component, rank, output), (0, 0))[0]
         if limit <= stream.next and self._stale:
             self._alarm.set()
-        self._alarm.set(_LEISURE)
+        self._lull.expect(_LEISURE, _LONGEST_WAIT)
         return _credit(stream, limit)
 
     def want(self, session: Session, want: m.Want) -> None:

@@ -78,7 +78,7 @@ class Source:
             self._peer.send(m.Lack(placement.shard, placement.epoch, list(self._damaged)))
 
     def seal(self) -> None:
-        self._seeded = None
+        self._seeded, self.handlers = None, {}
 
     def _checked(self, unreadable: list[Blob]) -> None:
         for blob in unreadable:
@@ -139,7 +139,8 @@ class Newcomer:
                 self._peer.send(m.Lack(placement.shard, placement.epoch, list(self._window)))
 
     def seal(self) -> None:
-        self._seeded = None
+        """Its handlers would keep it and its ledger in a cycle, past a slow disk job."""
+        self._seeded, self.handlers = None, {}
 
     def _snapshot(self, _: Peer, __: m.Snapshot, body: Body) -> None:
         if self._ledger is not None:
