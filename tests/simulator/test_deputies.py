@@ -44,7 +44,9 @@ def test_the_reader_has_its_rows_from_deputies_alone(ranks, settings):
 
 
 @pytest.mark.parametrize("victim", ["b3", "b5"])
-@pytest.mark.parametrize("kind", [m.Commission, m.Consult, m.Advice, m.Requisition, m.Bundle])
+@pytest.mark.parametrize(
+    "kind", [m.Commission, m.Consult, m.Advice, m.Planned, m.Requisition, m.Bundle]
+)
 def test_the_tail_of_a_deputy_or_of_the_reader_dies_with_a_message_under_way(kind, victim):
     def script(world):
         with holding(world, kind) as ends:
@@ -69,32 +71,41 @@ def test_a_dead_producer_is_named_though_only_a_deputy_waits_for_it():
     World(viewed(), seed=0).play(script)
 
 
-def test_a_deputy_that_plans_anew_is_not_taken_for_unreachable():
+def test_a_deputy_that_plans_is_not_taken_for_unreachable():
+    def script(world):
+        verdicts = listen(world, m.Verdicts)
+        with holding(world, m.Advice, lambda _, advice: advice.shard == "b3"):
+            world.start()
+            expect(lambda: any("being given its schedule" in text for text in texts(verdicts)), 8)
+        world.finish()
+
+    World(viewed(), seed=0).play(script)
+
+
+def refuse_to_plan(*_):
+    raise errors.GridlinkError("the map file is unreadable")
+
+
+def test_a_get_fails_while_a_deputy_cannot_plan_and_not_after(monkeypatch):
+    def script(world):
+        world.foreseen, failures = (errors.GridlinkError,), listen(world, m.Failed)
+        with monkeypatch.context() as patch:
+            patch.setattr(planner, "build", refuse_to_plan)
+            world.start()
+            expect(lambda: world.ranks[ARCHIVE].error)
+        assert {failed.failure.text for failed in failures} == {"the map file is unreadable"}
+        world.finish()
+
+    World(viewed(), seed=0).play(script)
+
+
+def test_a_deputy_keeps_its_weights_through_a_failover(monkeypatch):
     def story(world):
         after(world, ARCHIVE, "get", 3)
-        with holding(world, m.Advice, lambda _, advice: advice.shard == "b3"):
-            tail(world, "b3").kill()
-            verdicts = listen(world, m.Verdicts)
-            expect(lambda: any("being given its schedule" in text for text in texts(verdicts)), 8)
+        monkeypatch.setattr(planner, "build", refuse_to_plan)
+        tail(world, "b3").kill()
 
-    play(viewed(), story)
-
-
-def test_a_get_fails_while_a_deputy_cannot_plan_anew_and_not_after(monkeypatch):
-    def build(*_):
-        raise errors.GridlinkError("out of memory")
-
-    def story(world):
-        world.foreseen = (errors.GridlinkError,)
-        archive = after(world, ARCHIVE, "get", 3)
-        with monkeypatch.context() as patch:
-            patch.setattr(planner, "build", build)
-            failures = listen(world, m.Failed)
-            tail(world, "b3").kill()
-            expect(lambda: archive.error)
-        assert [failed.failure.text for failed in failures] == ["out of memory"]
-
-    play(viewed(), story)
+    assert not any(rank.error for rank in play(viewed(), story).ranks.values())
 
 
 def test_the_deputies_of_a_guest_are_dismissed_when_it_is_detached():

@@ -170,7 +170,7 @@ class Head:
     def _planned(self, _: Peer, planned: m.Planned, body: Body) -> None:
         """The first intake stands, so a run keeps its weights."""
         ledger = self._ledger
-        if planned.coupling in ledger.couplings and planned.coupling not in ledger.intakes:
+        if ledger.wired(planned.coupling) and planned.coupling not in ledger.intakes:
             self._order(planned, body=body, sync=self._durable)
 
 

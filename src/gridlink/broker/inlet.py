@@ -5,15 +5,15 @@ delivery when every shard that the rank needs has answered for exactly that read
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
 from typing import Any
 
 from gridlink.broker.holding import Holding
 from gridlink.broker.lull import Lull
 from gridlink.broker.mandate import Mandate
-from gridlink.broker.planning import Loaded
-from gridlink.broker.procurement import Procurement
+from gridlink.broker.planning import Task
+from gridlink.broker.procurement import Loaded, Procurement
 from gridlink.broker.progress import Progress
+from gridlink.broker.read import Read
 from gridlink.broker.registry import Registry
 from gridlink.broker.sessions import Session, Waiting
 from gridlink.broker.sounding import Soundings
@@ -21,7 +21,6 @@ from gridlink.broker.subscription import Subscription
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.delivery import is_patient, is_relayed
-from gridlink.plan.packing import Tray
 from gridlink.plan.schedule import Intake
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -33,18 +32,11 @@ _LEISURE = 0.25
 _LONGEST_WAIT = 1.5
 
 
-@dataclass
-class Read:
-    tray: Tray
-    missing: dict[int, set[str]] = field(default_factory=dict)
-    """For each rank that was pulled for, the shards that have not answered."""
-    addresses: dict[int, tuple[int, str]] = field(default_factory=dict)
-
-
 class Inlet:
     def __init__(self, holding: Holding, registry: Registry, coupling: Coupling) -> None:
         self._holding, self.coupling = holding, coupling
-        self.procurement = Procurement(holding, registry, coupling, self._subscribe, self._fail_all)
+        task = Task(coupling, holding.shard)
+        self.procurement = Procurement(holding, registry, task, self._subscribe, self._fail_all)
         self._intake: Intake | None = None
         self._subscriptions: dict[str, Subscription] = {}
         self._senders: Mapping[str, Subscription | Mandate] = {}
@@ -197,15 +189,7 @@ class Inlet:
                     self._pushing.pop(rank)[0].peer.send(m.Pushed(self.coupling.name, message.time))
             return
         assert body is not None
-        shard = message.origin
-        read.tray.add(shard, message.ranks, body.data)
-        read.addresses.update(message.addresses)
-        complete = set()
-        for rank in message.ranks or self._senders[shard].needs:
-            if missing := read.missing.get(rank):
-                missing.discard(shard)
-                if not missing and self._wants(rank, message.time):
-                    complete.add(rank)
+        complete = [rank for rank in read.add(message, body) if self._wants(rank, message.time)]
         # The ranks that came last are the slowest, and so the ones that the run waits for.
         for rank in reversed(self._asking | self._pushing) if complete else ():
             if rank in complete:
@@ -269,11 +253,8 @@ class Inlet:
             ranks = [rank for rank, position in self._position.items() if position <= time]
         read = self._reads.get(time)
         if read is None:
-            read = self._reads[time] = Read(Tray(self.coupling, self._intake))
-        ranks = [rank for rank in ranks if rank not in read.missing]
-        for rank in ranks:
-            read.missing[rank] = set(self._intake.senders[rank])
-        if ranks:
+            read = self._reads[time] = Read(self.coupling, self._intake)
+        if ranks := read.expect(ranks):
             for sender in self._senders.values():
                 sender.pull(time, ranks)
         for rank in ranks:
@@ -325,7 +306,7 @@ class Inlet:
         for shard, sender in self._senders.items():
             if sender.renew_tail():
                 for time, read in self._reads.items():
-                    sender.pull(time, [r for r, left in read.missing.items() if shard in left])
+                    sender.pull(time, read.waiting_for(shard))
         for rank in self._soundings.unasked():
             subscriptions = [self._subscriptions[shard] for shard in self._shards_of[rank]]
             for subscription in subscriptions:

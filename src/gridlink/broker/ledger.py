@@ -177,9 +177,13 @@ class Ledger(Struct):
             if feed.through < start:
                 feed.total = None
 
+    def wired(self, intake: str) -> bool:
+        """An intake is named for its coupling, and a deputy's for its commission too."""
+        return intake in self.couplings or intake.rpartition("/")[0] in self.couplings
+
     def wire(self, wire: m.Wire) -> None:
         self.couplings = wire.couplings
-        self.intakes = {key: blob for key, blob in self.intakes.items() if key in wire.couplings}
+        self.intakes = {name: blob for name, blob in self.intakes.items() if self.wired(name)}
         for guest in wire.departed:
             self.members.pop(guest, None)
         for component, _, member in self.everyone():

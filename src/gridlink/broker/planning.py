@@ -1,4 +1,4 @@
-"""Plans one coupling for one consumer shard.
+"""Plans one coupling for one consumer shard, or for the run of its cells that a deputy has.
 
 The task is idempotent and belongs to the shard, not to a broker: if the tail dies, the next one
 starts it again. Its result goes down the chain like any write, and the first one stands.
@@ -6,74 +6,66 @@ starts it again. Its result goes down the chain like any write, and the first on
 
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from gridlink.broker.context import Line
-from gridlink.broker.drafting import Drafting
 from gridlink.broker.holding import Holding
 from gridlink.broker.registry import Ranks, Registry
 from gridlink.config.coupling import Coupling
-from gridlink.plan import codec, deputing, tiles
-from gridlink.plan.beginning import begun_early
-from gridlink.plan.schedule import Intake, Table
-from gridlink.plan.summing import summed_early
+from gridlink.plan import codec, deputing, planner, tiles
+from gridlink.plan.gathering import unpack_registrations
+from gridlink.plan.schedule import Intake
+from gridlink.plan.splicing import splice
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
 
-_Division = dict[str, bytes] | list[tiles.Tile]
-"""Commissions for deputies, or else the tiles that are planned here."""
+T = TypeVar("T")
 
 
-class Loaded(NamedTuple):
-    intake: Intake
-    """Its tables are of the shards that send bundles here."""
-    followed: dict[str, Table]
-    """Of the shards whose ranks are needed. They are the same unless there are deputies."""
-    offers: dict[str, Body]
-    """A large plan's tables, compressed, or they would fill this machine's link for seconds."""
-    commissions: dict[str, Body]
+class Task(NamedTuple):
+    coupling: Coupling
+    reader: str
+    """The consumer shard."""
+    commission: Body | None = None
+    """For a deputy: its run of that shard's cells."""
 
-
-def load(coupling: Coupling, stored: Buffer) -> Loaded:
-    intake = codec.decode(stored, Intake)
-    if intake.deputies:
-        commissions = {name: Body.of(each.commission) for name, each in intake.deputies.items()}
-        return Loaded(deputing.from_deputies(intake), intake.tables, {}, commissions)
-    intake = begun_early(coupling, summed_early(intake))
-    tables = intake.tables
-    routes = (route for table in tables.values() for route in table.routes)
-    if sum(len(route.recipe.sources) for route in routes) <= 2 * tiles.SOURCES:
-        return Loaded(intake, tables, {}, {})
-    offers = {shard: Body.of(codec.encode(table, compact=True)) for shard, table in tables.items()}
-    return Loaded(intake, tables, offers, {})
+    @property
+    def name(self) -> str:
+        """In the ledger. A job that never stored its plan may have given a deputy other cells."""
+        key = self.coupling.key
+        return f"{key}/{self.commission.digest.hex()}" if self.commission else key
 
 
 class Planning:
     def __init__(
-        self,
-        holding: Holding,
-        registry: Registry,
-        coupling: Coupling,
-        failed: Callable[[Failure], None],
+        self, holding: Holding, registry: Registry, task: Task, failed: Callable[[Failure], None]
     ) -> None:
-        self._holding, self._registry, self._coupling = holding, registry, coupling
+        self._holding, self._registry, self._task = holding, registry, task
+        self._coupling = coupling = task.coupling
         self._failed = failed
+        self._tiles: list[tiles.Tile] = []
+        self._planned: list[Intake] = []
         self._intake: Body | None = None
         self._sent: Line | None = None
-        view = holding.view
-        self._producers = producers = view.producers_for(coupling, holding.shard)
-        senders, readers = (
-            view.components[c].shards for c in (coupling.producer, coupling.consumer)
-        )
+        self._producers = producers = holding.view.producers_for(coupling, task.reader)
+        if cells := task.commission:
+            self._coupling = bundled = tiles.bundled(coupling)
+            self._work(
+                lambda: tiles.cut(bundled, unpack_registrations(cells.data), producers), self._begin
+            )
+            return
+        senders = holding.view.components[coupling.producer].shards
         ranks = sum(senders[name] for name in producers)
-        deputies = deputing.eligible(holding.shard, readers, senders)
+        readers = holding.view.components[coupling.consumer].shards
+        deputies = deputing.eligible(task.reader, readers, senders)
 
-        def divide(targets: Ranks) -> _Division:
-            commissions = deputing.commissions(coupling, targets, producers, ranks, deputies)
-            return commissions or tiles.cut(coupling, targets, producers, ranks)
+        def divide(targets: Ranks) -> Callable[[], None]:
+            if commissions := deputing.commissions(coupling, targets, producers, ranks, deputies):
+                return partial(self._depute, commissions)
+            return partial(self._begin, tiles.cut(coupling, targets, producers, ranks))
 
-        registry.compute(coupling.consumer, divide, self._begin, failed)
+        registry.compute(coupling.consumer, divide, lambda go_on: go_on(), failed)
 
     @property
     def unanswered(self) -> list[str]:
@@ -85,34 +77,61 @@ class Planning:
         if self._intake and (line := holding.context.line(holding.shard, "head")) != self._sent:
             self._sent = line
             if line:
-                line[0].send(
-                    m.Planned(holding.shard, holding.epoch, self._coupling.key), self._intake
-                )
+                line[0].send(m.Planned(holding.shard, holding.epoch, self._task.name), self._intake)
 
-    def _begin(self, division: _Division) -> None:
-        registry, coupling = self._registry, self._coupling
-        if isinstance(division, dict):
-            asked = {name: Body.of(commission) for name, commission in division.items()}
-            registry.canvass(coupling.key, m.Commission, asked, self._assemble, self._failed)
-        else:
-            finish = partial(_encoded, compact=len(division) > 1)
-            task = coupling, self._producers, division
-            Drafting(self._holding, registry, *task, finish, self._built, self._failed)
+    def _depute(self, commissions: dict[str, bytes]) -> None:
+        bodies = {name: Body.of(cells) for name, cells in commissions.items()}
+        key = self._coupling.key
+        self._registry.canvass(key, m.Commission, bodies, self._assemble, self._failed)
 
     def _assemble(self, answers: dict[str, Buffer]) -> None:
         """The runs were dealt out in order of name, as the answers are."""
 
         def assemble() -> Body:
             outlines = [codec.decode(answer, Intake) for answer in answers.values()]
-            return _encoded(deputing.assemble(outlines), compact=True)
+            return Body.of(codec.encode(deputing.assemble(outlines), compact=True))
 
-        self._registry.work(self._coupling.consumer, assemble, self._built, self._failed)
+        self._work(assemble, self._built)
+
+    def _begin(self, found: list[tiles.Tile]) -> None:
+        self._tiles = found
+        if len(found) > 1:
+            self._coupling = tiles.bundled(self._coupling)
+        self._work(self._queries, self._canvass)
+
+    def _queries(self) -> dict[str, Body]:
+        queries = planner.query(self._coupling, self._tiles[len(self._planned)], self._producers)
+        return {shard: Body.of(codec.encode(query)) for shard, query in queries.items()}
+
+    def _canvass(self, queries: dict[str, Body]) -> None:
+        key, tile = self._coupling.key, len(self._planned)
+        self._registry.canvass(key, m.Consult, queries, self._build, self._failed, tile)
+
+    def _build(self, answers: dict[str, Buffer]) -> None:
+        tile, cores = self._tiles[len(self._planned)], self._holding.context.cores
+
+        def build() -> Intake:
+            excerpts = {s: codec.decode(answer, planner.Excerpt) for s, answer in answers.items()}
+            return planner.build(self._coupling, tile, excerpts, cores)
+
+        self._work(build, self._tile_built)
+
+    def _tile_built(self, intake: Intake) -> None:
+        self._planned.append(intake)
+        if len(self._planned) < len(self._tiles):
+            self._work(self._queries, self._canvass)
+        else:
+            self._work(self._encoded, self._built)
+
+    def _encoded(self) -> Body:
+        """A plan of many tiles would hold up the shard's puts on its way down the chain."""
+        if len(self._planned) == 1:
+            return Body.of(codec.encode(self._planned[0]))
+        return Body.of(codec.encode(splice(self._planned), compact=True))
 
     def _built(self, intake: Body) -> None:
-        self._intake = intake
+        self._intake, self._tiles, self._planned = intake, [], []
         self.review()
 
-
-def _encoded(intake: Intake, compact: bool) -> Body:
-    """A large plan would hold up the shard's puts on its way down the chain, unless `compact`."""
-    return Body.of(codec.encode(intake, compact))
+    def _work(self, job: Callable[[], T], done: Callable[[T], None]) -> None:
+        self._registry.work(self._coupling.consumer, job, done, self._failed)

@@ -44,11 +44,9 @@ def commissions(
 ) -> dict[str, bytes]:
     """For some of `shards`, their runs of the target cells, in order. Most shards have none.
 
-    A deputy plans anew after a failover, when a map file may have changed. Strays would take the
-    whole target grid to each deputy.
+    Nor has an input with strays, which would take the whole target grid to each deputy.
     """
-    read = coupling.input
-    if len(shards) < FEWEST or read.weights or read.strays != "drop":
+    if len(shards) < FEWEST or coupling.input.strays != "drop":
         return {}
     if not tiles.divisible(coupling, producer_ranks / len(targets)):
         return {}

@@ -25,7 +25,7 @@ Tile = Mapping[int, Registration]
 
 
 def cut(
-    coupling: Coupling, targets: Tile, producers: Mapping[str, Footprint], producer_ranks: int
+    coupling: Coupling, targets: Tile, producers: Mapping[str, Footprint], producer_ranks: int = 0
 ) -> list[Tile]:
     """The shard's ranks with only some of their cells, in order of rank and position.
 

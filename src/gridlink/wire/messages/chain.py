@@ -23,7 +23,7 @@ class Release(Message):
 
 
 class Planned(ToShard):
-    """The body is the shard's intake for this coupling."""
+    """The body is the shard's intake for this coupling, or as a deputy for `COUPLING/DIGEST`."""
 
     coupling: str
 
