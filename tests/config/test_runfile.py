@@ -181,6 +181,10 @@ def test_another_encoding_is_named_as_the_cause(tmp_path):
         load(tmp_path / "run.toml")
 
 
+MANY_FIELDS = [f"f{i}" for i in range(1024)]
+MANY_INPUTS = ", ".join(f'inputs.i{i} = "a.o"' for i in range(100))
+
+
 @pytest.mark.parametrize(
     ("text", "words"),
     [
@@ -191,8 +195,13 @@ def test_another_encoding_is_named_as_the_cause(tmp_path):
         ("".join(f"components.c{i}.ranks = 1\n" for i in range(257)), "the limit is 256"),
         ("components.a.ranks = " + "9" * 5000, "not valid TOML"),
         ("", "no components"),
+        (
+            f"components.a = {{ranks = 1, outputs.o = {{every = 1, fields = {MANY_FIELDS}}}}}\n"
+            + "".join(f"components.b{i} = {{ranks = 1, {MANY_INPUTS}}}\n" for i in range(100)),
+            "more than 1,000,000 fields in all",
+        ),
     ],
-    ids=["bytes", "arrays", "keys", "inline keys", "components", "digits", "empty"],
+    ids=["bytes", "arrays", "keys", "inline keys", "components", "digits", "empty", "reads"],
 )
 def test_input_past_a_limit_is_refused(text, words):
     assert words in refusal(text)

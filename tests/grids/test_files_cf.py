@@ -414,3 +414,36 @@ def test_angle_follows_the_rows_or_a_variable(read):
     np.testing.assert_allclose(angle[1], heading * [1, 1, 0, -1, -1], atol=1e-4)
     variables = rotated() | {"a": ("rlat rlon", np.full((3, 5), np.pi / 4), {"units": "radians"})}
     np.testing.assert_allclose(read(variables, angle="a").cells().angle, 45)
+
+
+@pytest.mark.parametrize(
+    "rule", [{}, {"mask_keep": 1}, {"mask_drop": 0}, {"mask_above": 0.0}], ids=str
+)
+def test_a_packed_mask_holds_the_whole_numbers_that_were_packed(tmp_path, rule):
+    packing = {"scale_factor": np.float32(1 / 65533), "add_offset": np.float32(0.500008)}
+    packed = ("lat lon", np.where(SEA, 32766, -32767).astype("i2"), packing | {"_FillValue": 1})
+    path = write(tmp_path / "g.nc", axes() | {"sea": packed})
+    assert (Grid.from_file(path, mask="sea", **rule).mask == SEA).all()
+
+
+def test_a_formats_own_mask_may_be_packed_too(tmp_path):
+    lon, lat = (quads(nodes).reshape(20, 4) for nodes in sheared(5, 6))
+    packing = {"scale_factor": 1e-4, "add_offset": 1e-9}
+    variables = {"grid_corner_lon": ("n c", lon, EAST), "grid_corner_lat": ("n c", lat, NORTH)}
+    variables["grid_imask"] = "n", np.int16([0, 10_000] * 10), packing
+    assert Grid.from_file(write(tmp_path / "g.nc", variables)).mask.tolist() == [False, True] * 10
+
+
+def test_bounds_may_have_gained_a_dimension_of_one_member(tmp_path):
+    edges = np.array([-90.0, -70, -30, 0, 30, 70, 90])
+    straight = axes() | {"lat_bnds": ("member lat two", [pairs(edges)])}
+    assert Grid.from_file(write(tmp_path / "a.nc", straight)).lat.tolist() == edges.tolist()
+    (lon, lat), nodes = sheared(), sheared(5, 6, offset=-0.5)
+    curved = {
+        "lon": ("y x", lon, EAST),
+        "lat": ("y x", lat, NORTH),
+        "lon_bnds": ("member y x four", [quads(nodes[0])]),
+        "lat_bnds": ("member y x four", [quads(nodes[1])]),
+    }
+    found = Grid.from_file(write(tmp_path / "b.nc", curved))
+    np.testing.assert_array_equal(found.area, Grid.polygons(*map(quads, nodes)).area)

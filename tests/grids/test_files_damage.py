@@ -3,6 +3,8 @@
 import gzip
 import os
 import random
+import subprocess
+import sys
 
 import netCDF4
 import numpy as np
@@ -97,6 +99,9 @@ def test_a_broken_heap_is_refused_before_the_library_loops_on_it(tmp_path):
         (b"", "it is empty"),
         (b"lon,lat\n1,2\n", "not a netCDF file"),
         (gzip.compress(b"CDF\1", mtime=0), "gunzip"),
+        (b"BZh91AY&SY", "bunzip2"),
+        (b"PK\3\4", "unzip"),
+        (b"<!DOCTYPE html>", "web page"),
         (b"GRIB" + bytes(99), "GRIB"),
         (b"version https://git-lfs.github.com/spec/v1\n", "Git LFS"),
     ],
@@ -104,6 +109,28 @@ def test_a_broken_heap_is_refused_before_the_library_loops_on_it(tmp_path):
 def test_other_kinds_of_file_are_named(tmp_path, content, cause):
     (tmp_path / "g.nc").write_bytes(content)
     assert cause in refusal(tmp_path / "g.nc")
+
+
+def test_a_grid_in_a_group_is_pointed_out(tmp_path):
+    with netCDF4.Dataset(tmp_path / "g.nc", "w") as file:
+        file.createGroup("ocean")
+    assert 'groups such as "ocean"' in refusal(tmp_path / "g.nc")
+
+
+@pytest.mark.skipif("HDF5_USE_FILE_LOCKING" in os.environ, reason="HDF5 may take no locks")
+def test_a_file_that_is_open_for_writing_is_not_only_called_damaged(tmp_path):
+    path = write(tmp_path / "g.nc", axes())
+    script = "import netCDF4, sys; file = netCDF4.Dataset(sys.argv[1], 'a'); input('\\n')"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script, path], **pipes) as writer:
+        writer.stdout.readline()
+        assert "open for writing" in refusal(path)
+        writer.communicate(b"\n")
+
+
+def test_a_variable_with_too_many_coordinates_to_pair_is_refused(tmp_path):
+    many = {f"{name}{k}": axis for name, axis in axes().items() for k in range(11)}
+    assert "too many coordinates" in refusal(write(tmp_path / "g.nc", many | SST))
 
 
 def test_only_regular_files_are_opened(tmp_path):

@@ -30,6 +30,8 @@ from gridlink.errors import ConfigError
 MAX_COMPONENTS = 256
 MAX_PER_COMPONENT = 128
 """Of outputs, of inputs and of grids."""
+MAX_READ_FIELDS = 1_000_000
+"""Of all inputs together. One short line can read a thousand."""
 
 
 def load(path: str | os.PathLike[str]) -> RunSpec:
@@ -87,7 +89,12 @@ def _components(root: Table) -> dict[str, ComponentSpec]:
     if not tables:
         root.fail("", "the run has no components. Add a table such as [components.ocean].")
     producers = {name: _without_inputs(table) for name, table in tables.items()}
-    components = {name: _with_inputs(producers[name], tables[name], producers) for name in tables}
+    components, read = {}, 0
+    for name, table in tables.items():
+        components[name] = _with_inputs(producers[name], table, producers)
+        read += sum(len(each.fields) for each in components[name].inputs.values())
+        if read > MAX_READ_FIELDS:
+            table.fail("inputs", f"the run reads more than {MAX_READ_FIELDS:,} fields in all.")
     if cycle := find_cycle(components):
         coupling, message = cycle
         tables[coupling.consumer].table("inputs").table(coupling.name).fail("lag", message)

@@ -3,6 +3,7 @@
 import re
 import unicodedata
 from collections import Counter
+from functools import lru_cache
 
 _SYNONYMS = {
     synonym: meaning
@@ -35,6 +36,7 @@ _FACTOR = re.compile(
 )
 
 
+@lru_cache(1024)
 def same_units(one: str, other: str) -> bool:
     """True for `m s-1` and `m/s`, or `Pa` and `N m^-2`. False for `K` and `degC`."""
     try:

@@ -77,7 +77,7 @@ def _axis_bounds(file: File, options: Options, axis: str, units: str) -> Floats 
         return None
     (dimension,) = space_dimensions(file, axis)
     count = file.sizes(axis)[dimension]
-    others = tuple(d for d in space_dimensions(file, name) if d != dimension)
+    others = _slots(file, name, (dimension,))
     sizes = [file.sizes(name)[other] for other in others]
     if dimension in file.dimensions(name) and sizes == [2]:
         bounds = arranged(file, name, (dimension, *others))
@@ -88,6 +88,12 @@ def _axis_bounds(file: File, options: Options, axis: str, units: str) -> Floats 
         raise _misfit(file, name, axis)
     radians = (angle_units(file, options, name) or units) == "radians"
     return np.degrees(bounds) if radians else bounds
+
+
+def _slots(file: File, bounds: str, dimensions: tuple[str, ...]) -> tuple[str, ...]:
+    """The dimensions that bounds have beyond the grid's. xarray adds ones of length 1."""
+    sizes = file.sizes(bounds)
+    return tuple(d for d in space_dimensions(file, bounds) if d not in dimensions and sizes[d] != 1)
 
 
 def _misfit(file: File, bounds: str, coordinate: str) -> Exception:
@@ -129,13 +135,12 @@ def _from_cells(file: File, options: Options, survey: Survey, grid: Coordinates)
 
 def _cell_bounds(file: File, name: str, coordinate: str, dimensions: tuple[str, ...]) -> Floats:
     """One coordinate of the corners, from a list for each cell or a lattice of nodes."""
-    own, sizes = space_dimensions(file, name), file.sizes(name)
-    slots = tuple(dimension for dimension in own if dimension not in dimensions)
-    if len(slots) == 1 and len(own) == len(dimensions) + 1 and sizes[slots[0]] >= 3:
+    slots, sizes = _slots(file, name, dimensions), file.sizes(name)
+    if len(slots) == 1 and set(dimensions) <= set(sizes) and sizes[slots[0]] >= 3:
         return arranged(file, name, dimensions + slots).reshape(-1, sizes[slots[0]])
     lattice = [file.sizes(coordinate)[dimension] + 1 for dimension in dimensions]
-    if len(own) == 2 and [sizes[dimension] for dimension in own] == lattice:
-        return quadrilaterals(arranged(file, name, own))
+    if len(slots) == 2 and [sizes[dimension] for dimension in slots] == lattice:
+        return quadrilaterals(arranged(file, name, slots))
     raise _misfit(file, name, coordinate)
 
 

@@ -67,7 +67,7 @@ class Survey:
     def grids_of(self, variable: str | None) -> list[Coordinates]:
         """The grids that a variable may lie on; for None, all those that the coordinates span."""
         lons, lats = (self._candidates(names, variable) for names in (self.lons, self.lats))
-        if len(lons) * len(lats) > 10_000:
+        if len(lons) * len(lats) > (10_000 if variable is None else 100):
             raise self.file.error("there are too many coordinates. Give the options lon and lat.")
         pairs = [pair for lon in lons for lat in lats if (pair := self.pair(lon, lat))]
         pairs = [p for p in pairs if is_rotated(self.file, p.lon) == is_rotated(self.file, p.lat)]
@@ -98,6 +98,11 @@ class Survey:
         if len(grids) == 1:
             return grids[0]
         if not grids:
+            if file.groups and not self.lons:
+                raise file.error(
+                    f"groups such as {listing(file.groups, 1)} are not read. Copy the grid's group "
+                    "to the top of a file, with `ncks -g GROUP -G : IN OUT`."
+                )
             subject = f' for "{options.variable}"' if options.variable else ""
             raise file.error(
                 f"found no longitude and latitude{subject}, and no grid in another known format. "

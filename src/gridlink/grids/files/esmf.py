@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Ints
+from gridlink.grids.files.masks import flags
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import (
@@ -43,7 +44,7 @@ def read(file: File, options: Options) -> Outline:
         if len(outline.centres[0]) != cells:
             raise file.error(f'"centerCoords" does not have a row for each of {cells} elements.')
     if options.own_mask and "elementMask" in file:
-        outline.mask = per_cell(file, "elementMask", cells) > 0
+        outline.mask = flags(file, "elementMask", cells) > 0
     if options.own_area and "elementArea" in file:
         area = per_cell(file, "elementArea", cells)
         outline.area = steradians(file, options, "elementArea", area)

@@ -9,10 +9,14 @@ import numpy as np
 from gridlink.grids.arrays import Bools, Floats
 from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options
+from gridlink.grids.files.outline import per_cell
 from gridlink.grids.files.values import arranged
 
 _MOST_VARIABLES = 32
 """How many of a file's data variables are compared for their missing values."""
+
+_PACKING_ERROR = 0.6
+"""In steps: a half, and the rounding of the scale and offset to 32 bits."""
 
 _MASK_NAMES = r"([itk]_?|grid_i?)?mask|mask_rho|wet"
 
@@ -31,6 +35,11 @@ def named_mask(file: File, options: Options, name: str, dimensions: tuple[str, .
         for at in ends
     ]
     return np.asarray(np.any(masks, axis=0))
+
+
+def flags(file: File, name: str, cells: int) -> Floats:
+    """A format's own mask variable, flat."""
+    return _as_before_packing(file, name, per_cell(file, name, cells))
 
 
 def implied_mask(file: File, variables: list[str], dimensions: tuple[str, ...]) -> Bools | None:
@@ -104,7 +113,7 @@ def measures(file: File, variables: list[str]) -> list[str]:
 
 
 def _apply_rule(file: File, options: Options, name: str, values: Floats) -> Bools:
-    mask = ~np.isnan(values)
+    mask, values = ~np.isnan(values), _as_before_packing(file, name, values)
     if options.has_mask_rule:
         if options.mask_keep is not None:
             mask &= np.isin(values, options.mask_keep)
@@ -126,6 +135,15 @@ def _apply_rule(file: File, options: Options, name: str, values: Floats) -> Bool
             "mark the cells that exist, with mask_keep, mask_drop, mask_above or mask_below."
         )
     return mask
+
+
+def _as_before_packing(file: File, name: str, values: Floats) -> Floats:
+    """Packing moves a 0 or a 1 by up to half a step, and a rule must still find it."""
+    step = 0 if file.dtype(name).kind == "f" else file.number(name, "scale_factor", 0)
+    if not step:
+        return values
+    whole = np.rint(values)
+    return np.where(abs(values - whole) < _PACKING_ERROR * abs(step), whole, values)
 
 
 def _is_area(file: File, name: str) -> bool:

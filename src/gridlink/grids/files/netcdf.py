@@ -46,6 +46,7 @@ class File:
         self._variables: dict[str, Any] = dataset.variables
         self._attributes: dict[str | None, dict[str, Any]] = {}
         self.names = list(self._variables)
+        self.groups = list(dataset.groups)
         dataset.set_auto_maskandscale(False)
         dataset.set_auto_chartostring(False)
 
@@ -176,8 +177,9 @@ def _reading(path: Path) -> Iterator[None]:
         yield
     except _LIBRARY_ERRORS as error:
         cause = getattr(error, "strerror", None) or error
+        lock = ", or another program has it open for writing" if "HDF error" in str(cause) else ""
         raise ConfigError(
-            f"{path}: the file is damaged or cut short ({cause}). Copy or write it again."
+            f"{path}: the file is damaged or cut short ({cause}){lock}. Copy or write it again."
         ) from error
 
 
@@ -202,6 +204,9 @@ def _check_format(path: Path) -> classic.Image | None:
     known = {
         b"": "it is empty",
         b"\x1f\x8b\x08": "it is compressed: gunzip it",
+        b"BZh": "it is compressed: bunzip2 it",
+        b"PK\3": "it is a ZIP archive: unzip it",
+        b"<!D": "it is a web page, as a failed download leaves",
         b"GRI": "it is GRIB: convert it with `cdo -f nc copy`",
         b"net": "it looks like CDL text: convert it with ncgen",
         b"ver": "it looks like a Git LFS pointer: fetch the file itself",

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 import numpy as np
 
 from gridlink.grids.files.corners import from_centres
+from gridlink.grids.files.masks import flags
 from gridlink.grids.files.netcdf import File, listing, open_file
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline, per_cell, table_shape
@@ -49,7 +50,7 @@ def read(file: File, options: Options) -> Outline:
                     f'there is no masks.nc with "{grid}.msk" beside it. Give mask_file = "FILE", '
                     f'mask = "{grid}.msk"; or give mask = false.'
                 )
-            outline.mask = np.equal(per_cell(masks, f"{grid}.msk", cells), 0)
+            outline.mask = np.equal(flags(masks, f"{grid}.msk", cells), 0)
     if options.own_area:
         with _holder(file, name := f"{grid}.srf", "areas.nc") as areas:
             if areas is not None:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridlink.grids.files.corners import from_centres
+from gridlink.grids.files.masks import flags
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline, per_cell
@@ -66,7 +67,7 @@ def read(file: File, options: Options, at: Names | None = None) -> Outline:
         outline = from_centres(file, at.centres, outline.centres)
 
     if options.own_mask and at.mask in file:
-        outline.mask = per_cell(file, at.mask, cells) > 0
+        outline.mask = flags(file, at.mask, cells) > 0
     if options.own_area and at.area in file:
         outline.area = steradians(file, options, at.area, per_cell(file, at.area, cells))
     return outline
