@@ -2,6 +2,7 @@
 
 from unittest.mock import patch
 
+import netCDF4
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -98,3 +99,20 @@ def test_no_shard_is_a_deputy_of_two_or_reads_the_input_itself():
     producers, consumers = [f"b{k}" for k in range(12)], ["b3", "b7", "c"]
     chosen = [name for each in consumers for name in deputing.eligible(each, consumers, producers)]
     assert sorted(chosen) == sorted(set(producers) - set(consumers))
+
+
+def test_deputies_take_their_weights_from_a_map_file(small, tmp_path):
+    """Each target cell is the mean of a run of source cells, from the far end of the grid."""
+    sources, targets, path = 240 * 120, 48 * 24, tmp_path / "map.nc"
+    with netCDF4.Dataset(path, "w") as file:
+        for name, size in (("n_a", sources), ("n_b", targets), ("n_s", sources), ("rank", 2)):
+            file.createDimension(name, size)
+        for side, dims in (("src", (240, 120)), ("dst", (48, 24))):
+            file.createVariable(f"{side}_grid_dims", "i4", "rank")[:] = dims
+        file.createVariable("row", "i4", "n_s")[:] = np.repeat(np.arange(targets)[::-1], 25) + 1
+        file.createVariable("col", "i4", "n_s")[:] = np.arange(sources) + 1
+        file.createVariable("S", "f8", "n_s")[:] = 1 / 25
+    exchange, put = viewer(1, weights=str(path)), np.random.default_rng(0).random(sources)
+    assert exchange.deputies
+    found, _ = exchange.read({"f": put})["f"]
+    np.testing.assert_allclose(found.filled(0), put.reshape(-1, 25).mean(axis=1)[::-1], rtol=1e-13)
