@@ -11,7 +11,7 @@ from gridlink.wire.report import Health
 def arrive(brokers, machines, of):
     for n in machines:
         card = Card(name=f"b{n}", life=n + 1, address="", machine=f"m{n}", share=f"{n}/{of}")
-        brokers.admit(brokers.enlist(Mock(), m.Enlist(card, {}, Health()), 1))
+        brokers.admit(brokers.enlist(Mock(), m.Enlist(card, {}, Health(), ""), 1))
 
 
 def growing_after(brokers, ticks):

@@ -1,11 +1,13 @@
 """`gridlink broker`, with a folder and a loopback address for each machine, and real etcd."""
 
+import shutil
 import socket
 import time
 
 import psutil
 import pytest
 
+import gridlink
 from gridlink.cluster.etcd_member import find_etcd
 from gridlink.errors import ConfigError
 from gridlink.launch.station import Station, locate, split_address
@@ -89,6 +91,42 @@ def test_a_crash_on_one_machine_ends_the_run_on_all(start_run):
     machines = start_machines(run)
     assert [machine.wait() for machine in machines] == [1, 1, 1, 1]
     assert "RunFailed: atmosphere rank 1 exited" in machines[3].output
+    assert all("The run failed on machine m3" in machine.output for machine in machines[:3])
+
+
+def test_a_machine_with_another_run_file_is_refused_and_the_run_waits_for_a_right_one(start_run):
+    run, seeds = start_run(coupled(), up=False), free_seeds()
+    machines = [start_machine(run, seeds, index, f"{index}/4") for index in range(3)]
+    wait_until(lambda: all("begins" in machine.output for machine in machines))
+    run.file.write_text(coupled().replace('["x"]', '["w", "x"]'))
+    odd = start_machine(run, seeds, 3, "3/4")
+    assert odd.wait() == 1
+    assert "run file differs from that of the coordinator" in odd.output
+    assert "begins" not in odd.output
+    run.file.write_text(coupled().replace('"60s"', '"70s"').replace("python ", "python -u "))
+    results([*machines, start_machine(run, seeds, 4, "3/4")])
+    assert reads(run, "atmosphere", 1) == EVERY_STEP
+
+
+def test_a_rank_with_another_run_file_cannot_join_through_any_broker(start_run):
+    run = start_run(coupled())
+    ignored = shutil.ignore_patterns("cluster.*", "data", "locks")
+    other = RunFolder(shutil.copytree(run.dir, run.path / "other", ignore=ignored))
+    other.manifest_file.write_text(other.manifest_file.read_text().replace('"lag":0', '"lag":1'))
+    grid = gridlink.Grid.rectilinear([0, 180, 360], [-90, 90])
+    with pytest.raises(ConfigError, match="run file differs"):
+        gridlink.join("ocean", rank=0, grid=grid, run=other)
+
+
+def test_down_without_a_coordinator_does_not_claim_to_have_stopped_the_run(start_run):
+    run = start_run(coupled(), up=False)
+    machine = start_machine(run, free_seeds(), 3, "3/4")
+    wait_until(lambda: RunFolder(run.path / "disk3").card("m3"))
+    down = cli("down", "--dir", run.path / "disk3")
+    assert down.returncode == 0
+    assert "Stopped this machine's brokers" in down.stdout
+    assert "with this machine's token" in down.stderr
+    assert machine.wait() == 1
 
 
 def test_a_crash_on_one_machine_restarts_the_component_on_all(start_run):

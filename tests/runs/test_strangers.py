@@ -12,6 +12,7 @@ import psutil
 import pytest
 from xxhash import xxh3_128_digest
 
+from gridlink.config.fingerprint import fingerprint
 from gridlink.wire import messages as m
 from gridlink.wire.folder import local_address
 from tests.harness import PATIENCE
@@ -120,7 +121,7 @@ def test_well_formed_messages_that_make_no_sense_harm_nobody(live):
     messages = [
         m.Mark(1, "nobody", 7, 1, 10),
         m.Mark(1, "ocean", 7, 1, 10),
-        m.Claim(1, "ocean", -1, "../..", 0),
+        m.Claim(1, "ocean", -1, "../..", 0, fingerprint(run.folder.manifest().run)),
         m.Retire(),
         m.Update(),
         m.Put("b0", 1, 1, "out", 30, 5),

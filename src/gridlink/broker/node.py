@@ -18,6 +18,7 @@ from gridlink.cluster import membership
 from gridlink.cluster.election import Candidate
 from gridlink.cluster.store import Store
 from gridlink.cluster.view import View, unpack
+from gridlink.config.fingerprint import fingerprint
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -50,8 +51,11 @@ class Node:
             self._replica(shard, files)
         self._watchers: dict[Peer, str] = {}
         self._watch = Watch(self._context)
+        self.refusal = ""
+        """Why the coordinator has sent this broker away, if it has."""
+        run = fingerprint(spec)
         self._uplink = Uplink(
-            self._context, card.seed, lambda: m.Enlist(card, self._disks(), self._health())
+            self._context, card.seed, lambda: m.Enlist(card, self._disks(), self._health(), run)
         )
         self.candidate = Candidate(env, spec, card, store) if store else None
         self._ticks = self._unsurveyed_ticks = 0
@@ -128,6 +132,9 @@ class Node:
             self._pass_on(message.verdicts)
         elif isinstance(message, m.AllWell):
             self._reassure()
+        elif isinstance(message, m.Retire) and message.refusal:
+            self.refusal = message.refusal
+            self.terminate()
         elif isinstance(message, m.Retire):
             leave = partial(self._leave_last, self._env.now() + LINGER)
             self._env.later(0.2, self._leave_unless_needed if message.drained else leave)

@@ -27,6 +27,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.env import Pool
 from gridlink.wire.folder import Card, RunFolder, local_address
 from gridlink.wire.messages import PROTOCOL, Hello, Message
+from gridlink.wire.records import RunRecord
 
 log = logging.getLogger(__name__)
 
@@ -44,8 +45,11 @@ def serve(
     advertise: str = "",
     store: Store | None = None,
     share: str = "",
-) -> bool:
-    """Be a broker until the run stops, which gives True, or SIGTERM comes. A seed has a store."""
+) -> RunRecord:
+    """Be a broker until the run stops or SIGTERM comes, and give what it last knew of the run.
+
+    A broker with a store is a seed.
+    """
     _tune_process()
     try:
         listener = sockets.listen(f"{listen}:{port}")
@@ -82,7 +86,9 @@ def serve(
             loop.run_forever()
         finally:
             server.close()
-    return server.node.view.run.stopping
+    if server.node.refusal:
+        raise ConfigError(f"Broker {name} is refused: {server.node.refusal}")
+    return server.node.view.run
 
 
 def _tune_process() -> None:

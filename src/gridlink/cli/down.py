@@ -8,5 +8,7 @@ def command(folder: Folder) -> None:
     from gridlink.launch.local import down
     from gridlink.wire.folder import RunFolder
 
-    down(RunFolder(folder))
-    typer.echo(f"Stopped the run in {folder}.")
+    if down(RunFolder(folder)):
+        typer.echo(f"Stopped the run in {folder}.")
+    else:
+        typer.echo("Stopped this machine's brokers. Do the same on any others that still run.")

@@ -32,6 +32,8 @@ _PATIENCE = 5.0
 _MANY_RANKS = 1000
 """Past this, those two grow with the run."""
 _LAST_STATUS = "status.json"
+_NEEDS_UP = "If its brokers are not running, start them with `gridlink up`."
+_NEEDS_SEEDS = "Most of its seeds must be running and within reach, with this machine's token."
 
 
 def status(folder: RunFolder, timeout: float = 10, via: Card | None = None) -> Status:
@@ -47,16 +49,20 @@ def headway(folder: RunFolder, timeout: float = 10, via: Card | None = None) -> 
 
 
 def stop(
-    folder: RunFolder, timeout: float = 60, via: Card | None = None, keep_status: bool = True
+    folder: RunFolder,
+    timeout: float = 60,
+    via: Card | None = None,
+    keep_status: bool = True,
+    failed: str = "",
 ) -> None:
-    """Have every broker write what it holds to disk and exit."""
+    """Have every broker write what it holds to disk and exit. `failed` is the machine to blame."""
     patience = min(timeout, _PATIENCE * _size(folder.manifest()))
     headway(folder, patience, via)  # Without a coordinator, give up early.
     if keep_status:
         (folder.path / _LAST_STATUS).unlink(missing_ok=True)  # It may be an earlier job's.
         with suppress(Timeout):
             keep(folder, status(folder, patience, via))
-    _ask(folder, m.Stop(1), timeout, via)
+    _ask(folder, m.Stop(1, failed), timeout, via)
 
 
 def keep(folder: RunFolder, last: Status) -> None:
@@ -160,7 +166,7 @@ def _ask(folder: RunFolder, request: m.Request, timeout: float, via: Card | None
             if caller.wait(timeout):
                 return caller.reply
             why = f"in {timeout:g} s" if caller.open else "before its end"
-        raise Timeout(f"No coordinator has answered broker {via.name} {why}.")
+        raise Timeout(f"No coordinator has answered broker {via.name} {why}. {_NEEDS_SEEDS}")
     directory = Directory(folder, folder.manifest())
     deadline, attempt, patience = time.monotonic() + timeout, 1, _SECOND_OPINION
     if isinstance(request, m.Inquire):  # Each copy may cost a survey of its own.
@@ -178,7 +184,7 @@ def _ask(folder: RunFolder, request: m.Request, timeout: float, via: Card | None
                 time.sleep(0.02)
     raise Timeout(
         f"No coordinator of the run in {folder.path} has answered in {timeout:g} s. "
-        "If its brokers are not running, start them with `gridlink up`."
+        + (_NEEDS_SEEDS if directory.manifest.seeds else _NEEDS_UP)
     )
 
 

@@ -14,6 +14,7 @@ from gridlink.client.call import Call
 from gridlink.client.environment import Directory
 from gridlink.client.guides import Guides
 from gridlink.client.port import Line, Port
+from gridlink.config.fingerprint import fingerprint
 from gridlink.wire import messages as m
 from gridlink.wire import segment
 from gridlink.wire.body import Body
@@ -71,9 +72,10 @@ class Session:
         """Begin a life."""
         self.component, self.rank = component, rank
         self._directory.home_card()
-        claim = m.Claim(0, component, rank, self._directory.home or "remote", 0)
+        home, run = self._directory.home or "remote", fingerprint(self._directory.manifest.run)
+        claim = m.Claim(0, component, rank, home, 0, run)
         while not (claimed := self.request(claim, patience)).granted:
-            claim = m.Claim(0, component, rank, claim.home, claimed.life)
+            claim = m.Claim(0, component, rank, home, claimed.life, run)
         self.life, self.shard, self.generation = claimed.life, claimed.shard, claimed.generation
         self.restart_time = claimed.restart_time
         self.guides.locate(self.shard)

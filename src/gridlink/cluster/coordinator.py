@@ -14,6 +14,7 @@ from gridlink.cluster.records import Records
 from gridlink.cluster.roster import Roster, refusal
 from gridlink.cluster.survey import Surveyor
 from gridlink.cluster.view import PUBLIC, View, pack
+from gridlink.config.fingerprint import fingerprint
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -31,6 +32,11 @@ _VACANT = 0.1
 class Coordinator:
     def __init__(self, env: Env, spec: RunSpec, card: Card, records: Records) -> None:
         self._records = records
+        self._fingerprint = fingerprint(spec)
+        self._other_run = (
+            f"this machine's run file differs from that of the coordinator, {card.name}. "
+            "Compare them with `gridlink check`, and start the wrong one in a new folder."
+        )
         self.view = View(spec)
         self.view.apply(records.committed)
         self._brokers = Membership(records)
@@ -109,6 +115,9 @@ class Coordinator:
 
     def _enlist(self, peer: Peer, enlist: m.Enlist) -> None:
         """The commit of its record proves that this coordinator's records are the latest."""
+        if enlist.run != self._fingerprint:
+            log.warning("broker %s is refused: its run file differs", enlist.card.name)
+            return peer.send(m.Retire(refusal=self._other_run))
         if self._brokers.overtaken(enlist.card):
             return peer.close()
         run = self.view.run
@@ -138,11 +147,14 @@ class Coordinator:
         if run.waking:
             return self._deferred.append((broker, request))
         if isinstance(request, m.Stop):
-            self._publish("run", replace(run, stopping=True))
+            if not run.stopping:
+                self._publish("run", replace(run, stopping=True, failed=request.failed))
             self._brokers.changed = True
             return self._deferred.append((broker, request))
         if run.stopping:
             reply = m.Failed(request.ticket, STOPPED)
+        elif isinstance(request, m.Claim) and request.run != self._fingerprint:
+            reply = refusal(request, self._other_run)
         elif isinstance(request, m.Claim):
             reply = roster.claim(request)
         elif isinstance(request, m.Mark):

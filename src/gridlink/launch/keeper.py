@@ -10,6 +10,7 @@ import msgspec
 
 from gridlink.errors import GridlinkError
 from gridlink.launch import local
+from gridlink.launch.blame import RunFailed
 from gridlink.launch.logs import open_log, tail
 from gridlink.launch.sites import Deaths
 from gridlink.launch.station import Station
@@ -35,10 +36,16 @@ class Keeper:
 
     def watch(self) -> bool:
         """False once the broker has ended in good order, or after `down`."""
-        if self._process.poll() and not self._folder.stopped_file.exists():
+        if self._process.poll() == os.EX_CONFIG:
+            raise RunFailed(f"From {self._log}:\n{tail(self._log, lines=1)}")
+        if self._process.returncode and not self._folder.stopped_file.exists():
             self._deaths.add()
             self._process = self._start()
         return self._process.returncode is None
+
+    @property
+    def running(self) -> bool:
+        return self._process.poll() is None
 
     def wait(self) -> bool:
         """Give the broker its time to end. False if it has not."""

@@ -73,16 +73,20 @@ def revive(folder: RunFolder) -> None:
             _fork(folder, [b for b in folder.manifest().local if claims.crashed(folder, b)], turn)
 
 
-def down(folder: RunFolder) -> None:
-    """Have the brokers write what they hold to disk, and leave none of them running here."""
+def down(folder: RunFolder) -> bool:
+    """Have the brokers write what they hold to disk, and leave none of them running here.
+
+    False if those of other machines could not be told.
+    """
     manifest = folder.manifest()
     with claims.turn(folder):
         processes = claims.processes(folder)
         relatives = _relatives(processes.values())
         _signal(processes.values(), signal.SIGCONT)
         unsaved, told = None, False
+        was_stopped = folder.stopped_file.exists()
         may_lead = manifest.seeds or set(manifest.local[:3]) & set(processes)
-        if may_lead and (processes or not folder.stopped_file.exists()):
+        if may_lead and (processes or not was_stopped):
             try:
                 control.stop(folder, timeout=STOP_TIMEOUT)
                 told = True
@@ -97,6 +101,7 @@ def down(folder: RunFolder) -> None:
         drop_taken(folder)
     if unsaved:
         raise NotSaved(f"{unsaved} The next job has to start from the last checkpoints.")
+    return told or was_stopped or not manifest.seeds
 
 
 def local_manifest(

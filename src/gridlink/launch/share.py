@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from gridlink.client import control
 from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
+from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
+from gridlink.launch.blame import RunFailed
 from gridlink.launch.keeper import Keeper
 from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.sites import Site
@@ -132,29 +133,35 @@ class Share(Site):
 
     def is_over(self) -> bool:
         """The broker serves other machines until a seed sees that all ranks have finished."""
-        if self._station.seed is not None and (asked := time.monotonic()) > self._next_look:
+        if self._station.seed is not None and time.monotonic() > self._next_look:
+            self._next_look = time.monotonic() + _LOOK_SECONDS
             with suppress(Timeout):
                 if self._all_finished():
                     control.stop(self.folder, via=self._card, keep_status=False)
                     self.await_stop()
                 self._unanswered_knocks = 0  # There is a coordinator, perhaps this very seed.
-            now = time.monotonic()
-            self._next_look = now + min(max(_LOOK_SECONDS, 10 * (now - asked)), _LONGEST_REST)
         return not self._keeper.watch() or self._is_left_behind()
 
     def await_stop(self) -> None:
         self._keeper.wait()
 
     def stop(self, failed: bool) -> None:
+        machine = self._station.machine
         try:
             if failed and self._keeper.watch():
-                control.stop(self.folder, via=self._card, keep_status=self._index < _WITNESSES)
+                witness = self._index < _WITNESSES
+                control.stop(self.folder, via=self._card, keep_status=witness, failed=machine)
                 self.await_stop()
+        except RunFailed:
+            pass  # The broker cannot run, which is the failure or comes second to it.
         except GridlinkError as error:
-            if self._keeper.watch():
-                log.warning("The other machines may still be running: %s", error)
+            if self._keeper.running or isinstance(error, NotSaved):
+                log.warning("The run has not stopped in good order: %s", error)
         finally:
             self._keeper.stop()
+        with suppress(FileNotFoundError):
+            if (culprit := self.folder.stopped_file.read_text()) not in ("", machine):
+                log.warning("The run failed on machine %s, whose command says why.", culprit)
 
     @property
     def _card(self) -> Card:
@@ -195,7 +202,9 @@ class Share(Site):
 
     def _states(self) -> set[str]:
         """Of the run file's ranks. Nobody waits for a detached one to join."""
+        asked = time.monotonic()
         control.keep(self.folder, status := control.status(self.folder, via=self._card))
+        self._next_look += min(10 * (time.monotonic() - asked), _LONGEST_REST)
         detached = {component.name for component in status.components if component.detached}
         return {
             rank.state

@@ -1,5 +1,6 @@
 """One broker in this process, and what it must know about its machine and the seeds."""
 
+import os
 import socket
 import sys
 from collections.abc import Callable, Sequence
@@ -18,7 +19,7 @@ from gridlink.launch.logs import log_as_broker
 from gridlink.wire.folder import Manifest, RunFolder, write_whole
 
 LOOPBACK = "127.0.0.1"
-EVERYWHERE = ("0.0.0.0", "::")
+EVERYWHERE = "0.0.0.0"
 
 
 class Station(Struct, frozen=True, kw_only=True):
@@ -43,7 +44,7 @@ class Station(Struct, frozen=True, kw_only=True):
             claimed()
             if store := self._store(folder):
                 cleanup.callback(store.close)
-            stopped = serve(
+            run = serve(
                 folder,
                 self.name,
                 machine=self.machine,
@@ -53,8 +54,8 @@ class Station(Struct, frozen=True, kw_only=True):
                 store=store,
                 share=self.share,
             )
-            if stopped and not self.shared_host:  # `down` may have been given another folder.
-                write_whole(folder.stopped_file, b"")
+            if run.stopping and not self.shared_host:  # `down` may have been given another folder.
+                write_whole(folder.stopped_file, run.failed.encode())
 
     def _store(self, folder: RunFolder) -> Store | None:
         if self.seed is None:
@@ -86,7 +87,7 @@ def local_station(name: str, manifest: Manifest) -> Station:
 def locate(station: Station, seeds: Sequence[str]) -> Station:
     """Fill in whether this is a seed, its port, and the address by which others reach it."""
     places = [split_address(seed) for seed in seeds]
-    everywhere = station.listen in EVERYWHERE
+    everywhere = station.listen == EVERYWHERE
     if station.advertise or not everywhere:
         mine = resolve(station.advertise or station.listen)
     else:
@@ -128,9 +129,9 @@ def split_address(address: str) -> tuple[str, int]:
 
 def resolve(host: str) -> set[str]:
     try:
-        return {str(found[4][0]) for found in socket.getaddrinfo(host, None)}
+        return {str(found[4][0]) for found in socket.getaddrinfo(host, None, socket.AF_INET)}
     except (OSError, UnicodeError) as error:
-        raise ConfigError(f'Cannot find the host "{host}": {error}') from None
+        raise ConfigError(f'Cannot find an IPv4 address of the host "{host}": {error}') from None
 
 
 def is_loopback(host: str) -> bool:
@@ -139,9 +140,8 @@ def is_loopback(host: str) -> bool:
 
 def address_facing(host: str, port: int) -> str:
     """This machine's address on the way to `host`. Connecting a UDP socket sends nothing."""
-    family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
-    with socket.socket(family, kind) as probe:
-        probe.connect(address)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.connect((host, port))
         return str(probe.getsockname()[0])
 
 
@@ -150,4 +150,5 @@ if __name__ == "__main__":
     try:
         msgspec.json.decode(sys.argv[2], type=Station).serve(RunFolder(sys.argv[1]))
     except (GridlinkError, OSError) as error:
-        sys.exit(f"{type(error).__name__}: {error}")
+        print(f"{type(error).__name__}: {error}", file=sys.stderr)
+        sys.exit(os.EX_CONFIG if isinstance(error, ConfigError) else 1)

@@ -8,7 +8,9 @@ from msgspec import Struct
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.report import Failure
 
-STOPPED = Failure("RunStopped", "the run was stopped by `gridlink down`.")
+STOPPED = Failure(
+    "RunStopped", "the run was stopped, by `gridlink down` or by a machine that failed."
+)
 
 Stamp = tuple[int, int]
 """How new a shard's state is: its epoch, and the count of writes in it."""
@@ -89,6 +91,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     waking: bool = False
     """Only new broker lives have been heard of, so this may be a cold start."""
     stopping: bool = False
+    failed: str = ""
+    """The machine whose failure last stopped the run, if that did."""
 
     def refusal(self, generation: int) -> Failure | None:
         """Why a rank that joined in this generation may not go on, if it may not."""

@@ -25,6 +25,8 @@ class Enlist(Message):
     card: Card
     disks: dict[str, DiskState]
     health: Health
+    run: str
+    """The fingerprint of its run file."""
 
 
 class Update(Message):
@@ -111,3 +113,5 @@ class Retire(Message):
 
     drained: bool = False
     """If so, it stays should it be given a shard meanwhile."""
+    refusal: str = ""
+    """Why it is not let in, if it is not."""

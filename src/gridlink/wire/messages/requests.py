@@ -17,6 +17,8 @@ class Claim(Request):
     rank: int
     home: str
     after: int
+    run: str
+    """The fingerprint of its run file."""
 
 
 class Claimed(Reply):
@@ -88,7 +90,8 @@ class Restarted(Reply):
 
 
 class Stop(Request):
-    pass
+    failed: str = ""
+    """The machine whose failure is the reason, if that is it."""
 
 
 class Peek(Request):

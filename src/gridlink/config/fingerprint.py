@@ -1,0 +1,28 @@
+"""What all the machines of a run must agree on, though each reads its own copy of the run file."""
+
+from os.path import basename
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from gridlink.config.spec import ComponentSpec, RunSpec
+
+
+def fingerprint(run: RunSpec) -> str:
+    """Commands, folders, timeouts and memory may differ. Order counts, as it deals the ranks."""
+    components = {name: _portable(spec) for name, spec in run.components.items()}
+    agreed = components, run.start, run.calendar, run.durability
+    return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(agreed))
+
+
+def _portable(spec: ComponentSpec) -> ComponentSpec:
+    return replace(
+        spec,
+        command="",
+        grids={},  # The ranks' grids are compared when they join.
+        inputs={
+            name: replace(read, weights=basename(read.weights), initial=basename(read.initial))
+            for name, read in spec.inputs.items()
+        },
+    )
