@@ -1,7 +1,7 @@
 """Each broker's peak memory and CPU time in the large demo, with many brokers on this host.
 
 A machine has the large run's cells, but by default one rank in place of ten. The viewer's broker is
-set apart, since its one rank reads both whole grids.
+set apart, since its one rank reads both whole grids, and so is the busiest seed.
 """
 
 import argparse
@@ -43,6 +43,7 @@ class Watch:
         self.peaks: dict[str, float] = {}
         self.viewed = 0.0
         self.viewer = ""
+        self.seeds: list[str] = []
 
     def __call__(self, job: driver.Job) -> None:
         if not self.viewed and (job.records["viewer"]["values"][0, 0] != UNREAD).all():
@@ -53,6 +54,8 @@ class Watch:
             self.seconds = _cpu_seconds(job)
             self.peaks = {n: _peak(p.pid) for n, p in claims.processes(job.folder).items()}
             self.viewer = job.folder.manifest().local[job.scenario.machine("viewer", 0)]
+            cards = map(job.folder.card, self.peaks)
+            self.seeds = [card.name for card in cards if card and card.seed]
             self.viewed -= max(records["resumed"].max() for records in job.records.values())
 
 
@@ -73,8 +76,13 @@ def measure(wanted: Scenario, directory: Path) -> dict[str, Any]:
         sys.exit("FAILED: " + "; ".join(summary.faults))
 
     def spread(figures: dict[str, float], digits: int) -> dict[str, float]:
-        others = [figure for name, figure in figures.items() if name != watch.viewer]
-        found = {"viewer": figures[watch.viewer], "median": np.median(others), "most": max(others)}
+        others = [figures[name] for name in figures.keys() - {watch.viewer, *watch.seeds}]
+        found = {
+            "viewer": figures[watch.viewer],
+            "seed": max(figures[name] for name in watch.seeds),
+            "median": np.median(others),
+            "most": max(others),
+        }
         return {name: round(float(figure), digits) for name, figure in found.items()}
 
     stepping = {name: total - watch.planned[name] for name, total in watch.seconds.items()}

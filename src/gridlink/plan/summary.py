@@ -7,10 +7,12 @@ from msgspec import Struct
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import OutputSpec
+from gridlink.plan.beginning import begun_early
 from gridlink.plan.delivery import is_relayed, value_bytes
 from gridlink.plan.deputing import from_deputies
 from gridlink.plan.schedule import Intake
 from gridlink.plan.strands import planes_of, strands, width_of
+from gridlink.plan.summing import summed_early
 
 
 class Summary(Struct, frozen=True):
@@ -35,14 +37,14 @@ def summarize(coupling: Coupling, intakes: Iterable[Intake], shards: int) -> Sum
     """Sums the intakes of a coupling's consumer shards, one at a time."""
     totals = [0] * len(Summary.__struct_fields__)
     for intake in intakes:
+        pairs = sum(
+            len(ranks) for table in intake.tables.values() for ranks in table.needs.values()
+        )
+        charges = intake.deputies.values()
+        intake = from_deputies(intake) if charges else begun_early(coupling, summed_early(intake))
         sent = list(intake.tables.values())
-        pairs = sum(len(producers) for table in sent for producers in table.needs.values())
         if intake.direct:
             sent = [lane for part in intake.parts.values() for lane in part.lanes.values()]
-        charges = intake.deputies.values()
-        if charges:
-            intake = from_deputies(intake)
-            sent = list(intake.tables.values())
         own = (
             pairs,
             len(sent) + sum(charge.bundles for charge in charges),
