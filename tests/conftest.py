@@ -7,7 +7,7 @@ import pytest
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # A script that starts pytest with & has it ignore SIGINT, and the tests' children would too.
 signal.signal(signal.SIGINT, signal.default_int_handler)
-pytest.register_assert_rewrite("tests.harness", "tests.runs.stories")
+pytest.register_assert_rewrite("tests.harness", "tests.runs.mishaps", "tests.runs.stories")
 
 
 @pytest.fixture(autouse=True)

@@ -11,8 +11,8 @@ import psutil
 from gridlink.wire import messages as m
 from gridlink.wire.channel import Channel
 from tests.harness import wait_until
+from tests.runs.mishaps import damage, stored
 from tests.runs.stories import GRID, Pending, model, pair, put, read, values
-from tests.runs.test_disks import damage, stored
 
 
 def test_a_broker_notices_a_reset_that_comes_right_behind_data(start_run):

@@ -14,7 +14,7 @@ from gridlink.wire.channel import Channel
 from gridlink.wire.tls import Tls
 from tests.fuzz.mutations import spoil_bytes
 from tests.harness import PATIENCE
-from tests.runs.test_strangers import framed
+from tests.runs.strangers import framed
 
 HELLO = m.Hello(m.PROTOCOL, "the token of these cases", "")
 _SIZES = (0, 1, 40, 16_360, 32_740, 65_536, 200_000, 1_100_000)

@@ -27,7 +27,7 @@ from tests.fuzz.streams import has_shaken_hands
 from tests.harness import PATIENCE
 from tests.runs.conftest import story  # noqa: F401
 from tests.runs.stories import INDEX, Pending, model, pair, put, read, table
-from tests.runs.test_strangers import framed
+from tests.runs.strangers import framed
 
 pytestmark = pytest.mark.parametrize("seed", range(int(os.environ.get("FUZZ_SEEDS", "1"))))
 

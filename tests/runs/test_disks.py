@@ -13,26 +13,12 @@ import pytest
 import gridlink
 from gridlink.client import control
 from tests.harness import cli, wait_until
+from tests.runs.mishaps import damage, stored
 from tests.runs.stories import blames, check, exchange, globe, model, pair, put, read, table
 
 LARGE = globe(1000, 500)
 CELLS = np.asarray(LARGE.index)
 PIECE = 8 * LARGE.size
-
-
-def stored(run, broker="*"):
-    return list(run.dir.glob(f"data/{broker}/*.shard"))
-
-
-def damage(files, content):
-    """Flip one bit of `content`, wherever these files hold it."""
-    count = 0
-    for file in files:
-        if (at := file.read_bytes().find(content)) >= 0:
-            with file.open("r+b") as opened:
-                os.pwrite(opened.fileno(), bytes([content[0] ^ 1]), at)
-            count += 1
-    assert count
 
 
 def test_steps_past_the_memory_budget_spill_to_disk_and_survive_a_failover(story):

@@ -8,6 +8,7 @@ import pytest
 
 import gridlink
 from tests.harness import cli, gridlink_command, results, wait_until
+from tests.runs.mishaps import cut_power
 from tests.runs.stories import (
     Pending,
     blames,
@@ -68,15 +69,6 @@ def run_job(run, states, ends):
         own = states.setdefault((link.component, link.rank), {})
         jobs.append(Pending(job, link, cells, own, ends[link.component]))
     return links, results(jobs)
-
-
-def cut_power(run, links):
-    names = list(run.broker_processes())
-    for name in names:
-        run.pause_broker(name)
-    run.kill_broker(*names)
-    for link in links:
-        link.abort()
 
 
 @pytest.mark.parametrize("stop", ["down", "down with a dead broker", "power cut"])

@@ -14,6 +14,7 @@ from gridlink.config.runfile import load
 from gridlink.launch import local
 from gridlink.wire import messages as m
 from tests.harness import cli, results
+from tests.runs.mishaps import cut_power
 from tests.runs.stories import (
     GRID,
     INDEX,
@@ -29,7 +30,6 @@ from tests.runs.stories import (
     read,
     table,
 )
-from tests.runs.test_jobs import cut_power
 
 GRIDS = {
     "ocean": globe(24, 12, mask=np.arange(288).reshape(12, 24) % 7 > 0),

@@ -12,7 +12,7 @@ from gridlink.wire import messages as m
 from tests.harness import PATIENCE, cli, results
 from tests.runs.relay import relaying
 from tests.runs.stories import GRID, exchange, globe, pair, put, read, table
-from tests.runs.test_strangers import framed, listeners, nonsense, reply_to
+from tests.runs.strangers import framed, listeners, nonsense, reply_to
 
 TLS = table("network", tls=True)
 MARK = 1234.5678

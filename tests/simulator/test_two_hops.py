@@ -15,8 +15,7 @@ from tests.simulator import faults
 from tests.simulator.clock import Breach
 from tests.simulator.nemesis import simulate
 from tests.simulator.network import End
-from tests.simulator.scripting import AIR, HOME, OCEAN, after, one_way
-from tests.simulator.test_stories import play
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, one_way, play
 
 RELAYED = one_way(air={"delivery": "relayed", "max_behind": 1}, steps=30, pace=0.02)
 RELAY = "b2"

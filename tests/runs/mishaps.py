@@ -1,0 +1,27 @@
+"""What befalls a run's machines: damage to their disks, and the loss of power."""
+
+import os
+
+
+def stored(run, broker="*"):
+    return list(run.dir.glob(f"data/{broker}/*.shard"))
+
+
+def damage(files, content):
+    """Flip one bit of `content`, wherever these files hold it."""
+    count = 0
+    for file in files:
+        if (at := file.read_bytes().find(content)) >= 0:
+            with file.open("r+b") as opened:
+                os.pwrite(opened.fileno(), bytes([content[0] ^ 1]), at)
+            count += 1
+    assert count
+
+
+def cut_power(run, links):
+    names = list(run.broker_processes())
+    for name in names:
+        run.pause_broker(name)
+    run.kill_broker(*names)
+    for link in links:
+        link.abort()
