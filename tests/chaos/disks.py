@@ -9,6 +9,7 @@ import os
 import shutil
 import struct
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 _CLONE_NEWNS = 0x20000
@@ -45,6 +46,13 @@ class Disk:
 
     def sync(self):
         subprocess.run(["sync", "--file-system", self._path], check=True)
+
+    def fill(self):
+        """Returns the file that takes all the room. The image does not grow."""
+        path = self._path / "filler"
+        with path.open("wb") as filler, suppress(OSError):
+            os.posix_fallocate(filler.fileno(), 0, _SIZE)
+        return path
 
     def lose_power(self):
         descriptor = os.open(self._path, os.O_RDONLY)

@@ -19,6 +19,8 @@ from tests.chaos.cluster import PATIENCE, SEEDS, send
 
 _BEYOND = 20
 """More steps than the models can take on what they have already been sent or allowed."""
+_A_WHILE = 3
+"""Seconds more, for faults that must be stumbled on."""
 
 
 class Faults:
@@ -112,6 +114,25 @@ class Faults:
         yield from self._cut(
             self._both_ways([machine, *others[1:half]], [others[0], *others[half:]])
         )
+
+    def lose_packets(self, machine):
+        """One machine, or every machine, loses a share of what it is sent."""
+        cluster, percent = self._cluster, self._chance.choice([2, 10, 25])
+        machines = self._chance.choice([[machine], cluster.machines])
+        print(f"    {len(machines)} machines lose {percent}% of their packets", flush=True)
+        for lossy in machines:
+            cluster.network.lose(lossy, percent)
+        yield
+        time.sleep(_A_WHILE)
+        for lossy in machines:
+            cluster.network.lose(lossy, 0)
+
+    def fill_disk(self, machine):
+        """Its etcd member, if it has one, has no room either."""
+        filler = self._cluster.disks[machine].fill()
+        yield
+        time.sleep(_A_WHILE)
+        filler.unlink()
 
     def lasting_cut(self, machine):
         """Two machines stay cut from each other until the run has found a way round."""

@@ -26,6 +26,7 @@ SOLOS |= {
 """These wait for the run to act, so nothing else strikes meanwhile."""
 KINDS = LOSSES | PAUSES | CUTS | RANKS | SOLOS
 EXTRAS = {"lasting_cut": 5, "abandon_guest": 2, "down_and_redecompose": 12}
+EXTRAS |= {"lose_packets": 6, "fill_disk": 5}
 """These are drawn only on request, and strike alone too."""
 _LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
 """In seconds: on both sides of each of Gridlink's own timeouts, but short of `lost`."""
@@ -41,7 +42,8 @@ class Nemesis:
         self._kinds = {
             kind: (KINDS | EXTRAS)[kind]
             for kind in kinds
-            if cluster.network or kind not in (*CUTS, "lasting_cut")
+            if cluster.network or kind not in (*CUTS, "lasting_cut", "lose_packets")
+            if cluster.disks or kind != "fill_disk"
         }
         self.faults = []
 

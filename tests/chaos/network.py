@@ -19,6 +19,7 @@ _TABLE = """
 table ip chaos {
     set unheard { type ipv4_addr; }
     chain input { type filter hook input priority 0; ip saddr @unheard drop; }
+    chain lossy { type filter hook input priority 1; }
 }
 """
 
@@ -92,6 +93,12 @@ class Network:
         for path in paths:
             self._cuts.remove(path)
         self._apply(paths)
+
+    def lose(self, machine, percent):
+        """Of the packets that reach this machine from others, until it is told another share."""
+        rule = f"add rule ip chaos lossy iifname eth0 numgen random mod 100 < {percent} drop"
+        script = "flush chain ip chaos lossy\n" + rule * bool(percent) + "\n"
+        _run(*self.enter(machine), "nft", "-f", "-", script=script)
 
     def _apply(self, paths):
         changes = []
