@@ -173,7 +173,7 @@ SPOILERS = {
         "a put is one read too early": lambda s: setattr(s.read(1), "began", 3.2),
     },
     checker.storage_is_bounded: {
-        "twenty steps are kept": lambda s: setattr(s.faults[0], "stored", 20 * 4 * 12 * 6 * 8),
+        "a thousand steps are kept": lambda s: setattr(s.faults[0], "stored", 1000 * 12 * 6 * 8),
     },
     checker.checkpoints_hold: {
         "a complete one is forgotten": lambda s: setattr(s.join, "restart", 0),

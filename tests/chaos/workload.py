@@ -15,6 +15,8 @@ STEP = 1800
 OUTPUT = "state"
 PATTERNS = {"smooth": np.float64, "patchy": np.float32}
 """The fields that differ from cell to cell. The third field, `stamp`, holds its own step."""
+_DIGESTS = 2048 * 8
+"""The bytes of one rank's digests. A piece may keep a file alive, whose manifest has them."""
 
 
 @dataclass(frozen=True)
@@ -165,6 +167,7 @@ class Workload:
                 pieces = reads * (2 if use.mean else 1) + use.every  # A total has its counts too.
                 levels = producer.levels or self.levels
                 total += 4 * pieces * producer.mesh.mask.sum() * 8 * (levels + len(PATTERNS))
+                total += 2 * pieces * producer.ranks * _DIGESTS
         return total
 
     def sampled(self, count):
