@@ -44,6 +44,7 @@ class Broker(Process):
         self._world, self._random, self._store = world, world.random, store
         self.disk = disk
         self.leaving = False
+        self.exited = lambda: None
         self._writes = {}
         life = self._random.getrandbits(62)
         port = name if world.scenario.fixed_ports else self.pid
@@ -79,6 +80,7 @@ class Broker(Process):
 
     def exit(self):
         self.kill(abruptly=False)
+        self.exited()
 
     def kill(self, abruptly=True):
         """The writes that were under way are cut short."""

@@ -171,9 +171,16 @@ def drain(world, name):
     over = world.trouble(f"drain {name}")
     with suppress(errors.Timeout, errors.ConfigError):
         control.drain(world.folder, name, timeout=10)
-        until(lambda: not world.brokers[name].alive, 1)
+        if not until(lambda: not world.brokers[name].alive, 1):
+            world.brokers[name].exited = partial(_restart_drained, world, name)
     world.start_broker(name)
     over()
+
+
+def _restart_drained(world, name):
+    """It was frozen, or cut off, when it was told to leave."""
+    if not (world.brokers[name].leaving or world.records("run").run.stopping):
+        _lasting(world, f"exit of {name}", 0, partial(world.start_broker, name))
 
 
 def power_cut(world, seconds, spare_ranks=False, bad_disk=None, missing=None):

@@ -265,8 +265,9 @@ def source_has_rotted_and_only_a_third_broker_has_the_steps(world):
     faults.destroy_broker(world, HOME)
     after(world, OCEAN, "put", 4)
     source, spare = (world.brokers[holder.name] for holder in world.placements()[HOME].holders)
-    feed = source.node.replicas[HOME].ledger.member(*OCEAN).streams[OUTPUT].feeds["air.in"]
-    piece, disk = bytes(feed.reads[3].data), source.disk
+    feeds = source.node.replicas[HOME].ledger.member(*OCEAN).streams[OUTPUT].feeds
+    expect(lambda: 3 not in feeds["archive.in"].unfolded)  # or its fold would repair it
+    piece, disk = bytes(feeds["air.in"].reads[3].data), source.disk
     for rank in world.ranks.values():
         rank.kill()
     control.stop(world.folder, timeout=30)
