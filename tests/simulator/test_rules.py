@@ -264,24 +264,25 @@ def source_has_rotted_and_only_a_third_broker_has_the_steps(world):
     after(world, AIR, "get", 0, pause=True)
     faults.destroy_broker(world, HOME)
     after(world, OCEAN, "put", 4)
-    source, spare = (world.brokers[holder.name] for holder in world.placements()[HOME].holders)
-    feeds = source.node.replicas[HOME].ledger.member(*OCEAN).streams[OUTPUT].feeds
-    expect(lambda: 3 not in feeds["archive.in"].unfolded)  # or its fold would repair it
-    piece, disk = bytes(feeds["air.in"].reads[3].data), source.disk
+    sleep(5)
+    holders = [world.brokers[holder.name] for holder in world.placements()[HOME].holders]
+    feeds = holders[0].node.replicas[HOME].ledger.member(*OCEAN).streams[OUTPUT].feeds
+    assert not feeds["archive.in"].unfolded, "a fold would repair the piece"
+    pieces = [bytes(feeds["air.in"].reads[time].data) for time in (2, 3)]
     for rank in world.ranks.values():
         rank.kill()
     control.stop(world.folder, timeout=30)
     expect(lambda: not any(broker.alive for broker in world.brokers.values()))
-    disk.content = {
-        file: data.replace(piece, bytes(len(piece))) for file, data in disk.content.items()
-    }
+    for holder, piece in zip(holders, pieces, strict=True):  # Either may become the source.
+        files, blank = holder.disk.content.items(), bytes(len(piece))
+        holder.disk.content = {file: data.replace(piece, blank) for file, data in files}
     world.rotted = True
     for name in world.names:
         world.start_broker(name)
     expect(lambda: world.placements()[HOME].complete_in == 2)
-    assert world.placements()[HOME].source.name == source.name
+    (spare,) = {holder.name for holder in holders} - {world.placements()[HOME].source.name}
     sleep(1)
-    for name in (HOME, spare.name):
+    for name in (HOME, spare):
         world.brokers[name].kill()
         sleep(1)
     for key in world.ranks:
