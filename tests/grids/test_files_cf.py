@@ -447,3 +447,28 @@ def test_bounds_may_have_gained_a_dimension_of_one_member(tmp_path):
     }
     found = Grid.from_file(write(tmp_path / "b.nc", curved))
     np.testing.assert_array_equal(found.area, Grid.polygons(*map(quads, nodes)).area)
+
+
+AREA = Grid.rectilinear(LON_EDGES, LAT_EDGES).area * 1.01
+
+
+@pytest.mark.parametrize(("units", "radius"), [("m2", 6371e3), ("km^2", 6371), ("", 6371)])
+def test_areas_may_come_from_a_file_of_their_own(read, tmp_path, units, radius):
+    areas = axes() | {"size": ("lon lat", AREA.T * radius**2, {"units": units})}
+    grid = read(axes(), area_file=write(tmp_path / "areas.nc", areas))
+    np.testing.assert_allclose(grid.cells().model_area, AREA.ravel(), rtol=1e-12)
+
+
+def test_a_fraction_is_not_taken_for_areas(read, refused):
+    share = ("lat lon", np.full(SEA.shape, 100.0), {"units": "%"})
+    assert "nowhere near" in refused(axes() | {"sftof": share}, area="sftof")
+    assert read(axes() | {"cell_area": share}).cells().model_area is None
+
+
+def test_true_centres_beside_rotated_axes_get_the_exact_corners(read):
+    exact = read(rotated())
+    lon, lat = (values.reshape(exact.shape) for values in exact.cells().centres())
+    both = rotated() | {"lon": ("rlat rlon", lon, EAST), "lat": ("rlat rlon", lat, NORTH)}
+    np.testing.assert_array_equal(read(both).lon, exact.lon)
+    moved = read(both | {"lon": ("rlat rlon", lon + 5, EAST)})
+    np.testing.assert_allclose(moved.lon.mean(axis=1), lon.ravel() + 5, atol=0.05)

@@ -15,6 +15,8 @@ from gridlink.grids.polygons import MAX_CORNERS
 
 _OTHER_UNITS = (1e6, 1e-4, (np.pi / 180 * EARTH_RADIUS) ** 2)
 """A square kilometre, centimetre and degree, in square metres."""
+_FAR_OFF = 100
+"""Values that typically differ from the cells' sizes by this factor are not their areas."""
 
 
 def assemble(file: File, options: Options, outline: Outline, angle: Floats | None) -> Grid:
@@ -44,14 +46,20 @@ def assemble(file: File, options: Options, outline: Outline, angle: Floats | Non
     area = np.nan_to_num(outline.area.ravel())
     grid = with_area(area)
     unit = _true_unit(grid, area, np.flatnonzero(mask))
-    return grid if unit == 1 else with_area(area * unit)
+    if unit is None and not options.own_area:
+        raise file.error(
+            "the areas that the options name are nowhere near the cells' sizes, in any unit. Check "
+            "that area and area_file give cell areas, and not a fraction or a mask."
+        )
+    return grid if unit == 1 else with_area(None if unit is None else area * unit)
 
 
-def _true_unit(grid: Grid, area: Floats, cells: Ints) -> float:
+def _true_unit(grid: Grid, area: Floats, cells: Ints) -> float | None:
     """OASIS allows areas in any unit and records none, so the cells' own sizes must say."""
     sample = grid.cells(cells[:: cells.size // 100 + 1])
     ratio = np.median(sample.area() / area[sample.index])
-    return next((unit for unit in _OTHER_UNITS if 0.8 < ratio / unit < 1.25), 1)
+    as_stated = 1 if 1 / _FAR_OFF < ratio < _FAR_OFF else None
+    return next((unit for unit in _OTHER_UNITS if 0.8 < ratio / unit < 1.25), as_stated)
 
 
 def _corners(file: File, outline: Outline, mask: Bools) -> LonLat:
