@@ -6,15 +6,19 @@ A rank that packs for a lane must not raise at all, since that would fail its pu
 
 import warnings
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridlink.client.direct import Sender
 from gridlink.client.finisher import Finisher
 from gridlink.config.spec import ComponentSpec, FieldSpec, ReadField
-from gridlink.plan import planner
+from gridlink.plan import deputing, planner, tiles
+from gridlink.plan.beginning import begun_early
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.footprint import footprint, is_sound
+from gridlink.plan.gathering import pack_registrations, unpack_registrations
 from gridlink.plan.packing import Packer, Tray, pack_together
 from gridlink.plan.pieces import fold
 from gridlink.plan.summing import summed_early
@@ -22,6 +26,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
 from tests.plan.exchange import Exchange, couple, dealt, globe, loaded, tripolar
+from tests.plan.test_dense import as_stored
 
 FIELDS = {"f": FieldSpec(), "g": FieldSpec(), "deep": FieldSpec(dtype="float32", levels=2)}
 
@@ -31,10 +36,23 @@ def _sample(source, target, method="conservative", weight_by="", **settings):
     reads["deep"] = ReadField(source="deep", method=method, weight_by=weight_by)
     coupling = couple(FIELDS, reads, **settings)
     cells = dealt(source, 3, 1), dealt(target, 2)
-    exchange = Exchange(coupling, source, target, *cells, load=lambda _, intake: intake)
+    exchange = Exchange(coupling, source, target, *cells, load=as_stored)
     noise = np.random.default_rng(0).random((4, source.size))
     put = {"f": np.ma.masked_less(noise[0], 0.2), "g": noise[1], "deep": noise[2:]}
     return exchange, put, exchange.pieces([put] * coupling.input.every)
+
+
+def _with_running_totals():
+    """Each producer shard has rows of the source, and every target cell spans both shards."""
+    fields, source = {"f": FieldSpec(), "deep": FieldSpec(levels=2)}, globe(24, 8)
+    rows = np.arange(source.size).reshape(source.shape)
+    cells = [rows[rank // 2 :: 2, rank % 2 :: 2].ravel() for rank in range(4)]
+    coupling, target = couple(fields, delivery="bundled"), globe(4, 2)
+    exchange = Exchange(coupling, source, target, cells, dealt(target, 2), load=as_stored)
+    assert loaded(coupling, exchange.intakes["s0"]).begun
+    noise = np.random.default_rng(0).random((3, source.size))
+    put = {"f": np.ma.masked_less(noise[0], 0.2), "deep": noise[1:]}
+    return exchange, put, exchange.pieces([put])
 
 
 def _samples():
@@ -50,6 +68,7 @@ def _samples():
         _sample(curved, curved, "bilinear", steps=2, reduce="max", fill="nearest"),
         _sample(curved, regular, strays="nearest"),
         scattered,
+        _with_running_totals(),
     ]
 
 
@@ -63,9 +82,9 @@ def _spoilt_block(dice, block):
     return np.frombuffer(content, np.uint8).copy()
 
 
-def _contained(work):
+def _contained(work, make_samples=_samples):
     def target(_folder):
-        samples = _samples()
+        samples = make_samples()
 
         def case(dice):
             try:
@@ -83,7 +102,7 @@ def _contained(work):
 
 def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
     coupling = exchange.coupling
-    tray = Tray(coupling, intake := loaded(coupling, intake))
+    tray = Tray(coupling, intake)
     for shard, table in intake.tables.items():
         packer, asked = Packer(coupling, table), [[r] for r in table.needs] if alone else [None]
         bundles = pack_together([(packer, pieces, ranks) for ranks in asked])
@@ -96,12 +115,20 @@ def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
             packets = [spoil(Packer(coupling, lane).pack(pieces)) for lane in part.lanes.values()]
             frames.append(finisher.finish_packets(coupling.first, packets))
         for frame in frames:
-            for name in FIELDS:
+            for name in coupling.input.fields:
                 frame[name].sum(), frame.fraction(name)
 
 
 def _schedule(dice, exchange, _put, pieces):
-    _read(exchange, _spoilt(dice, exchange.intakes["s0"]), pieces, dice.random() < 0.5)
+    """It is spoilt either as it is stored, or as a broker has rewritten it for its partners."""
+    coupling, intake = exchange.coupling, exchange.intakes["s0"]
+    if dice.random() < 0.7:
+        intake = loaded(coupling, _spoilt(dice, intake))
+    else:
+        intake = loaded(coupling, intake)
+        shard, table = dice.choice(list(intake.tables.items()))
+        intake = replace(intake, tables=intake.tables | {shard: _spoilt(dice, table)})
+    _read(exchange, intake, pieces, dice.random() < 0.5)
 
 
 def _piece(dice, exchange, put, pieces):
@@ -113,7 +140,8 @@ def _piece(dice, exchange, put, pieces):
         total = sometimes(fold(exchange.coupling, None, [sometimes(piece)]))
         pieces = {**pieces, 0: fold(exchange.coupling, total, [sometimes(piece)])}
     pieces = {rank: sometimes(piece) for rank, piece in pieces.items()}
-    _read(exchange, exchange.intakes["s0"], pieces, dice.random() < 0.5, sometimes)
+    intake = loaded(exchange.coupling, exchange.intakes["s0"])
+    _read(exchange, intake, pieces, dice.random() < 0.5, sometimes)
 
 
 def _registration(dice, exchange, _put, _pieces):
@@ -129,6 +157,44 @@ def _registration(dice, exchange, _put, _pieces):
     footprint(ComponentSpec(ranks=1, inputs={"in": coupling.input}), targets)
     query = sometimes(planner.query(coupling, targets, {"s0": found})["s0"])
     planner.build(coupling, targets, {"s0": sometimes(planner.excerpt(coupling, query, sources))})
+
+
+def _with_deputies():
+    warnings.simplefilter("ignore", RuntimeWarning)
+    with (
+        patch.multiple(tiles, SOURCES=10, MOST_LANES=0),
+        patch.multiple(deputing, SOURCES=10, FEWEST=1, COARSER=0),
+    ):
+        samples = [
+            _sample(globe(12, 6), globe(5, 4), delivery="bundled"),
+            _sample(tripolar(), globe(5, 4), "bilinear", steps=2, reduce="mean", weight_by="g"),
+        ]
+    assert all(len(exchange.deputies) > 1 for exchange, *_ in samples)
+    return samples
+
+
+def _deputation(dice, exchange, _put, pieces):
+    """One of a commission, an outline and the intake that is assembled from them is spoilt."""
+    coupling, stage = exchange.coupling, dice.choice(("commission", "outline", "intake"))
+    charges = exchange.intakes["s0"].deputies
+    victim, theirs, outlines = dice.choice(list(charges)), dict(exchange.deputies), []
+    for name, charge in charges.items():
+        cells = charge.commission
+        if (name, stage) == (victim, "commission"):
+            run = unpack_registrations(np.frombuffer(cells, np.uint8))
+            run[rank] = _spoilt(dice, run[rank := dice.choice(list(run))])
+            cells = pack_registrations(run)
+            with patch.multiple(tiles, SOURCES=40):
+                drafted = exchange._draft(tiles.bundled(coupling), run, exchange.a.footprints, 0)
+            theirs[name] = begun_early(coupling, summed_early(drafted, gain=0))
+        outline = deputing.outline(coupling, name, cells, theirs[name])
+        outlines.append(_spoilt(dice, outline) if (name, stage) == (victim, "outline") else outline)
+    intake = deputing.assemble(outlines)
+    intake = _spoilt(dice, intake) if stage == "intake" else intake
+    with patch.multiple(exchange, deputies=theirs):
+        tray = exchange._tray(intake, pieces, dice.choice(("bundled", "alone")))
+    for rank, part in intake.parts.items():
+        Finisher(coupling, part, exchange.b.ranks[rank]).finish(coupling.first, tray.take(rank))
 
 
 class _Line(SimpleNamespace):
@@ -169,5 +235,6 @@ TARGETS = {
     "schedules": _contained(_schedule),
     "pieces": _contained(_piece),
     "registrations": _contained(_registration),
+    "deputies": _contained(_deputation, _with_deputies),
     "lanes": lanes,
 }

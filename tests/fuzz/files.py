@@ -1,5 +1,6 @@
 """Spoilt files. Each must give a result, or the error that its reader promises."""
 
+import logging
 import re
 import shutil
 import sqlite3
@@ -7,6 +8,8 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from gridlink.apps.archive.months import Month
+from gridlink.apps.dates import DAY
 from gridlink.broker import vault
 from gridlink.broker.blob import Meter
 from gridlink.broker.ledger import freeze
@@ -17,6 +20,7 @@ from gridlink.client.recording import Track, write_label
 from gridlink.client.replay import ReplayLink
 from gridlink.cluster import sqlite_clerk
 from gridlink.config.coupling import couplings
+from gridlink.config.description import describe
 from gridlink.config.runfile import load, parse
 from gridlink.errors import ConfigError, DataLost, GridlinkError
 from gridlink.launch.redecompose import carry_over
@@ -67,6 +71,7 @@ _TOML_VALUES = (
     *("2030-02-30", "0001-01-01", "12:00:00", "2030-01-01T00:00:00+05:00", '"0000-00-00"'),
     *('""', '" "', '"."', '"\\u0000"', '"٣h"', '"²"', '"1e400s"', '"nan"', '"-1h"', '"P"', '"~x"'),
     *(f'"{"9" * 4000}d"', '"99999999999999999d"', '"1000003s"', '"air.wind"', '"ocean.surface"'),
+    *('"5h"', '"30d"', '"m/(s)2"', '"1e999 K"', '"((m))"', '"kg/m^-99"', '"min"', '"bilinear"'),
 )
 _TOML_KEYS = ("grid", "grids", "weights", "initial", "fields", "every", "budget", "fields.sst")
 
@@ -88,7 +93,7 @@ def run_files(folder):
         content = "\n".join(lines).encode()
         path.write_bytes(spoil_bytes(dice, content) if dice.random() < 0.2 else content)
         try:
-            load(path)
+            describe(load(path))
         except ConfigError as error:
             assert str(path) in str(error), error
             return "refused"
@@ -203,6 +208,32 @@ def recordings(folder):
     return case
 
 
+def month_totals(folder):
+    """An archiver restarts before a month's last day. Its mean is the right one, or is left out."""
+    run = parse('run.start = "2030-02-01"\n' + pair(every=DAY, reduce="mean"))
+    coupling, cells = couplings(run.components)["air.ocean"], np.arange(2000.0)
+    logging.disable()
+
+    def add(month, day):
+        fields = {"x": np.ma.masked_less(cells + day, 30)}
+        frame = Frame(0, (0, 0), fields, lambda _: ~fields["x"].mask / 2, specs={})
+        whole = month.add(day * DAY, (day + 1) * DAY, frame)
+        return whole and (whole, month.means()["x"].tobytes())
+
+    month = Month(run, coupling, file := folder / "totals")
+    assert not any(add(month, day) for day in range(27))
+    sound, expected = file.read_bytes(), add(month, 27)
+
+    def case(dice):
+        ends = dice.choice((slice(200), slice(-600, None), slice(None)))
+        file.write_bytes(sound.replace(sound[ends], spoil_bytes(dice, sound[ends]), 1))
+        found = add(Month(run, coupling, file), 27)
+        assert found in (None, expected), "another mean"
+        return "accepted" if found else "refused"
+
+    return case
+
+
 def heirs(folder):
     """A run that is carried over to other cells, and what gives a new rank its heritage."""
     run = RunFolder(_stored_run(folder))
@@ -238,5 +269,5 @@ def inheritance(folder):
 
 TARGETS = {
     target.__name__.replace("_", "-"): target
-    for target in (run_files, shard_files, store_files, recordings, inheritance)
+    for target in (run_files, shard_files, store_files, recordings, month_totals, inheritance)
 }

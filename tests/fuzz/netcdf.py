@@ -1,6 +1,7 @@
 """Spoilt netCDF files. Each must give a result, or a ConfigError."""
 
 from itertools import count
+from typing import get_args
 
 import netCDF4
 import numpy as np
@@ -8,7 +9,7 @@ import numpy as np
 from gridlink.apps.stand_in.series import Series, find_records
 from gridlink.client.stored_field import GridCheck
 from gridlink.config.runfile import parse
-from gridlink.config.spec import FieldSpec
+from gridlink.config.spec import FieldSpec, Method
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
@@ -19,6 +20,7 @@ from tests.grids import gridfiles
 from tests.grids.test_files_damage import streamed
 from tests.grids.test_files_formats import characters
 from tests.plan.exchange import globe, tripolar
+from tests.regrid.test_map_files import SCRIP_NAMES
 from tests.runs.stories import pair
 
 _ATTRIBUTES = (
@@ -125,13 +127,14 @@ def _fresh_names(folder):
     return (folder / f"{number}.nc" for number in count())
 
 
-def _try_grid(path, **options):
+def _try_grid(path, method="conservative", **options):
     try:
         grid = Grid.from_file(path, **options)
     except ConfigError:
         return "refused"
     assert (grid.area[grid.mask] > 0).all()
-    assert (weights("conservative", grid.cells(), globe(8, 4).cells()).weights > 0).all()
+    found = weights(method, grid.cells(), globe(24, 12).cells()).weights
+    assert np.isfinite(found).all() and (method != "conservative" or (found > 0).all())
     return "accepted"
 
 
@@ -139,7 +142,44 @@ def grid_files(folder):
     samples, names = _grid_samples(), _fresh_names(folder)
     for sample in samples:
         assert Grid.from_file(gridfiles.write(next(names), sample)).size in (20, 72)
-    return lambda dice: _try_grid(_write_spoilt(dice, next(names), dice.choice(samples)))
+
+    def case(dice):
+        path = _write_spoilt(dice, next(names), dice.choice(samples))
+        return _try_grid(path, dice.choice(("conservative", *get_args(Method))))
+
+    return case
+
+
+def mask_files(folder):
+    """A sound grid whose mask, areas or angles are in a spoilt file, its own or another."""
+    names, sea = _fresh_names(folder), gridfiles.SEA
+    area = Grid.rectilinear(gridfiles.LON_EDGES, gridfiles.LAT_EDGES).area * 4e13
+    packing = {"scale_factor": 0.001, "add_offset": 0.5}
+    fields = {
+        "sea": ("lat lon", sea.astype("i1")),
+        "kinds": ("time level lon lat", [[sea.T * 3, sea.T * 2]]),
+        "share": ("lat lon", np.int16(sea * 1000 - 500), packing),
+        "area": ("lat lon", area, {"units": "m2"}),
+        "angle": ("lat lon", area * 0, _ANGLES),
+    }
+    choices = (
+        {"mask": "sea"},
+        {"mask": "kinds", "mask_keep": [2, 3], "mask_level": 1},
+        {"mask": "share", "mask_above": 0.5},
+        {"mask": False, "area": "area"},
+        {"mask": False, "angle": "angle"},
+    )
+    bare = gridfiles.write(next(names), gridfiles.axes())
+
+    def case(dice):
+        options = dice.choice(choices)
+        kind, name = next((key, value) for key, value in options.items() if value)
+        path = _write_spoilt(dice, next(names), gridfiles.axes() | {name: fields[name]})
+        if kind == "angle" or dice.random() < 0.4:
+            return _try_grid(path, **options)
+        return _try_grid(bare, **options, **{f"{kind}_file": path})
+
+    return case
 
 
 def map_files(folder):
@@ -152,9 +192,14 @@ def map_files(folder):
             for name, found in file.variables.items()
         }
 
+    layouts = variables, {theirs: variables[ours] for ours, theirs in SCRIP_NAMES.items()}
+
     def case(dice):
         stated = attributes | {"normalization": dice.choice(("destarea", "fracarea", "none"))}
-        path = _write_spoilt(dice, next(names), variables, **stated)
+        stated["title"] = dice.choice(("", "CDO remapping"))
+        path = _write_spoilt(dice, next(names), dice.choice(layouts), **stated)
+        if dice.random() < 0.2:
+            return _try_grid(path, grid=dice.choice(("source", "target")))
         try:
             needed(path, target)
             rows = read_rows(path, source, target)
@@ -255,5 +300,5 @@ def forcing_files(folder):
 
 TARGETS = {
     target.__name__.replace("_", "-"): target
-    for target in (grid_files, grid_sets, map_files, forcing_files)
+    for target in (grid_files, mask_files, grid_sets, map_files, forcing_files)
 }

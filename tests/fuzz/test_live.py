@@ -17,6 +17,7 @@ from gridlink.broker.heritage import registration_in
 from gridlink.client import control, joining
 from gridlink.errors import GridlinkError
 from gridlink.plan.codec import encode
+from gridlink.plan.registration import register
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel
@@ -26,7 +27,7 @@ from tests.fuzz.senseless import invent, invent_body, kinds
 from tests.fuzz.streams import has_shaken_hands
 from tests.harness import PATIENCE
 from tests.runs.conftest import story  # noqa: F401
-from tests.runs.stories import INDEX, Pending, model, pair, put, read, table
+from tests.runs.stories import GRID, INDEX, Pending, model, pair, put, read, table
 from tests.runs.strangers import framed
 
 pytestmark = pytest.mark.parametrize("seed", range(int(os.environ.get("FUZZ_SEEDS", "1"))))
@@ -177,6 +178,23 @@ def test_senseless_freight_detours_and_tunnels_harm_nobody(live, seed):
                         content = spoil_encoded(dice, content)
                     caller.say(invent(dice, m.Freight, ("", "Pull air.ocean")), Body.of(content))
                     caller.say(m.Numbered(dice.randrange(4), text()), invent_body(dice))
+        live.step()
+    live.finish()
+
+
+def test_senseless_business_for_a_deputy_harms_no_other_input(live, seed):
+    """It names an input that exists, and its cells are mostly those of a real registration."""
+    dice, stray = random.Random(seed), live.run.folder.manifest().run.components["stray"]
+    own = encode(register(stray, {"": GRID}, {}, {}))
+    for _ in range(10):
+        cells = msgpack.encode({0: spoil_encoded(dice, own) if dice.random() < 0.7 else own})
+        placement = live.placement()
+        route = {"shard": "b0", "epoch": placement.epoch, "coupling": "stray.sea"}
+        for _ in range(20):
+            with closing(Caller(live.run, placement.tail)) as caller:
+                body = Body.of(cells) if dice.random() < 0.9 else invent_body(dice)
+                caller.say(invent(dice, m.Commission, ("b0",), **route), body)
+                caller.say(invent(dice, m.Requisition, ("b0",), **route))
         live.step()
     live.finish()
 

@@ -33,10 +33,7 @@ class Month:
         self._totals: dict[str, NDArray[np.float64]] = {}
         """For each field, the weighted sum and the sum of fractions, stacked."""
         if file.exists():
-            with np.load(file) as saved:
-                self._reach = int(saved["reach"][0]), int(saved["reach"][1])
-                fields = enumerate(sorted(coupling.input.fields))
-                self._totals = {name: saved[f"arr_{place}"] for place, name in fields}
+            self._restore(file.read_bytes())
 
     def add(self, begin: int, end: int, frame: Frame) -> tuple[int, int] | None:
         """Count a read durably. Returns the month's bounds if this read makes it whole."""
@@ -64,6 +61,19 @@ class Month:
     @property
     def _by_cover(self) -> bool:
         return self._coupling.input.normalize == "covered"
+
+    def _restore(self, content: bytes) -> None:
+        """A damaged file costs this month's mean, but must not stop the days."""
+        try:
+            with np.load(io.BytesIO(content)) as saved:
+                if damaged := saved.zip.testzip():
+                    raise ValueError(f"{damaged} fails its checksum")
+                fields = enumerate(sorted(self._coupling.input.fields))
+                # numpy gives bytes, not an error, for a member that has been emptied.
+                self._totals = {name: saved[f"arr_{k}"].view(np.float64) for k, name in fields}
+                self._reach = int(saved["reach"][0]), int(saved["reach"][1])
+        except Exception as error:  # zipfile and numpy raise a dozen kinds
+            log.warning("%s is damaged (%r): this month will have no mean", self._file, error)
 
     def _count(
         self, first: int, end: int, frame: Frame, before: Mapping[str, NDArray[np.float64]]
