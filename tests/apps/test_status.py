@@ -54,6 +54,7 @@ def test_status_leads_with_the_cause_as_it_changes(start_run):
 def test_the_report_after_the_run_tells_who_computed_and_who_waited(start_run):
     run = start_run(COUPLED)
     watcher = run.start(gridlink_command("status", "--watch", "--json"))
+    screen = run.start(gridlink_command("status", "--watch"))
     follower = run.start(gridlink_command("report", "--follow", "--plot", "timeline.svg"))
     server = run.start(gridlink_command("metrics", "--port", 0))
     address = wait_until(lambda: server.output.split()[3:])[0]
@@ -64,6 +65,8 @@ def test_the_report_after_the_run_tells_who_computed_and_who_waited(start_run):
     run.down()
 
     assert json.loads(watcher.result().splitlines()[0])["run"] == "bay"
+    assert "Run bay. Brokers: 3 up." in screen.result()
+    assert screen.output.endswith("The run has stopped.\n")
     assert "Timeline" in follower.result()
     assert "ocean" in (run.path / "timeline.svg").read_text()
     assert 'gridlink_up{run="bay"} 0' in urlopen(address).read().decode()

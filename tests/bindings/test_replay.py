@@ -7,6 +7,8 @@ from tests.bindings.compiling import build
 from tests.bindings.netcdf_files import grid_of
 from tests.bindings.test_library import RELAY
 from tests.harness import Run, cli, gridlink_command
+from tests.runs import stories
+from tests.runs.stories import pair, put, read
 
 RUN = """
 [components.sea]
@@ -104,6 +106,33 @@ def test_a_replay_has_the_budgets_of_the_run(recorded):
     (root / "in" / "sent").unlink()
     sent, received = replayed(GRID.index[0])[0].budget("x")
     assert np.isnan(sent) and received == frames[120][0].budget("x").received
+
+
+def test_a_model_that_rolled_back_while_recorded_replays_from_its_checkpoint(
+    start_run, tmp_path, monkeypatch
+):
+    def model(link, end):
+        for t in range(link.restart_time, end, 10):
+            link.checkpoint(t - t % 20)
+            read(link, t)
+
+    run = start_run(pair(air={"checkpoint_every": 20}, max_behind=9))
+    with run.join("ocean", grid=stories.GRID) as ocean:
+        put(ocean, *range(0, 60, 10))
+    monkeypatch.setenv("GRIDLINK_RECORD", str(tmp_path / "recording"))
+    model(crashed := run.join("air", grid=stories.GRID), 40)
+    crashed.abort()
+    with run.join("air", grid=stories.GRID) as air:
+        assert air.restart_time == 20
+        model(air, 60)
+
+    monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "recording"))
+    for start in (0, 20):
+        monkeypatch.setenv("GRIDLINK_REPLAY_FROM", str(start))
+        with gridlink.join("air", grid=stories.GRID) as air:
+            assert air.next_time("ocean") == start
+            model(air, 60)
+            assert air.restart_time == 40
 
 
 def test_a_recording_that_is_damaged_or_of_something_else_is_never_used(
