@@ -48,3 +48,7 @@ link replaced by one that does nothing, a put and a get of 20 fields cost 20–2
 A guest consumer could record without touching the client, but it begins at whatever is still kept,
 and stand-in producers cannot reproduce fractions. So `join` reads two environment variables instead.
 Frames are stored with their global indices, which lets a replay use another decomposition.
+
+Budgets were forgotten at first, so a model that asked for one could not be replayed. Storing each rank's
+pair would not add up on another decomposition: tracks overlap, as halos and after a rollback. Only the
+integral sent is stored, which one rank has whole. The integral received follows from the frame.
