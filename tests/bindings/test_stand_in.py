@@ -79,6 +79,18 @@ def test_daily_means_between_their_stamps(between, cycle, expected, tmp_path):
     assert {hour: series.at(hour * HOUR)[0] for hour in expected} == expected
 
 
+def test_a_climatologys_records_are_held_from_the_start_of_their_seasons(tmp_path):
+    """Its bounds run from a season's start in the first year to that season's end in the last."""
+    data = daily([1, 2], [15, 196], calendar="noleap")
+    data.time.attrs["climatology"] = "seasons"
+    decade = 10 * 365
+    data["seasons"] = ("time", "nv"), [[-92 - decade, 90 + decade], [90 - decade, 273 + decade]]
+    run = parse('run.calendar = "noleap"' + RUN)
+    records = find_records(run, saved([data], tmp_path), "sst", FieldSpec(), GridCheck(grid_of(4)))
+    series = Series(records, np.array([0]), 0, "hold", 365 * 24 * HOUR)
+    assert [series.at(day * 24 * HOUR)[0] for day in (0, 89, 90, 272, 273)] == [1, 1, 2, 2, 1]
+
+
 def test_dates_may_be_in_an_auxiliary_coordinate(tmp_path):
     data = daily([0, 8], [0, 2])
     data = data.assign_coords(time_centered=data.time).drop_vars("time")

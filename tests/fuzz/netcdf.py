@@ -25,7 +25,7 @@ from tests.runs.stories import pair
 
 _ATTRIBUTES = (
     *("units", "bounds", "coordinates", "scale_factor", "missing_value", "start_index"),
-    *("_Unsigned", "valid_range", "valid_max", "calendar", "compress"),
+    *("_Unsigned", "valid_range", "valid_max", "calendar", "compress", "climatology"),
 )
 _WORDS = (
     *("", "radians", "degrees_east", "degrees_north", "lon lat", "lat", "true", "lat lat lon"),
@@ -285,8 +285,12 @@ def forcing_files(folder):
     }
     grid = Grid.from_file(gridfiles.write(next(names), sample))
 
+    seasonal = sample | {
+        "time": (*sample["time"][:2], sample["time"][2] | {"climatology": "time_b"})
+    }
+
     def case(dice):
-        path = _write_spoilt(dice, next(names), sample)
+        path = _write_spoilt(dice, next(names), dice.choice((sample, seasonal)))
         try:
             records = find_records(run, [path], "x", FieldSpec(), GridCheck(grid))
             field = Series(records, grid.index.ravel(), 0, "linear", 0).at(86400)

@@ -101,7 +101,8 @@ def _time_coordinate(file: File, field: StoredField) -> str:
 def _times(run: RunSpec, file: File, name: str) -> list[list[int]]:
     """The time, begin and end of each record."""
     stamps = file.numbers(name)
-    bounds = bounds_of(file, name)
+    seasons = file.text(name, "climatology")
+    bounds = seasons if seasons in file else bounds_of(file, name)
     ends = np.sort(file.numbers(bounds)) if bounds else np.stack([stamps, stamps], axis=-1)
     if ends.shape != (stamps.size, 2) or np.isnan(stamps).any() or np.isnan(ends).any():
         raise file.error(f'"{name}" must have a value, and any bounds two, for each record.')
@@ -115,10 +116,19 @@ def _times(run: RunSpec, file: File, name: str) -> list[list[int]]:
         if run.start and not stated:
             with suppress(ValueError):  # Its reference date is not one of the standard calendar.
                 _check_default(file, name, dates, cftime.num2date(times, units, "standard"))
+        if seasons in file:
+            dates = np.array([_in_one_year(*record) for record in dates])
         seconds = cftime.date2num(dates, time_units(run), calendar)
     except (ValueError, OverflowError) as error:
         raise file.error(f'cannot read "{name}" as dates: {error}') from None
     return list(np.rint(seconds).astype(int).tolist())
+
+
+def _in_one_year(time: Any, begin: Any, end: Any) -> tuple[Any, Any, Any]:
+    """A climatology's bounds begin in its first year and end in its last."""
+    first = time.year - (begin.replace(year=time.year) > time)
+    begin = begin.replace(year=first)
+    return time, begin, end.replace(year=first + (end.replace(year=first) <= begin))
 
 
 def _in_full(units: str) -> str:
