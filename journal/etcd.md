@@ -67,3 +67,15 @@ current.
 9,600 swaps of 20 kB in 175 s: the database stayed at 23 MB and the folder swung between 144 and
 267 MB, as 64 MB log segments came and went. etcd's memory levelled off at 320 MB, because it keeps the
 last 5,000 entries for slow followers.
+
+That figure grows with the size of a write, which the first test missed. A component's record names
+each rank's shard, and is written again as ranks take a checkpoint: 330 kB for 10,000 ranks.
+
+| 7,000 such writes | Memory | Folder | Database | Median write | Worst |
+| --- | --- | --- | --- | --- | --- |
+| As they are | 4,194 MB | 707 MB | 129 MB | 44 ms | 6.7 s |
+| Deflated in the store's client | 297 MB | 200 MB | 8 MB | 18 ms | 1.4 s |
+
+etcd 3.4 has no setting for the 5,000. A separate key for the checkpoint's marks was not built: it
+changes the format just as much, and helps only this record. Undeflated, about 45,000 ranks would also
+have passed a default etcd's limit on a request, and the coordinator would have retried for ever.

@@ -27,6 +27,42 @@ OASIS's masks, partitions and lags; `--mem=0`, `--overlap` and the time left in 
 gateway paths, error bodies, sessions, limit of 128 operations and rules for learners. No etcd later
 than 3.5.1 has been run.
 
+## With the real tools
+
+A second pass ran the tools themselves. Maps came from CDO 2.1 and 2.5, ESMF 8.9, NCO 5.3,
+TempestRemap 2.2 and the SCRIP library of Debian's OASIS3-MCT, which is of 2012. 19 published grid
+files were rewritten in up to 26 ways each by NCO, CDO and xarray. Slurm 22.05 got 18 shapes of job on
+nodes with two threads a core.
+
+| Of | Assumed | In fact | Effect before the fix |
+| --- | --- | --- | --- |
+| OASIS | A `fracarea` map states its fractions | A FRACNNEI map's ran from −7.6e5 to 5.8e5 | 979 of 4,965 cells were over 0.01 off. A negative one had the map refused, as OASIS's own example was |
+| CDO | It signs its maps | Not under `CDO_VERSION_INFO=0` | Cells on a region's rim had fraction 1 |
+| | Its fractions are all 1 | Only where the source grid ends. Under a mask they are right | None |
+| netCDF | A packed 0 unpacks to 0 | `ncpdq` gives 1.9e-9 | `mask_drop = 0` masked nothing |
+| CF | Time bounds are named by `bounds` | A climatology's are named by `climatology` | Held records changed half a month late |
+| | Bounds have one more dimension | xarray adds others, of length 1 | Refused |
+| Slurm | Steps share out the job's CPUs | They take whole cores | In 7 of the 18 jobs, a component never started |
+| | `squeue` counts the CPUs that steps may use | It counts threads that `--hint=nomultithread` bars | One of those 7 passed the check |
+| | Commands ask the job's cluster | `SLURM_CLUSTERS` redirects them | `run` failed |
+| Sockets | A host's first address can be dialled | It may be IPv6, and brokers use IPv4 | Found by reading |
+
+Three ways to mend FRACNNEI's fractions, against OASIS's DESTAREA map of the same grids:
+
+| Fraction | Worst error | Cells over 0.01 off |
+| --- | --- | --- |
+| Stated fraction × stated area / true area, since the area seemed to be what was wrong | 0.57 | 8 |
+| The same, but believing a stated 1 | 0.97 | 78 |
+| From the geometry of the linked cells, as for CDO (kept) | 0.0056 | 0 |
+
+The last is not applied to every `fracarea` map: it would drop the links of a runoff map, whose cells
+need not overlap. OASIS's later normalizations (`FRACARTR`, `LOCC`) are still known only from its
+sources, as that release lacks them.
+
+A step that Slurm cannot place is not predicted, but given a time limit. Prediction needs the threads
+of each node, the unit of allocation and Slurm's choice of nodes, and a safe bound would refuse full
+jobs that do fit. `squeue` does not list a pending step.
+
 ## Where the documents are not followed
 
 - The netCDF guide infers a valid range from `_FillValue`: all beyond it is missing. Files with a fill
