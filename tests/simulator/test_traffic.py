@@ -112,7 +112,7 @@ def test_ranks_that_need_many_shards_wait_longer_to_share_a_bundle(
 ):
     monkeypatch.setattr(delivery, "_MANY_SENDERS", many)
     bundles = [message for _, message in in_step(spread) if isinstance(message, m.Bundle)]
-    assert {bundle.ranks is not None for bundle in bundles if bundle.time in STEADY} == {split}
+    assert any(bundle.ranks is not None for bundle in bundles if bundle.time in STEADY) == split
 
 
 def test_the_slowest_rank_is_served_first(in_step):

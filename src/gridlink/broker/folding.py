@@ -22,8 +22,8 @@ _LONGEST_WAIT = 1.0
 
 
 class Folding:
-    def __init__(self, holding: Holding, folded: Callable[[str, int], None] | None) -> None:
-        """`folded` is told the coupling and read of each finished window."""
+    def __init__(self, holding: Holding, folded: Callable[[str, int, int], None] | None) -> None:
+        """`folded` is told the coupling, rank and read of each finished window."""
         self._holding, self._ledger = holding, holding.ledger
         self._folded = folded
         self._due: dict[tuple[str, int], None] = {}
@@ -83,7 +83,7 @@ class Folding:
                 if coupling.window(read)[1] == times[-1]:
                     feed.reads[read], feed.total = result, None
                     if self._folded:
-                        self._folded(coupling.key, read)
+                        self._folded(coupling.key, rank, read)
             self._fold(key, rank)
 
         def failed(error: Exception) -> None:

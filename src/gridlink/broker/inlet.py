@@ -213,8 +213,9 @@ class Inlet:
             self._deliver(rank, time, read)
 
     def _move(self, rank: int, position: int) -> None:
-        self._position[rank] = position
-        self._forget_reads()
+        if self._position.get(rank) != position:
+            self._position[rank] = position
+            self._forget_reads()
 
     def _forget_reads(self) -> None:
         for time in self._reads.keys() - self._position.values():
@@ -253,6 +254,7 @@ class Inlet:
             ranks = [rank for rank, position in self._position.items() if position <= time]
         read = self._reads.get(time)
         if read is None:
+            self._forget_reads()
             read = self._reads[time] = Read(self.coupling, self._intake)
         if ranks := read.expect(ranks):
             for sender in self._senders.values():

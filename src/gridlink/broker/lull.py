@@ -24,9 +24,10 @@ class Lull:
 
     def expect(self, pause: float, longest: float) -> None:
         """Act once nothing has stirred for `pause`, but within `longest` of the first such call."""
-        self._holding.stirred_at = now = self._holding.env.now()
-        self._pause, self._deadline = pause, min(self._deadline, now + longest)
-        self._alarm.set(min(pause, longest))
+        if pause != self._pause or self._deadline == inf:
+            self._holding.stirred_at = now = self._holding.env.now()
+            self._pause, self._deadline = pause, min(self._deadline, now + longest)
+            self._alarm.set(min(pause, longest))
 
     def cancel(self) -> None:
         """For good."""

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
 
+from gridlink.broker.blob import Blob
 from gridlink.broker.stock import Stock
 from gridlink.broker.storage import Unreadable
 from gridlink.config.coupling import Coupling
@@ -67,10 +68,19 @@ class Outlet:
         self.pulls.setdefault(time, set()).update(ranks)
 
     def serve(self, stock: Stock, eager: bool) -> bool:
-        """Answer a pull as far as can be. Unless `eager`, a part waits for the rest: then True."""
+        """Answer a pull as far as can be. True if a part may be waiting for the rest.
+
+        It never does when `eager`.
+        """
         for producer, failure in stock.refusals.items():
             self._refuse_for(stock.time, producer, failure)
         wanted, served = self.pulls[stock.time], set()
+        if wanted and len(wanted) == len(self._ranks):
+            if self._producers <= stock.ready:
+                self._send(stock, self.pulls.pop(stock.time))
+                return False
+            if not eager:
+                return bool(stock.ready)
         for needed, ranks in self._alike.items():
             if needed <= stock.ready:
                 served |= ranks & wanted
@@ -101,15 +111,18 @@ class Outlet:
         if self.offer.direct:
             members = self._holding.ledger.members[self._coupling.producer]
             bundle.addresses = {r: (members[r].life, members[r].address) for r in producers}
-        apart = partial(self._pack_apart, bundle, stock, producers)
-        if stock.size_in_memory(producers) <= _INLINE:
-            order = self._packer, stock.pieces, ranks
-            self._owner.pack_soon(Unpacked(order, self._peer, bundle, apart))
+        blobs = {rank: stock.blobs[rank] for rank in producers}
+        pieces = {rank: blob.data for rank, blob in blobs.items() if blob.data is not None}
+        apart = partial(self._pack_apart, bundle, blobs)
+        if len(pieces) == len(blobs) and sum(map(len, pieces.values())) <= _INLINE:
+            self._owner.pack_soon(
+                Unpacked((self._packer, pieces, ranks), self._peer, bundle, apart)
+            )
         else:
             apart()
 
-    def _pack_apart(self, bundle: m.Bundle, stock: Stock, producers: frozenset[int]) -> None:
-        time, blobs = bundle.time, {rank: stock.blobs[rank] for rank in producers}
+    def _pack_apart(self, bundle: m.Bundle, blobs: dict[int, Blob]) -> None:
+        time = bundle.time
 
         def pack(pieces: list[Buffer]) -> Body:
             return Body(self._packer.pack(dict(zip(blobs, pieces, strict=True)), bundle.ranks))
@@ -121,9 +134,9 @@ class Outlet:
                 return self._peer.close()
             rank = next(rank for rank, blob in blobs.items() if blob.digest == error.digest)
             text = f"both copies of {producer} rank {rank}'s piece for this read are damaged."
-            self.pulls.setdefault(time, set()).update(bundle.ranks or self._ranks)
+            self.pull(time, bundle.ranks or [*self._ranks])
             self._refuse_for(time, rank, Failure("DataLost", text, producer, rank, time))
-            self.serve(self._owner.stock(self._coupling, time), eager=True)
+            self._owner.arrived(self._key, rank, time)
 
         send = partial(self._peer.send, bundle)
         self._holding.compute("compute", [*blobs.values()], pack, send, failed)

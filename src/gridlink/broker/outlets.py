@@ -2,13 +2,13 @@
 
 from collections.abc import Iterator
 from functools import partial
+from itertools import repeat
 
 from gridlink.broker.holding import Handlers, Holding
 from gridlink.broker.ledger import Stream
 from gridlink.broker.lull import Lull
 from gridlink.broker.outlet import Outlet, Unpacked
 from gridlink.broker.stock import Stock
-from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.packing import pack_together
 from gridlink.plan.schedule import Table
@@ -40,6 +40,7 @@ class Outlets:
             for output, stream in member.streams.items()
         }
         """The first put of each stream that is not saved, and so may not be seen."""
+        self._stocks: dict[tuple[str, int], Stock] = {}
         self._fresh: Reads = {}
         self._lingering: Reads = {}
         self._deferred: Reads = {}
@@ -49,9 +50,6 @@ class Outlets:
         self._unpacked: list[Unpacked] = []
         self._packing = holding.alarm(self._pack)
         self.handlers: Handlers = {m.Offer: self._offer, m.Pull: self._pull}
-
-    def stock(self, coupling: Coupling, time: int) -> Stock:
-        return Stock(self.holding.ledger, self.frontier, coupling, time)
 
     def pack_soon(self, bundle: Unpacked) -> None:
         """The bundles of one turn of the loop are packed together, as they read the same pieces."""
@@ -75,23 +73,27 @@ class Outlets:
         name = component, rank, put.output
         self.frontier[name] = max(self.frontier.get(name, 0), put.time + stream.period)
         for key in stream.feeds:
-            if self._outlets.get(key):
+            if key in self._outlets:
                 read = self.holding.ledger.couplings[key].read_of(put.time)
                 if read is not None:
-                    self.arrived(key, read)
+                    self.arrived(key, rank, read)
 
-    def arrived(self, key: str, read: int) -> None:
+    def arrived(self, key: str, rank: int, read: int) -> None:
+        if stock := self._stocks.get((key, read)):
+            stock.look_at(rank)
         self._fresh[key, read] = None
         self._serving.set()
 
     def released(self) -> None:
         """A pull that waits is for a read that nobody has made, unless its subscription ended."""
+        self._stocks.clear()
         for outlet, stock in self._waiting(self._pulled()):
             if stock.refusals:
                 self._serve(outlet, stock)
 
     def review(self) -> None:
         couplings = self.holding.ledger.couplings
+        self._stocks.clear()
         self._outlets = {key: found for key, found in self._outlets.items() if key in couplings}
         for name in [name for name in self._offers if name[0] in couplings]:
             offer, body, pulls = self._offers.pop(name)
@@ -118,15 +120,19 @@ class Outlets:
             for time in outlet.pulls
         }
 
+    def _stock(self, key: str, time: int) -> Stock:
+        if (key, time) not in self._stocks:
+            ledger = self.holding.ledger
+            self._stocks[key, time] = Stock(ledger, self.frontier, ledger.couplings[key], time)
+        return self._stocks[key, time]
+
     def _waiting(self, reads: Reads) -> list[tuple[Outlet, Stock]]:
         """The outlets that have pulls for these reads, which are then cleared."""
-        found = []
+        found: list[tuple[Outlet, Stock]] = []
         for key, time in reads:
-            if outlets := [
-                each for each in self._outlets.get(key, {}).values() if time in each.pulls
-            ]:
-                stock = self.stock(self.holding.ledger.couplings[key], time)
-                found += [(outlet, stock) for outlet in outlets]
+            outlets = self._outlets.get(key, {}).values()
+            if waiting := [outlet for outlet in outlets if time in outlet.pulls]:
+                found += zip(waiting, repeat(self._stock(key, time)))
         reads.clear()
         return found
 
@@ -174,6 +180,6 @@ class Outlets:
     def _pull(self, peer: Peer, pull: m.Pull, _: None) -> None:
         if outlet := self._outlets.get(pull.coupling, {}).get((pull.origin, peer)):
             outlet.pull(pull.time, pull.ranks)
-            self._serve(outlet, self.stock(self.holding.ledger.couplings[pull.coupling], pull.time))
+            self._serve(outlet, self._stock(pull.coupling, pull.time))
         elif early := self._offers.get((pull.coupling, pull.origin, peer)):
             early[2].append(pull)

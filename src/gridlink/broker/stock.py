@@ -1,12 +1,10 @@
 """What a producer shard can show of one read. All its outlets share one look at the ledger."""
 
 from collections.abc import Mapping
-from math import inf
 
 from gridlink.broker.blob import Blob
 from gridlink.broker.ledger import Ledger
 from gridlink.config.coupling import Coupling
-from gridlink.wire.body import Buffer
 from gridlink.wire.report import Failure
 
 Frontier = Mapping[tuple[str, int, str], int]
@@ -14,34 +12,35 @@ Frontier = Mapping[tuple[str, int, str], int]
 
 
 class Stock:
-    """By producer rank. It holds for the turn in which it was taken."""
+    """By producer rank. It is told of each new piece, and void after any other change."""
 
     def __init__(self, ledger: Ledger, frontier: Frontier, coupling: Coupling, time: int) -> None:
-        self.time = time
+        self._frontier, self.time = frontier, time
+        self._producer, self._output = coupling.producer, coupling.input.output
+        self._key, self._last = coupling.key, coupling.window(time)[1]
+        self._members = ledger.members.get(self._producer, {})
         self.blobs: dict[int, Blob] = {}
-        self.pieces: dict[int, Buffer] = {}
-        """Those that are in memory."""
+        self.ready: set[int] = set()
         self.refusals: dict[int, Failure] = {}
-        producer, output, key = coupling.producer, coupling.input.output, coupling.key
-        last = coupling.window(time)[1]
-        for rank, member in ledger.members.get(producer, {}).items():
-            stream = member.streams[output]
-            feed = stream.feeds[key]
-            if time < feed.floor:
-                self.refusals[rank] = _released(producer, rank, time, feed.floor)
-            elif time in feed.reads and frontier.get((producer, rank, output), 0) > last:
-                self.blobs[rank] = blob = feed.reads[time]
-                if blob.data is not None:
-                    self.pieces[rank] = blob.data
-            elif member.closed and stream.next <= last:
-                self.refusals[rank] = _ended(producer, rank, output, stream.next)
-        self.ready = frozenset(self.blobs)
+        for rank in self._members:
+            self.look_at(rank)
 
-    def size_in_memory(self, ranks: frozenset[int]) -> float:
-        """Infinite if one of these pieces is only on disk."""
-        if not ranks <= self.pieces.keys():
-            return inf
-        return sum(map(len, map(self.pieces.__getitem__, ranks)))
+    def look_at(self, rank: int) -> None:
+        member, producer, output, time = (
+            self._members[rank],
+            self._producer,
+            self._output,
+            self.time,
+        )
+        stream = member.streams[output]
+        feed = stream.feeds[self._key]
+        if time < feed.floor:
+            self.refusals[rank] = _released(producer, rank, time, feed.floor)
+        elif time in feed.reads and self._frontier.get((producer, rank, output), 0) > self._last:
+            self.blobs[rank] = feed.reads[time]
+            self.ready.add(rank)
+        elif member.closed and stream.next <= self._last:
+            self.refusals[rank] = _ended(producer, rank, output, stream.next)
 
 
 def _released(producer: str, rank: int, time: int, floor: int) -> Failure:
