@@ -30,7 +30,7 @@ than 3.5.1 has been run.
 ## With the real tools
 
 A second pass ran the tools themselves. Maps came from CDO 2.1 and 2.5, ESMF 8.9, NCO 5.3,
-TempestRemap 2.2 and the SCRIP library of Debian's OASIS3-MCT, which is of 2012. 19 published grid
+TempestRemap 2.2 and the SCRIP library of Debian's OASIS3-MCT, which is of 2012. 18 published grid
 files were rewritten in up to 26 ways each by NCO, CDO and xarray. Slurm 22.05 got 18 shapes of job on
 nodes with two threads a core.
 
