@@ -110,6 +110,11 @@ def _chained(finishes: Sequence[Finish]) -> Finish:
 
 def from_deputies(intake: Intake) -> Intake:
     """The intake as a tail serves it: with the deputies for senders."""
+    for charge in intake.deputies.values():
+        for rank, sizes in charge.rows.items():
+            pairs = zip(sizes, intake.parts[rank].finishes, strict=True)
+            if not all(0 <= size <= len(finish.cover) for size, finish in pairs):
+                raise ValueError("a deputy has more rows than the rank has cells")
     tables = {name: _table(charge.rows) for name, charge in intake.deputies.items()}
     return structs.replace(intake, tables=tables, deputies={})
 
