@@ -24,7 +24,7 @@ from gridlink.errors import ConfigError, GridlinkError
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
-from gridlink.plan.registration import Registration, register
+from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import STOPPED
@@ -174,6 +174,12 @@ def _by_grid(given: Any, names: set[str]) -> dict[str, Any]:
 
 def _grids(spec: ComponentSpec, names: set[str], given: Grids) -> dict[str, Grid]:
     grids: dict[str, Grid] = _by_grid(given, names)
+    for name, grid in grids.items():
+        if not isinstance(grid, Grid):
+            raise ConfigError(
+                f"{grid_label(name)} is of type {type(grid).__name__}. Make one with "
+                "Grid.from_file(path), Grid.rectilinear or Grid.polygons."
+            )
     for name in names - grids.keys():
         if source := spec.grids.get(name):
             grids[name] = Grid.from_file(source.file, **source.options)
