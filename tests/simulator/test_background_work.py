@@ -11,7 +11,8 @@ from gridlink.broker.ledger import Feed, Stream
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.env import Alarm
 from tests.plan.exchange import couple
-from tests.simulator.scripting import one_way, play
+from tests.simulator.clock import Breach, sleep
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, one_way, play
 
 MEANS = couple(steps=BATCH, reduce="mean")
 
@@ -70,3 +71,21 @@ def test_bundles_that_cannot_be_packed_together_are_packed_apart(monkeypatch, er
     world = play(one_way(air={"ranks": 2, "delivery": "bundled"}), lambda _: None)
     assert refused
     assert not any(rank.error for rank in world.ranks.values())
+
+
+def test_a_read_whose_piece_is_damaged_in_both_copies_is_data_lost():
+    def story(world):
+        air = after(world, AIR, "get", 7, pause=True)
+        after(world, OCEAN, "put", 10)
+        sleep(1)
+        for holder in world.placements()[HOME].holders:
+            ledger = world.brokers[holder.name].node.replicas[HOME].ledger
+            file, at = ledger.feed(ledger.couplings["air.in"], 0).reads[9].place
+            content, world.rotted = world.disks[holder.name].content, True
+            content[HOME, file] = content[HOME, file][:at] + b"!" + content[HOME, file][at + 1 :]
+        air.resume()
+        sleep(20)
+
+    scenario = one_way(air={"delivery": "bundled"}, run={"memory": 100})
+    with pytest.raises(Breach, match=r"DataLost: air .*t=9.* ocean rank 0's piece .* damaged"):
+        play(scenario, story)
