@@ -1,5 +1,6 @@
 """A few short chaos runs. `make chaos` makes longer ones."""
 
+import os
 import subprocess
 import sys
 from contextlib import suppress
@@ -71,6 +72,20 @@ def test_every_promise_holds_where_brokers_take_the_sums(chaos):
 def test_every_promise_holds_across_redecompositions(chaos):
     kinds = "down_and_redecompose", "kill_broker"
     assert chaos("--seed", 8, "--faults", 3, "--only", *kinds).wait() == 0
+
+
+def supervised(tmp_path, *arguments):
+    command = [sys.executable, "-m", "tests.chaos.supervised", "--faults", "4", *arguments]
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    return subprocess.run(command, cwd=REPOSITORY, env=environment, capture_output=True, text=True)
+
+
+def test_a_supervised_run_goes_on_through_random_kills(tmp_path):
+    assert supervised(tmp_path).returncode == 0
+
+
+def test_a_supervised_run_that_ends_is_a_breach(tmp_path):
+    assert "BREACH: a supervisor has ended" in supervised(tmp_path, "--restarts", "0").stderr
 
 
 def test_a_chaos_run_that_is_killed_takes_its_cluster_along(chaos, tmp_path):

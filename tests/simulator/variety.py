@@ -14,6 +14,8 @@ from tests.simulator.world import RECOVERY, World
 
 _VERDICT = 10
 """Seconds in which a call fails, once its cause is due."""
+_FENCED = errors.RunStopped, errors.DataLost
+"""A rank that ended with its generation has not joined the next, so `stalled` applies."""
 _OF_MACHINES = "broker", "gently", "network", "connection", "store", "with_suspicion"
 
 
@@ -175,7 +177,8 @@ class Tempter(Nemesis):
         over = world.trouble(f"abandon {rank}")
         rank.kill()
         calm = self._outlast(world.scenario.run.lost)
-        if world.ranks[rank.key] is rank and not world.beyond:
+        absent = any(other.error in _FENCED for other in world.ranks.values())
+        if world.ranks[rank.key] is rank and not (world.beyond or absent):
             self._require_answers(calm)
         faults.restart_later(world, rank, 0)
         over()
