@@ -81,6 +81,7 @@ such bins, and so would have fetched three times its sources. Bins now follow th
 With cells dealt round robin, every consumer shard asks every producer shard. Each answer decoded and
 merged all the shard's registrations, scanned their cells, and deflated the grid's 6,300 edges. The worst
 were the 64 ice machines, which have many cells and are asked by 936 shards.
+A machine's figures here are one consumer shard's queries, timed in one process and scaled to them all.
 
 | CPU time or bytes, at full size | Before | After |
 | --- | --- | --- |
