@@ -54,7 +54,8 @@ class Nemesis:
         sleep(random.choice([0, 0.5, 1]))
         for number in range(random.randint(10, 30) if harsh else random.randint(2, 12)):
             if number == 1 and world.scenario.guest:
-                world.start_rank(("guest", 0))
+                for rank in range(world.scenario.guest.ranks):
+                    world.start_rank(("guest", rank))
             if world.beyond or not any(rank.alive for rank in world.ranks.values()):
                 break
             random.choice(self._kinds)(self._next_moment(gap))

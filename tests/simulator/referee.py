@@ -82,6 +82,8 @@ class Referee:
 
     def _passed(self, reader, unread):
         """Whether a put has been begun that would have been held for this read."""
+        if self.has_forgotten:  # The cursor may have gone back, to a read that was made.
+            return True
         spec = self.readers[reader].input
         held = unread + spec.max_behind * spec.every - spec.lag
         return any(self._offered[(*producer, held)] for producer in self._needs(reader))

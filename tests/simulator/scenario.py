@@ -166,9 +166,12 @@ def with_variety(scenario, random):
         reads = random.choice([{}, {"every": 2, "lag": 1, "reduce": "max"}, {"max_behind": 1}])
         delivery = random.choice(["direct", "bundled"])
         scenario.guest = component(1, "air", produces=False, delivery=delivery, **reads)
+        scenario.homes["guest", 1] = "b2"
     if random.random() < 0.1:
         scenario.brokers, scenario.as_if_large = FEW + 2, False
         scenario.homes = {key: f"b{random.randrange(scenario.brokers)}" for key in scenario.homes}
+    if ("guest", 1) in scenario.homes and random.random() < 0.3:
+        scenario.guest = replace(scenario.guest, ranks=2)
     return scenario
 
 
