@@ -1,5 +1,7 @@
 """A user's own etcd."""
 
+import socket
+
 import msgspec
 import pytest
 
@@ -10,6 +12,7 @@ from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import ConfigError
 from tests.cluster.etcd_load import roster
 from tests.cluster.seeds import eventually, free_address, lone_etcd
+from tests.runs.stories import Pending
 
 
 @pytest.fixture(scope="module")
@@ -47,6 +50,16 @@ def test_a_large_value_that_format_1_stored_as_it_was_is_read_and_replaced(url):
 def test_a_dead_endpoint_is_passed_over(url):
     store = EtcdStore([f"http://{free_address()}", url], "dead")
     assert store.swap("key", None, {"key": b"1"})
+
+
+def test_a_call_gives_up_when_its_gateway_is_closed():
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        gateway = Gateway([f"http://127.0.0.1:{silent.getsockname()[1]}"], Login())
+        call = Pending(gateway.call, "kv/range", {"key": b"any"}, 3600)
+        with silent.accept()[0]:
+            gateway.close()
+            with pytest.raises(StoreUnavailable):
+                call.result()
 
 
 def test_a_swap_that_arrives_twice_succeeds_once(url, monkeypatch):

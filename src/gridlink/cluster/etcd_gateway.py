@@ -115,6 +115,7 @@ class Gateway:
             raise ConfigError("No etcd endpoint was given.")
         self._endpoints = [_Endpoint(url, login) for url in urls]
         self._favourite = 0
+        self._closed = False
 
     def call(self, method: str, request: Json, timeout: float = TIMEOUT) -> Json:
         """The first answer. etcd may receive the request several times, and later than this."""
@@ -130,7 +131,7 @@ class Gateway:
         problems = [f"{endpoint.url}: no answer" for endpoint in self._endpoints]
         first, sent, due = self._favourite, 0, time.monotonic()
         deadline = due + timeout
-        while (now := time.monotonic()) < deadline:
+        while (now := time.monotonic()) < deadline and not self._closed:
             if now >= due:
                 turn = (first + sent) % count
                 threading.Thread(target=attempt, args=(turn,), daemon=True).start()
@@ -148,6 +149,8 @@ class Gateway:
         raise StoreUnavailable("etcd: " + "; ".join(problems))
 
     def close(self) -> None:
+        """Calls on other threads give up, or they would keep the process from exiting."""
+        self._closed = True
         for endpoint in self._endpoints:
             endpoint.pool.close()
 
