@@ -40,8 +40,10 @@ def parse():
     load("--grids", type=Path, metavar="FOLDER", help="use the real grids in this folder")
     load("--halvard", action="store_true", help="the full load: 960 model ranks")
     load("--bulky", action="store_true", help="pieces of up to 4 MB, and one fine grid")
-    load("--dense", action="store_true", help="shapes for which brokers take sums")
+    add("--dense", action="store_true", help="shapes for which brokers take sums")
     options = parser.parse_args()
+    if options.dense and (options.grids or options.bulky):
+        parser.error("--dense goes alone, or with --halvard")
     if options.dense and options.fortran:
         parser.error("the Fortran program has no float64 form of the field that --dense widens")
     options.guests |= "abandon_guest" in options.only + options.also
@@ -52,7 +54,7 @@ def parse():
 
 def choose_workload(options):
     if options.halvard:
-        return workload.halvard(options.seed, options.machines or 60)
+        return workload.halvard(options.seed, options.machines or 60, options.dense)
     if options.grids:
         return workload.real(options.seed, options.machines or 5, options.grids)
     if options.dense:

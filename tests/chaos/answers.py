@@ -4,6 +4,7 @@ Between two lattices the answer is exact. On real grids it is a range: a value l
 of the source cells that may touch its cell.
 """
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from tests.chaos.workload import invalid, values
 
 
 class Answer(NamedTuple):
-    """For each recorded cell."""
+    """For each cell, rank after rank."""
 
     low: np.ndarray
     high: np.ndarray
@@ -32,9 +33,9 @@ class Answers:
         target = workload.components[consumer]
         source = workload.components[target.inputs[name].producer]
         by_rank = [target.cells(rank) for rank in range(target.ranks)]
-        by_rank = [cells[workload.sampled(len(cells))] for cells in by_rank]
-        ends = np.cumsum([len(cells) for cells in by_rank])
-        self.rows = [slice(end - len(cells), end) for cells, end in zip(by_rank, ends, strict=True)]
+        self.spans = [slice(*span) for span in pairwise(np.cumsum([0, *map(len, by_rank)]))]
+        self.rows = [span.start + workload.sampled(span.stop - span.start) for span in self.spans]
+        """Of each rank's span, the cells that are recorded one by one."""
         self.cells = cells = np.concatenate(by_rank)
         self._exact = isinstance(source.mesh, Lattice)
         found = (_overlaps if self._exact else _neighbours)(source.mesh, target.mesh, cells)
@@ -47,7 +48,7 @@ class Answers:
         self._sources = np.unique(maybe.indices)
         self._maybe, self._surely = maybe[:, self._sources], surely[:, self._sources]
         self._size, self._owners = len(source.owner), source.owner[self._sources]
-        self.needs = [np.unique(self._owners[self._surely[rows].indices]) for rows in self.rows]
+        self.needs = [np.unique(self._owners[self._surely[span].indices]) for span in self.spans]
         """For each consumer rank, producer ranks that it is sure to need."""
 
     def answer(self, field, dtype, variants):

@@ -121,7 +121,10 @@ def reads_hold_their_own_step(history):
 
 
 def reads_hold_the_first_saved_values(history):
-    """Values, missing cells and fractions are those of the puts that were saved first."""
+    """Values, missing cells and fractions are those of the puts that were saved first.
+
+    Some cells are compared one by one, and all of them by their count and their integral.
+    """
     for consumer, name, use in history.inputs():
         producers = history.of(use.producer)
 
@@ -133,13 +136,17 @@ def reads_hold_the_first_saved_values(history):
 
         for (power_cuts, layout, step), reads in history.reads(consumer, name).items():
             answers = history.answers(consumer, name, layout)
+            area = history.workload.components[consumer].mesh.area[answers.cells]
             window = {put: variants(power_cuts, put) for put in use.window(step)}
             for field, dtype in history.workload.patterns.items():
                 answer = answers.answer(field, dtype, window)
-                tolerance = 1e-3 if dtype == np.float32 else 1e-8
+                tolerance, share = (1e-3, 1e-7) if dtype == np.float32 else (1e-8, 1e-11)
                 for life, call in reads:
-                    rows = answers.rows[life.birth.rank]
-                    if fault := _compare(answer, rows, call.seen, field, tolerance):
+                    rows, span = answers.rows[life.birth.rank], answers.spans[life.birth.rank]
+                    fault = _compare(answer, rows, call.seen, field, tolerance)
+                    if fault := fault or _add_up(
+                        answer, span, area, call.seen.totals[field], share
+                    ):
                         yield f"{life}: {name} at {step}, at {clock(call.ended)}: {field} {fault}"
 
 
@@ -156,6 +163,17 @@ def _compare(answer, rows, seen, field, tolerance):
         return f"is {value[at]}, not {low[at]} to {high[at]}, in {wrong.sum()} cells"
     exact = answer.fraction is None or abs(fraction - answer.fraction[rows]).max() < 1e-9
     return None if exact and ((fraction == 0) == missing).all() else "has wrong fractions"
+
+
+def _add_up(answer, span, area, totals, share):
+    (count, integral), possible = totals, ~answer.missing[span]
+    if not answer.present[span].sum() <= count <= possible.sum():
+        return f"has {count} cells, not {answer.present[span].sum()} to {possible.sum()}"
+    if answer.fraction is None:
+        return None
+    put = (answer.low[span] * answer.fraction[span] * area[span])[possible].sum()
+    conserved = integral is not None and abs(integral - put) <= share * put
+    return None if conserved else f"has the integral {integral}, not {put}"
 
 
 def repeated_reads_have_the_same_bits(history):

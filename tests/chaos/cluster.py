@@ -14,6 +14,8 @@ from pathlib import Path
 import psutil
 
 import gridlink
+from gridlink.broker import procurement
+from gridlink.broker.planning import Task
 from gridlink.client import control
 from gridlink.cluster.etcd_credentials import seed_login
 from gridlink.cluster.etcd_gateway import Gateway
@@ -214,6 +216,19 @@ class Cluster:
             with suppress(FileNotFoundError):
                 total += path.stat().st_size
         return total
+
+    def sums_taken(self):
+        """The inputs whose schedules have deputies, and those with running totals."""
+        folder, deputed, begun = self.folders[0], set(), set()
+        view = control._view(folder, PATIENCE)
+        for key, coupling in view.couplings.items():
+            bodies = control._inspect(folder, view, coupling.consumer, "intake", key, PATIENCE)
+            for plan in (procurement.load(Task(coupling, ""), body.data) for body in bodies or ()):
+                if plan.commissions:
+                    deputed.add(key)
+                elif plan.intake.begun:
+                    begun.add(key)
+        return sorted(deputed), sorted(begun)
 
     def wait(self, what, condition):
         deadline = time.monotonic() + PATIENCE

@@ -41,7 +41,7 @@ class Disk:
         self.mount()
 
     def mount(self):
-        options = "loop,noinit_itable"
+        options = "loop,noinit_itable,discard"  # The image shrinks as files are removed.
         subprocess.run(["mount", "-o", options, self._image, self._path], check=True)
 
     def sync(self):

@@ -20,7 +20,7 @@ def supervise(workload, records, run, ranks, power_cuts):
     """Ranks are forked, so that they start at once and share their grids' memory."""
     components = {name: workload.components[name] for name, _ in ranks}
     grids = {name: component.mesh.grid() for name, component in components.items()}
-    _loaded = gridlink.join, [component.owner for component in components.values()]
+    _loaded = gridlink.join, [(c.owner, c.mesh.area) for c in components.values()]
     supervisor, running = os.getpid(), {}
 
     def start(name, rank, delay):

@@ -29,6 +29,10 @@ class Lattice(msgspec.Struct, frozen=True, tag=True, dict=True):
         row, column = np.divmod(np.arange(self.rows * self.columns), self.columns)
         return ~(self.islands & (row % 14 < 4) & (column % 24 < 5))
 
+    @cached_property
+    def area(self):
+        return np.outer(np.diff(np.sin(np.radians(self.lat))), np.diff(self.lon)).ravel()
+
     def grid(self):
         return gridlink.Grid.rectilinear(self.lon, self.lat, mask=self.mask)
 
@@ -48,6 +52,11 @@ class Scrip(msgspec.Struct, frozen=True, tag=True, dict=True):
     @cached_property
     def mask(self):
         return self._read("grid_imask") != 0
+
+    @cached_property
+    def area(self):
+        """No integral is checked on such a grid."""
+        return np.zeros(len(self.mask))
 
     @cached_property
     def discs(self):

@@ -25,6 +25,7 @@ class Rank:
         self._workload, self._records, self._name, self._rank = workload, records, name, rank
         self._component = workload.components[name]
         self._cells = self._component.cells(rank)
+        self._area = self._component.mesh.area[self._cells]
         self._offsets = level_offsets(self._component.levels or workload.levels)
         self._chance = random.Random()
         self._variant = self._chance.randrange(3) if self._component.drifts else 0
@@ -154,14 +155,18 @@ class Rank:
 
     def _look(self, frame):
         sampled = self._workload.sampled(len(self._cells))
-        seen, digest = Seen(frame.window, "", (None, None), {}, {}), xxhash.xxh3_64()
+        seen, digest = Seen(frame.window, "", (None, None), {}, {}, {}), xxhash.xxh3_64()
         for name in PATTERNS:
             data, fraction = frame[name].filled(np.inf).astype(float), frame.fraction(name)
             seen.values[name] = data[sampled].tobytes()
             seen.fractions[name] = fraction[sampled].tobytes()
+            kept = ~np.ma.getmaskarray(frame[name])
+            seen.totals[name] = int(kept.sum()), float(data[kept] @ (fraction * self._area)[kept])
             digest.update(data.tobytes() + fraction.tobytes())
         present = ~np.ma.getmaskarray(frame["smooth"])
-        if present.any():
+        if not np.ma.getmaskarray(frame["stamp"])[:, ~present].all():
+            seen.stamps = -1, -1
+        elif present.any():
             stamps = frame["stamp"].filled(np.nan)[:, present]
             stamps -= level_offsets(len(stamps))
             digest.update(stamps.tobytes())

@@ -41,6 +41,8 @@ class Seen(Struct):
     values: dict[str, bytes]
     """Of the sampled cells, as float64, with infinity where they are missing."""
     fractions: dict[str, bytes]
+    totals: dict[str, tuple[int, float | None]]
+    """Over all cells: how many are present, and the sum of value × fraction × area."""
 
 
 class Call(Struct, omit_defaults=True):

@@ -1,6 +1,7 @@
 """A few short chaos runs. `make chaos` makes longer ones."""
 
 import os
+import re
 import subprocess
 import sys
 from contextlib import suppress
@@ -65,8 +66,10 @@ def test_every_promise_holds_for_large_pieces_and_guests(chaos):
     assert chaos("--seed", 7, "--faults", 4, "--bulky", "--guests", "--relayed").wait() == 0
 
 
-def test_every_promise_holds_where_brokers_take_the_sums(chaos):
+def test_every_promise_holds_where_brokers_take_the_sums(chaos, capfd):
     assert chaos("--seed", 9, "--faults", 3, "--dense").wait() == 0
+    paths = re.search(r"Deputies: (.*)\. Running totals: (.*)", capfd.readouterr().out)
+    assert "map.land" in paths[1] and "atmosphere.sea" in paths[2]
 
 
 def test_every_promise_holds_across_redecompositions(chaos):

@@ -36,12 +36,14 @@ WORKLOAD = Workload(
 
 def frame(step, variant):
     """Each of the viewer's cells lies over two equal cells of the ocean."""
-    seen, cells = Seen((step * STEP,) * 2, f"{step}/{variant}", (step, step), {}, {}), np.arange(12)
+    seen = Seen((step * STEP,) * 2, f"{step}/{variant}", (step, step), {}, {}, {})
+    cells = np.arange(12)
     for name, dtype in PATTERNS.items():
         put = values(cells, 12, step, variant).astype(dtype).astype(float)
         pairs = np.ma.array(put, mask=invalid(name, cells, 12, step)).reshape(6, 2)
         seen.values[name] = pairs.mean(1).filled(np.inf).tobytes()
         seen.fractions[name] = (pairs.count(1) / 2).tobytes()
+        seen.totals[name] = int(pairs.mean(1).count()), float(pairs.sum() * 2 * 360 / 12)
     return seen
 
 
@@ -102,6 +104,11 @@ class Story:
         column[cell] = value(column[cell])
         columns[field] = column.tobytes()
 
+    def miscount(self, cells=0, factor=1.0):
+        """As if in a cell that is not recorded by itself."""
+        count, integral = (totals := self.read(3).seen.totals)["smooth"]
+        totals["smooth"] = count + cells, factor and integral * factor
+
     def breaches(self):
         lives = {("ocean", 0): self.ocean, ("viewer", 0): self.viewer, ("probe", 0): self.probe}
         return breaches(History(WORKLOAD, lives, self.faults, END))
@@ -139,6 +146,10 @@ SPOILERS = {
         "a cell is missing": lambda s: s.change("values", "smooth", 1, lambda _: np.inf),
         "a cell is made up": lambda s: s.change("values", "patchy", hidden_cell(), lambda _: 60),
         "a fraction is wrong": lambda s: s.change("fractions", "smooth", 1, lambda _: 0.5),
+        "one of all the cells is missing": lambda s: s.miscount(cells=-1),
+        "one of all the cells is made up": lambda s: s.miscount(cells=1),
+        "the integral is not conserved": lambda s: s.miscount(factor=1 + 1e-10),
+        "the integral is NaN": lambda s: s.miscount(factor=None),
     },
     checker.repeated_reads_have_the_same_bits: {
         "the bits differ": lambda s: setattr(s.repeat.seen, "digest", "other"),

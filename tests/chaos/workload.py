@@ -63,6 +63,8 @@ class Component:
     drifts: bool = False
     """Whether a restarted rank may put other values than it did before."""
     blocks_a_rank: int = 1
+    bands: int = 0
+    """If given, the runs go column by column through so many bands of rows, and so are blocks."""
     fortran: bool = False
     levels: int = 0
     """Instead of the workload's."""
@@ -73,7 +75,11 @@ class Component:
     def owner(self):
         """Each cell's rank. Runs of cells with equally many unmasked ones are dealt in turn."""
         mask = self.mesh.mask
-        before = np.cumsum(mask) - mask
+        order, before = np.arange(len(mask)), np.empty(len(mask), int)
+        if self.bands:
+            row, column = np.divmod(order, self.mesh.columns)
+            order = np.lexsort([column, row * self.bands // self.mesh.rows])
+        before[order] = np.cumsum(mask[order]) - mask[order]
         return before * self.ranks * self.blocks_a_rank // mask.sum() % self.ranks
 
     def cells(self, rank):
@@ -360,28 +366,32 @@ def dense(seed, machines=17):
     return replace(base, components=components, levels=4, wide=True, step_seconds=0.1)
 
 
-def halvard(seed, machines=60):
-    """960 model ranks, which put about 180 MB a step."""
+def halvard(seed, machines=60, dense=False):
+    """960 model ranks, which put about 180 MB a step. Cells are in blocks, or dealt finely."""
     sea, degree = Lattice(1440, 720, islands=True), Lattice(360, 180)
     daily = {name: Input(name, every=48, mean=True) for name in ("ocean", "atmosphere")}
     hourly = {name: Input(name, every=2) for name in ("ocean", "atmosphere")}
     air, water = Input("atmosphere", lag=1), Input("ocean")
     components = {
-        "ocean": Component(384, sea, {"air": air}, checkpoint_every=6),
+        "ocean": Component(384, sea, {"air": air}, checkpoint_every=6, bands=16),
         "atmosphere": Component(
             512,
             degree,
             {"sea": water, "floes": Input("ice", lag=1)},
             checkpoint_every=6,
             drifts=True,
+            bands=16,
         ),
         "ice": Component(
-            64, degree, {"sea": water, "air": air}, checkpoint_every=6, replay="keep-first"
+            64, degree, {"sea": water, "air": air}, checkpoint_every=6, replay="keep-first", bands=6
         ),
         "archiver": Component(1, degree, daily, produces=False),
         "viewer": Component(1, degree, hourly, produces=False),
     }
-    return Workload(seed, components, machines, step_seconds=1, levels=19, sample=24, lost=60)
+    for name, runs in {"ocean": 241, "atmosphere": 61}.items() if dense else ():
+        components[name] = replace(components[name], bands=0, blocks_a_rank=runs)
+    settings = {"step_seconds": 1, "levels": 19, "sample": 24, "lost": 60, "wide": dense}
+    return Workload(seed, components, machines, **settings)
 
 
 if __name__ == "__main__":
