@@ -12,10 +12,10 @@ from tests.simulator import nemesis, variety
 from tests.simulator.clock import Breach
 
 
-def outcome(simulate, relayed, harsh, seed):
+def outcome(simulate, seed):
     """The seed, what went wrong if anything did, and counts of what happened."""
     try:
-        world = simulate(seed, relayed=relayed, harsh=harsh)
+        world = simulate(seed)
     except Breach as breach:
         return seed, str(breach), Counter()
     counts = Counter(world.faults)
@@ -33,18 +33,19 @@ def main():
     parser.add_argument("--relayed", action="store_true", help="bundles go by two hops")
     parser.add_argument("--harsh", action="store_true", help="10 to 30 faults, close together")
     parser.add_argument("--varied", action="store_true", help="the models do rarer things too")
+    parser.add_argument("--dense", action="store_true", help="more ranks, with cells dealt in turn")
     options = parser.parse_args()
-    simulate = (variety if options.varied else nemesis).simulate
+    settings = {"relayed": options.relayed, "harsh": options.harsh, "dense": options.dense}
+    simulate = partial((variety if options.varied else nemesis).simulate, **settings)
     if options.trace:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="LOG %(message)s")
-        simulate(options.first, print, options.relayed, options.harsh)
+        simulate(options.first, print)
         return 0
     logging.disable()
     began, failed, totals = time.monotonic(), 0, Counter()
     with Pool(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)
-        run = partial(outcome, simulate, options.relayed, options.harsh)
-        for seed, breach, counts in pool.imap_unordered(run, seeds):
+        for seed, breach, counts in pool.imap_unordered(partial(outcome, simulate), seeds):
             totals += counts
             if breach:
                 failed += 1

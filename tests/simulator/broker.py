@@ -28,7 +28,7 @@ def thresholds(scenario):
     with ExitStack() as stack:
         if scenario.as_if_large:
             stack.enter_context(patch.object(seeding, "WINDOW", 200))
-            stack.enter_context(patch.object(outlet, "_INLINE", 0))
+            stack.enter_context(patch.multiple(outlet, _INLINE=0, _FUNNEL=3))
             stack.enter_context(patch.multiple(tiles, SOURCES=2, MOST_LANES=0))
             stack.enter_context(patch.object(delivery, "_MANY_SENDERS", 2))
             stack.enter_context(patch.object(beginning, "_WORTH", 1))

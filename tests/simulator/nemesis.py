@@ -8,7 +8,7 @@ from tests.simulator import faults
 from tests.simulator.broker import Broker
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
-from tests.simulator.scenario import drawn, with_relays
+from tests.simulator.scenario import drawn, with_density, with_relays
 from tests.simulator.world import STORE, World
 
 _MOMENTS = [
@@ -20,11 +20,13 @@ _MOMENTS = [
     (m.Claim, m.Join, m.Sketch, m.Consult, m.Planned, m.Follow, m.Offer),
 ]
 _RELAYED_MOMENTS = [(m.Freight, m.Receipt), (m.Divert, m.Numbered, m.Freight)]
+_DENSE_MOMENTS = [(m.Commission, m.Advice, m.Planned), (m.Requisition, m.Pull, m.Bundle)]
 
 
-def simulate(seed, trace=None, relayed=False, harsh=False):
+def simulate(seed, trace=None, relayed=False, harsh=False, dense=False):
     """Raises on any breach, and returns the world."""
     scenario = scenario_of(seed, relayed, harsh)
+    scenario = with_density(scenario, Random(f"density {seed}")) if dense else scenario
     return World(scenario, seed, trace).play(lambda world: Nemesis(world, relayed).run(harsh))
 
 
@@ -39,7 +41,8 @@ def scenario_of(seed, relayed, harsh):
 
 class Nemesis:
     def __init__(self, world, relayed=False):
-        self._moments = _MOMENTS + _RELAYED_MOMENTS * relayed
+        dense = world.scenario.geometry.fineness > 1
+        self._moments = _MOMENTS + _RELAYED_MOMENTS * relayed + _DENSE_MOMENTS * dense
         self._world, self._random = world, world.random
         self._reckless = self._random.random() < 0.1
         """It may destroy the second holder of a shard too."""

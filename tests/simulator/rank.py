@@ -7,7 +7,7 @@ from gridlink.client.environment import Directory
 from gridlink.client.joining import enter
 from tests.simulator.clock import Breach, Process, Thread, sleep
 from tests.simulator.port import Port
-from tests.simulator.scenario import FIELD, INPUT, OUTPUT, UNREAD, cells, grid
+from tests.simulator.scenario import FIELD, INPUT, OUTPUT, UNREAD
 
 
 class Rank(Process):
@@ -42,10 +42,9 @@ class Rank(Process):
         world, (name, number) = self._world, self.key
         port = Port(world.network, world.scenario.window)
         directory = Directory(world.folder, world.folder.manifest(), self._home)
-        mine, before = cells(name, self._spec.ranks, number), self._referee.checkpoints[name]
-        link = enter(
-            port, directory, name, self._spec, number, grid(name), mine, None, name == "guest"
-        )
+        geometry, before = world.scenario.geometry, self._referee.checkpoints[name]
+        grid, mine = geometry.grid(name), geometry.cells(name, self._spec.ranks, number)
+        link = enter(port, directory, name, self._spec, number, grid, mine, None, name == "guest")
         self.generation = link._session.generation
         world.notice_cold_start()
         self._referee.joined(self.key, self.generation, link.restart_time, before)
@@ -88,7 +87,7 @@ class Rank(Process):
                 if name == OUTPUT and UNREAD in self._spec.outputs:
                     self._put_unread(time)
             sleep(self._random.uniform(0, 2 * scenario.pace) if self._spec.outputs else 1e-3)
-        if self.key[0] == "archive":
+        if self.key[0] == "archive" and self._referee.needs((*self.key, INPUT)):
             self._read_past_the_end(max(firsts[INPUT], scenario.steps))
 
     def _put(self, time):

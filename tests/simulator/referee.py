@@ -8,7 +8,7 @@ import numpy as np
 
 from gridlink.config.coupling import couplings
 from tests.simulator.clock import Breach
-from tests.simulator.scenario import FIELD, cells, weights
+from tests.simulator.scenario import FIELD
 
 
 class Referee:
@@ -17,6 +17,7 @@ class Referee:
     def __init__(self, scenario, copies):
         """`copies` counts the broker lives that have, or had, a piece."""
         self._durable, self._copies, self._holes = scenario.durable, copies, scenario.holes
+        self._geometry = scenario.geometry
         self.specs = dict(scenario.run.components)
         if scenario.guest:
             self.specs["guest"] = scenario.guest
@@ -86,7 +87,7 @@ class Referee:
             return True
         spec = self.readers[reader].input
         held = unread + spec.max_behind * spec.every - spec.lag
-        return any(self._offered[(*producer, held)] for producer in self._needs(reader))
+        return any(self._offered[(*producer, held)] for producer in self.needs(reader))
 
     def offers(self, piece, variant):
         offered = self._offered[piece]
@@ -120,14 +121,14 @@ class Referee:
         self._set_back.discard(reader)
         self.results[reader, time] = values.tobytes()
         binding = generation >= self._fence
-        needs, steps = self._needs(reader), range(first, last + 1)
+        needs, steps = self.needs(reader), range(first, last + 1)
         pieces = [(*producer, step) for step in steps for producer in needs]
-        shares = np.hstack(list(needs.values()))
+        shares = np.hstack([np.empty((len(values), 0)), *needs.values()])
         found = np.array([values.filled(-1), frame.fraction(FIELD)])
 
         def explains(variants):
             puts = [self._offered[piece][v] for piece, v in zip(pieces, variants, strict=True)]
-            window = np.concatenate(puts).reshape(len(steps), -1)
+            window = np.concatenate([[], *puts]).reshape(len(steps), -1)
             return abs(found - _regridded(window, shares, coupling.input.reduce)).max() < 1e-11
 
         matches = filter(explains, product(*(self._candidates(piece, binding) for piece in pieces)))
@@ -157,7 +158,7 @@ class Referee:
         return self._closing.issuperset(ranks)
 
     def ended(self, reader):
-        if self._closing.isdisjoint(self._needs(reader)):
+        if self._closing.isdisjoint(self.needs(reader)):
             raise Breach(
                 "error", f"{reader} was told EndOfStream, but no producer of its has closed"
             )
@@ -195,15 +196,15 @@ class Referee:
 
     def _require_credit(self, reader, producer, time):
         coupling = self.readers[reader]
-        if producer in self._needs(reader) and reader not in self._set_back:
+        if producer in self.needs(reader) and reader not in self._set_back:
             reads = range(coupling.first, time + coupling.input.lag + 1, coupling.input.every)
             if len(set(reads) - self.made[reader]) > coupling.input.max_behind:
                 raise Breach("behind", f"{producer} put {time}, too far ahead of {reader}")
 
-    def _needs(self, reader):
+    def needs(self, reader):
         """For each producer rank that it needs, the weights of that rank's cells."""
         producer = self.readers[reader].producer
-        rows = weights(producer, reader[0])[self._cells(reader)]
+        rows = self._geometry.weights(producer, reader[0])[self._cells(reader)]
         shares = {other: rows[:, self._cells(other)] for other in self._ranks(producer)}
         return {other: share for other, share in shares.items() if share.any()}
 
@@ -211,7 +212,7 @@ class Referee:
         return [(component, number) for number in range(self.specs[component].ranks)]
 
     def _cells(self, rank):
-        return cells(rank[0], self.specs[rank[0]].ranks, rank[1])
+        return self._geometry.cells(rank[0], self.specs[rank[0]].ranks, rank[1])
 
 
 def _regridded(window, shares, reduce):

@@ -1,5 +1,7 @@
 """What is run: two coupled models and an archiver, on tiny grids. A time is a step's number."""
 
+# ruff: noqa: B019  There are only a few geometries.
+
 from dataclasses import dataclass
 from functools import cache
 
@@ -23,6 +25,43 @@ UNREAD = "unread"
 """A second output, which nobody reads."""
 
 
+@dataclass(frozen=True)
+class Geometry:
+    """Every grid is one row of cells."""
+
+    fineness: int = 1
+    """Multiplies the ocean's columns."""
+    run: int = 0
+    """If given, the ocean's cells are dealt in turn, so many at a time."""
+    land: bool = False
+    """The first third of the ocean is masked, so a reader's first rank may have no sources."""
+
+    @cache
+    def grid(self, name):
+        return Grid.rectilinear(self._edges(name), [-30, 30], mask=self._mask(name))
+
+    @cache
+    def cells(self, name, ranks, rank):
+        cells = np.flatnonzero(self._mask(name))
+        if name == "ocean" and (run := min(self.run, len(cells) // ranks)):
+            return cells[np.arange(len(cells)) // run % ranks == rank]
+        return np.array_split(cells, ranks)[rank]
+
+    @cache
+    def weights(self, producer, consumer):
+        """Worked out apart from the planner: each is a share of the target's width."""
+        source, target = self._edges(producer), self._edges(consumer)
+        ends = np.minimum.outer(target[1:], source[1:])
+        shares = (ends - np.maximum.outer(target[:-1], source[:-1])) / np.diff(target)[:, None]
+        return shares * (shares > 1e-9) * np.outer(self._mask(consumer), self._mask(producer))
+
+    def _edges(self, name):
+        return np.linspace(0, 360, COLUMNS[name] * (self.fineness if name == "ocean" else 1) + 1)
+
+    def _mask(self, name):
+        return self._edges(name)[1:] > (121 if self.land and name == "ocean" else 0)
+
+
 @dataclass
 class Scenario:
     run: RunSpec
@@ -44,6 +83,7 @@ class Scenario:
     guest: ComponentSpec | None = None
     holes: float = 0.0
     """The share of a piece's cells that are invalid."""
+    geometry: Geometry = Geometry()
 
     @property
     def durable(self):
@@ -175,23 +215,28 @@ def with_variety(scenario, random):
     return scenario
 
 
-@cache
-def grid(name):
-    return Grid.rectilinear(_edges(name), [-30, 30])
+def with_density(scenario, random):
+    """The same with more ranks and brokers, and cells that are dealt in turn.
 
-
-@cache
-def cells(name, ranks, rank):
-    return np.array_split(np.arange(COLUMNS[name]), ranks)[rank]
-
-
-@cache
-def weights(producer, consumer):
-    """Worked out apart from the planner: on one row, each is a share of the target's width."""
-    source, target = _edges(producer), _edges(consumer)
-    overlap = np.minimum.outer(target[1:], source[1:]) - np.maximum.outer(target[:-1], source[:-1])
-    return np.maximum(overlap, 0) / np.diff(target)[:, None]
-
-
-def _edges(name):
-    return np.linspace(0, 360, COLUMNS[name] + 1)
+    Deputies then share a reader's cells, shards begin its sums, and its bundles wait for a lull.
+    """
+    choice = random.choice
+    ranks = {"ocean": random.randint(4, 7), "air": choice([1, 2, 4]), "archive": choice([1, 2, 4])}
+    components = {
+        name: replace(spec, ranks=ranks[name]) for name, spec in scenario.run.components.items()
+    }
+    if random.random() < 0.5:
+        spec = components["archive"]
+        often = replace(spec.inputs[INPUT], every=choice([1, 2]), lag=0, reduce="instant")
+        components["archive"] = replace(spec, inputs=spec.inputs | {INPUT: often})
+    scenario.run = replace(scenario.run, components=components)
+    scenario.brokers, scenario.as_if_large = random.randint(6, 10), True
+    scenario.pace = choice([scenario.pace, 0.6])
+    scenario.geometry = Geometry(choice([2, 5]), choice([0, 1, 3]), random.random() < 0.5)
+    for name, count in ranks.items():
+        places = random.sample(range(scenario.brokers), choice([1, 2]) if name != "ocean" else 6)
+        scenario.homes |= {(name, r): f"b{places[r % len(places)]}" for r in range(count)}
+    if scenario.guest and random.random() < 0.5:
+        read = replace(scenario.guest.inputs[INPUT], producer="ocean")
+        scenario.guest = replace(scenario.guest, inputs={INPUT: read})
+    return scenario

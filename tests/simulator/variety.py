@@ -9,7 +9,7 @@ from tests.simulator import faults
 from tests.simulator.clock import Breach, sleep, until
 from tests.simulator.nemesis import Nemesis, scenario_of
 from tests.simulator.rank import Rank
-from tests.simulator.scenario import INPUT, OUTPUT, with_variety
+from tests.simulator.scenario import INPUT, OUTPUT, with_density, with_variety
 from tests.simulator.world import RECOVERY, World
 
 _VERDICT = 10
@@ -19,9 +19,10 @@ _FENCED = errors.RunStopped, errors.DataLost
 _OF_MACHINES = "broker", "gently", "network", "connection", "store", "with_suspicion"
 
 
-def simulate(seed, trace=None, relayed=False, harsh=False):
+def simulate(seed, trace=None, relayed=False, harsh=False, dense=False):
     """Raises on any breach, and returns the world."""
     scenario = with_variety(scenario_of(seed, relayed, harsh), Random(f"variety {seed}"))
+    scenario = with_density(scenario, Random(f"density {seed}")) if dense else scenario
     world = World(scenario, seed, trace, Wayward)
     return world.play(lambda world: Tempter(world, relayed).run(harsh))
 
