@@ -22,6 +22,8 @@ class Rank(Process):
         self.superseded = self.finished = False
         self.returns = False
         """It has ended, and its next life is on its way."""
+        self.gave_up = False
+        """Its last call failed in a wait, whose cause and deadline its death passes on."""
         self.generation = 0
         Thread(self, self._live)
 
@@ -140,12 +142,14 @@ class Rank(Process):
     def _call(self, function, *arguments):
         """A call that timed out changed nothing, so it is tried again."""
         while True:
+            self.gave_up = False
             try:
                 return function(*arguments)
             except (errors.PeerLost, errors.NotSaved) as error:
                 if self.superseded or self._world.beyond:
                     raise
                 self._judge(error)
+                self.gave_up = isinstance(error, errors.PeerLost)
                 self._world.happened(self, type(error).__name__, str(error))
                 sleep(0.5)
 

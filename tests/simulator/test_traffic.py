@@ -12,7 +12,7 @@ from gridlink.wire import messages as m
 from tests.plan.exchange import globe
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
-from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
+from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Geometry, Scenario, component
 from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way, play
 from tests.simulator.world import World
 
@@ -82,8 +82,8 @@ def test_a_rank_over_land_pulls_nothing_for_the_others_as_it_runs_ahead(monkeypa
 
     half_land = globe(2, 1, np.array([[True, False]]))
     monkeypatch.setattr(Rank, "_step_through", step_through)
-    monkeypatch.setattr("tests.simulator.rank.grid", lambda _: half_land)
-    monkeypatch.setattr("tests.simulator.rank.cells", lambda _, __, rank: np.array([rank]))
+    monkeypatch.setattr(Geometry, "grid", lambda *_: half_land)
+    monkeypatch.setattr(Geometry, "cells", lambda *place: np.array(place[-1:]))
     world, pulls = World(coupled(ranks=2), seed=0), []
     world.play(script)
     assert pulls == sorted(2 * [(step, step + 1) for step in STEADY])

@@ -217,11 +217,13 @@ class World:
         return rank.superseded and isinstance(error, errors.UsageError | errors.StepReleased)
 
     def _was_dropped(self, rank):
-        """Only the operator, a new generation, or a long time out of reach may do that."""
+        """Only the operator, a new generation, a long absence, or a rank that gave up may do that."""
         if not self.records("component/").components[rank.link.component].detached:
             return False
         lasting = self.clock.now - self._trouble_began if self.troubled() else 0
         long = max(self._longest_trouble + RECOVERY, lasting) >= self.scenario.run.lost - 1
+        guests = (life for life in self.rank_lives if life.key[0] == "guest")
+        long |= any(life.gave_up and not life.alive for life in guests)
         return rank.key[0] != "guest" or long or self.records("run").run.generation > 1
 
     def keeps_last_read(self, reader):
