@@ -217,7 +217,7 @@ class World:
         return rank.superseded and isinstance(error, errors.UsageError | errors.StepReleased)
 
     def _was_dropped(self, rank):
-        """Only the operator, a new generation, a long absence, or a rank that gave up may do that."""
+        """Only the operator, a new generation, a long absence or a failed wait may do that."""
         if not self.records("component/").components[rank.link.component].detached:
             return False
         lasting = self.clock.now - self._trouble_began if self.troubled() else 0
