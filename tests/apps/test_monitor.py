@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import msgspec
@@ -12,8 +13,9 @@ from prometheus_client.parser import text_string_to_metric_families
 from gridlink.apps.monitor import history, metrics, report, timeline
 from gridlink.apps.monitor.balance import balance
 from gridlink.apps.monitor.overview import overview
-from gridlink.apps.monitor.screen import screen
+from gridlink.apps.monitor.screen import screen, watch
 from gridlink.apps.monitor.text import console
+from gridlink.apps.viewer.site import Site
 from gridlink.config.runfile import parse
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import (
@@ -196,3 +198,32 @@ def test_metrics_are_well_formed_whatever_a_broker_is_called():
     assert found["gridlink_rank_seconds_total", "waiting", "ocean"] == 480
     if shutil.which("promtool"):
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+
+
+def test_watchers_ask_a_run_of_ten_thousand_ranks_for_a_status_every_ten_seconds(
+    tmp_path, monkeypatch
+):
+    run = parse('components.a = { ranks = 10_000, outputs.out = { every = 1, fields = ["x"] } }')
+    folder = SimpleNamespace(manifest=lambda: SimpleNamespace(run=run), path=tmp_path)
+    folder.stopped_file = tmp_path / "stopped"
+    clock, asked = SimpleNamespace(now=0), []
+
+    def sleep(seconds):
+        clock.now += seconds
+        if clock.now >= 30:
+            folder.stopped_file.touch()
+
+    def answer(_, timeout):
+        asked.append(clock.now)
+        return Status(run="run")
+
+    time = SimpleNamespace(sleep=sleep, monotonic=lambda: clock.now)
+    monkeypatch.setattr("gridlink.client.control.status", answer)
+    monkeypatch.setattr("gridlink.apps.monitor.screen.time", time)
+    monkeypatch.setattr("gridlink.apps.viewer.site.time", time)
+    site = Site(SimpleNamespace(run=run, folder=folder), {}, None)
+    for clock.now in range(30):
+        site.status({})
+    clock.now = 0
+    watch(folder, as_json=True)
+    assert asked == [0, 11, 22, 0, 10, 20]

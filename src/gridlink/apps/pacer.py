@@ -6,6 +6,7 @@ Its gets return at once and without end, so it asks the coordinator about the pr
 import time
 from contextlib import suppress
 
+from gridlink.apps.polling import IN_BACKGROUND
 from gridlink.client import control
 from gridlink.config.coupling import Coupling
 from gridlink.errors import EndOfStream, Timeout
@@ -13,8 +14,6 @@ from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 
 _LONGEST_PAUSE = 2.0
-RANKS_A_SECOND = 300
-"""A status costs the coordinator more the more ranks there are, so a large run is asked seldom."""
 
 
 class Pacer:
@@ -48,4 +47,4 @@ class Pacer:
         closed = sum(rank.state == "closed" for rank in ranks)
         if closed == producer.ranks and self._unput[coupling.name] <= last:
             raise EndOfStream(f"{producer.name} has ended before t={last}.", producer.name)
-        return len(status.ranks) / RANKS_A_SECOND
+        return len(status.ranks) / IN_BACKGROUND

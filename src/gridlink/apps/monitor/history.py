@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from gridlink.apps.monitor.overview import by_component, holdups, total_timing
-from gridlink.apps.pacer import RANKS_A_SECOND
+from gridlink.apps.polling import IN_BACKGROUND, interval
 from gridlink.client import control
 from gridlink.config.spec import RunSpec
 from gridlink.errors import GridlinkError
@@ -48,8 +48,8 @@ def record(folder: RunFolder, enough: threading.Event) -> None:
     while not enough.wait(max(least, min((time.monotonic() - began) / 100, 60.0))):
         try:
             run = folder.manifest().run
-            least = max(1.0, sum(spec.ranks for spec in run.components.values()) / RANKS_A_SECOND)
-            sample = sample_of(run, control.status(folder, 2), time.time())
+            least = interval(run, IN_BACKGROUND)
+            sample = sample_of(run, control.status(folder, 2 * least), time.time())
             with (folder.path / FILE).open("ab") as file:
                 file.write(msgspec.json.encode(sample) + b"\n")
         except (GridlinkError, OSError) as error:

@@ -11,12 +11,12 @@ from rich.text import Text
 
 from gridlink.apps.monitor.overview import Overview, Progress, overview
 from gridlink.apps.monitor.text import console, figure, plain, table
+from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.client import control
 from gridlink.errors import RunStopped, Timeout
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import BrokerStatus, Status
 
-REFRESH_SECONDS = 1.0
 _STYLES = {"well": "green", "slow": "yellow", "fault": "bold red"}
 
 
@@ -61,14 +61,15 @@ def watch(folder: RunFolder, as_json: bool) -> None:
 
 
 def _answers(folder: RunFolder) -> Iterator[Status | Timeout]:
+    rest = interval(folder.manifest().run, ON_SCREEN)
     while True:
         try:
-            yield live_status(folder, timeout=3)
+            yield live_status(folder, timeout=3 * rest)
         except Timeout as silence:
             yield silence
         except RunStopped:
             return
-        time.sleep(REFRESH_SECONDS)
+        time.sleep(rest)
 
 
 def screen(view: Overview) -> Group:

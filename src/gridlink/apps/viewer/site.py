@@ -10,7 +10,8 @@ import numpy as np
 from gridlink import Grid
 from gridlink.apps.consumer import Consumer
 from gridlink.apps.monitor.overview import Overview, overview
-from gridlink.apps.monitor.screen import REFRESH_SECONDS, live_status
+from gridlink.apps.monitor.screen import live_status
+from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.apps.viewer.album import Album
 from gridlink.config.coupling import Coupling
 from gridlink.errors import GridlinkError
@@ -56,12 +57,14 @@ class Site:
         return msgspec.json.encode({"times": times, "values": bits.view("<f4").tolist()})
 
     def status(self, _: Query) -> bytes:
-        """The overview, or why there is none. All tabs together ask the run once a second."""
+        """The overview, or why there is none. All tabs together ask the run as one would."""
+        run, folder = self._consumer.run, self._consumer.folder
+        rest = interval(run, ON_SCREEN)
         with self._asking:
-            if not self._status or time.monotonic() - self._status[0] > REFRESH_SECONDS:
+            if not self._status or time.monotonic() - self._status[0] > rest:
                 answer: Overview | str
                 try:
-                    answer = overview(self._consumer.run, live_status(self._consumer.folder, 3))
+                    answer = overview(run, live_status(folder, 3 * rest))
                 except GridlinkError as error:
                     answer = str(error)
                 self._status = time.monotonic(), answer

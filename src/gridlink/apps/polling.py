@@ -1,0 +1,13 @@
+"""How long to leave a run alone between two requests for its status.
+
+A status takes the coordinator's whole attention, for a time that grows with the ranks.
+"""
+
+from gridlink.config.spec import RunSpec
+
+ON_SCREEN, IN_BACKGROUND = 1000, 300
+"""Ranks a second."""
+
+
+def interval(run: RunSpec, rate: int) -> float:
+    return max(1, sum(spec.ranks for spec in run.components.values()) / rate)
