@@ -7,7 +7,6 @@ Never write the archive anew to make its test pass. It was made by
 
 import os
 import sys
-import tarfile
 import tempfile
 from pathlib import Path
 
@@ -15,6 +14,7 @@ import numpy as np
 
 from gridlink.client import control
 from tests.harness import PATIENCE, Run
+from tests.runs import stored
 from tests.runs.stories import GRID, INDEX, globe, model, put, values
 
 RANKS = 5
@@ -66,8 +66,7 @@ def test_deputies_give_the_bits_of_a_direct_read_through_a_failover_and_the_next
 
 def test_a_stored_run_resumes_with_its_deputies(story):
     run = story(TEXT, brokers=RANKS + 1, up=False)
-    with tarfile.open(Path(__file__).with_name("deputies.tar.gz")) as tar:
-        tar.extractall(run.dir)
+    stored.unpack("deputies.tar.gz", run.dir)
     run.up()
     found = step(*join(run.link, GRID, globe(1, 4)), 10)
     np.testing.assert_allclose(found.ravel(), values(10, INDEX).mean(axis=1), rtol=1e-14)
@@ -89,10 +88,7 @@ def store(archive):
         for each in (*dict(ocean), viewer):
             each.close()
         run.down()
-        with tarfile.open(archive, "w:gz") as tar:
-            for pattern in ("run.json", "stopped", "cluster.sqlite*", "data"):
-                for path in run.dir.glob(pattern):
-                    tar.add(path, path.name)
+        stored.pack(run.dir, archive)
 
 
 if __name__ == "__main__":

@@ -6,9 +6,7 @@ Never write an archive anew to make this pass. For a new format, add an archive 
 """
 
 import sys
-import tarfile
 import tempfile
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -17,6 +15,7 @@ import gridlink
 from gridlink.plan import codec
 from gridlink.wire.folder import FORMAT
 from tests.harness import Run
+from tests.runs import stored
 from tests.runs.stories import GRID, NORTH, SOUTH, blames, check, globe, model, put, values
 
 COARSE = globe(3, 1)
@@ -56,19 +55,15 @@ def store(archive):
             link.checkpoint(40)
             link.close()
         run.down()
-        with tarfile.open(archive, "w:gz") as tar:
-            for pattern in ("run.json", "stopped", "cluster.sqlite*", "data"):
-                for path in run.dir.glob(pattern):
-                    tar.add(path, path.name)
+        stored.pack(run.dir, archive)
 
 
 @pytest.mark.parametrize(
-    "archive", sorted(Path(__file__).parent.glob("format_*.tar.gz")), ids=lambda p: p.name
+    "archive", sorted(stored.HERE.glob("format_*.tar.gz")), ids=lambda p: p.name
 )
 def test_a_stored_run_resumes_with_its_steps_digests_and_part_filled_mean(story, archive):
     run = story(TEXT, up=False)
-    with tarfile.open(archive) as tar:
-        tar.extractall(run.dir)
+    stored.unpack(archive, run.dir)
     run.up()
     assert run.folder.manifest().format == FORMAT
     ocean = [run.link("ocean", r, cells=c) for r, c in enumerate((SOUTH, NORTH))]
@@ -81,10 +76,10 @@ def test_a_stored_run_resumes_with_its_steps_digests_and_part_filled_mean(story,
 
 
 def test_an_array_of_a_large_plan_reads_as_format_2_wrote_it():
-    stored = bytes.fromhex(
+    written = bytes.fromhex(
         "94a33c6934920203c4147801636760606084e25fffffff87b1012a8a0403a86465666c61746564"
     )
-    assert codec.decode(stored, np.ndarray).tolist() == [[7, 8, 9], [3, 4, 5]]
+    assert codec.decode(written, np.ndarray).tolist() == [[7, 8, 9], [3, 4, 5]]
 
 
 def test_a_folder_of_a_later_format_is_refused(story):
