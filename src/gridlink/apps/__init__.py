@@ -1,1 +1,1 @@
-"""Programs that use only the public API: the archiver, the viewer and synthetic models."""
+"""Programs that join a run as any model does, or watch one."""

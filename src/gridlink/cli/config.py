@@ -1,5 +1,3 @@
-"""gridlink config"""
-
 from pathlib import Path
 from typing import Annotated
 

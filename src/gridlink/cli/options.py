@@ -24,3 +24,12 @@ Restarts = Annotated[int, typer.Option(min=0, help="How often one rank may be re
 Quiet = Annotated[
     bool, typer.Option("--quiet", help="Leave the components' output in the folder's logs only.")
 ]
+
+
+def duration(text: str) -> int:
+    from gridlink.config.quantities import model_duration
+
+    try:
+        return model_duration(text)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None

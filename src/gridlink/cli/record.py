@@ -1,5 +1,3 @@
-"""gridlink record"""
-
 import os
 from pathlib import Path
 from typing import Annotated, NoReturn

@@ -1,11 +1,9 @@
-"""gridlink replay"""
-
 from typing import Annotated
 
 from typer import Option
 
+from gridlink.cli.options import duration
 from gridlink.cli.record import Model, Recording, become
-from gridlink.cli.stand_in import duration
 
 
 def command(

@@ -1,20 +1,10 @@
-"""gridlink stand-in"""
-
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 from typer import Argument, Option
 
-from gridlink.cli.options import Folder
-from gridlink.config.quantities import model_duration
-
-
-def duration(text: str) -> int:
-    try:
-        return model_duration(text)
-    except ValueError as error:
-        raise typer.BadParameter(str(error)) from None
+from gridlink.cli.options import Folder, duration
 
 
 def command(

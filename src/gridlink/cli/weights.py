@@ -1,5 +1,3 @@
-"""`gridlink weights`"""
-
 import gc
 import os
 import tomllib

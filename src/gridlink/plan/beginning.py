@@ -79,11 +79,8 @@ class _Beginnings(NamedTuple):
         sums, begun = self.sums, self.lengths > 0
         sources, weights, left = sums.sources.copy(), sums.weights.copy(), ~self.early
         firsts = sums.starts[:-1][begun]
-        sources[firsts], weights[firsts], left[firsts] = (
-            first_total + np.arange(len(firsts)),
-            1,
-            True,
-        )
+        sources[firsts] = first_total + np.arange(len(firsts))
+        weights[firsts], left[firsts] = 1, True
         starts = starts_of(left.astype(np.int64))[sums.starts].astype(np.int32)
         return Recipe(starts, sources[left], weights[left], sums.moved)
 

@@ -31,6 +31,11 @@ def decode(buffer: bytes | memoryview | Buffer, type: type[T]) -> T:
         raise ValueError(f"not a valid {type.__name__}: {error}") from error
 
 
+def inflate(deflated: bytes, most: int) -> bytes:
+    """No more than `most` bytes, whatever a peer has sent."""
+    return zlib.decompressobj().decompress(deflated, most)
+
+
 def _from_array(value: object) -> object:
     if isinstance(value, np.generic):
         return value.item()
@@ -63,5 +68,5 @@ def _inflated(data: bytes, dtype: str, count: int) -> NDArray[Any]:
     size = count * np.dtype(dtype).itemsize
     if not 0 <= size < _MOST_DEFLATED:
         raise ValueError(f"an array of {size} bytes is not allowed")
-    flat = np.frombuffer(zlib.decompressobj().decompress(data, size + 1), dtype)
+    flat = np.frombuffer(inflate(data, size + 1), dtype)
     return np.cumsum(flat, dtype=dtype) if flat.dtype.kind == "i" else flat

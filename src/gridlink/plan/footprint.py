@@ -1,6 +1,5 @@
 """A summary of one component's ranks in one shard, small enough for every broker to hold all."""
 
-import zlib
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -10,6 +9,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
+from gridlink.plan.codec import inflate
 from gridlink.plan.pieces import piece_size
 from gridlink.plan.registration import Registration, Share, Tally, grid_label, squeeze
 
@@ -36,7 +36,7 @@ class Footprint(Struct, frozen=True):
 
 
 def expand(cover: bytes, rows: int = COARSE) -> Bools:
-    bits = np.frombuffer(zlib.decompressobj().decompress(cover, rows * rows), np.uint8)
+    bits = np.frombuffer(inflate(cover, rows * rows), np.uint8)
     return np.unpackbits(bits, count=2 * rows * rows).view(bool).reshape(rows, 2 * rows)
 
 
@@ -160,4 +160,4 @@ def may_need(coupling: Coupling, producer: Footprint, consumer: Footprint) -> bo
 
 def _bits(cover: bytes) -> int:
     """Quicker than `expand`, since every broker compares its own with every other shard's."""
-    return int.from_bytes(zlib.decompressobj().decompress(cover, COARSE * COARSE), "little")
+    return int.from_bytes(inflate(cover, COARSE * COARSE), "little")

@@ -14,6 +14,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
+from gridlink.plan.codec import inflate
 from gridlink.regrid.blocks import BYTE, Buffer
 from gridlink.regrid.recipe import Index
 
@@ -80,7 +81,7 @@ class Share(Struct, frozen=True, eq=False, dict=True, kw_only=True):
 
     def all_unmasked(self) -> Ints:
         most = math.prod(self.cells.shape) // 8 + 1
-        bits = zlib.decompressobj().decompress(self.mask_bits, most)
+        bits = inflate(self.mask_bits, most)
         return np.flatnonzero(np.unpackbits(np.frombuffer(bits, BYTE)))
 
     def whole_grid(self) -> Cells:

@@ -89,9 +89,8 @@ def _sort(coupling: Coupling) -> list[Strand]:
     groups: dict[tuple[Method, bool, bool], list[str]] = {}
     for name in scalars + components:
         field = read.fields[name]
-        groups.setdefault((field.method, bool(field.weight_by), name in components), []).append(
-            name
-        )
+        kind = field.method, bool(field.weight_by), name in components
+        groups.setdefault(kind, []).append(name)
 
     arithmetic = Arithmetic(
         steps=coupling.span // output.every + 1,

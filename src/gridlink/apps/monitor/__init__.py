@@ -1,1 +1,1 @@
-"""Seeing into a run: its status for people, its report, and its metrics."""
+"""Seeing into a run: its status for people, its report, its schedule and its metrics."""
