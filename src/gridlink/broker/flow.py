@@ -48,6 +48,8 @@ class Flow:
         self._expected: dict[str, list[str]] = {}
         self._limits: dict[tuple[str, int, str], tuple[int, int]] = {}
         """For each stream, the first put held for any consumer, and for one that is not closed."""
+        self._unneeded: set[tuple[str, int]] = set()
+        """The couplings and producer ranks for which no cursors come, and no credit runs out."""
         self._awaited: dict[str, set[str]] = {}
         """For each coupling whose cursors are coming in, the shards yet to send theirs."""
         self._held: dict[Session, None] = {}
@@ -69,10 +71,17 @@ class Flow:
         """The credit that rides on a put's acknowledgement."""
         stream = self._ledger.members[component][rank].streams[output]
         limit = self._limits.get((component, rank, output), (0, 0))[0]
-        if limit <= stream.next and self._stale:
+        if (limit <= stream.next and self._stale) or self._piles_up(rank, stream):
             self._alarm.set()
         self._lull.expect(_LEISURE, _LONGEST_WAIT)
         return _credit(stream, limit)
+
+    def _piles_up(self, rank: int, stream: Stream) -> bool:
+        return any(
+            len(feed.reads) > self._ledger.couplings[key].input.max_behind
+            for key, feed in stream.feeds.items()
+            if (key, rank) in self._unneeded
+        )
 
     def want(self, session: Session, want: m.Want) -> None:
         now = self._holding.env.now()
@@ -176,7 +185,7 @@ class Flow:
         return {rank: positions | shared for rank, positions in found.items()}
 
     def _settle(self) -> None:
-        self._stale, self._awaited = False, {}
+        self._stale, self._awaited, self._unneeded = False, {}, set()
         early, self._early = self._early, {}
         for peer, sound in early.values():
             self._sound(peer, sound, None)
@@ -204,7 +213,9 @@ class Flow:
                     if not closed:
                         open_limit = min(open_limit, held_from)
                 limits[coupling.producer, rank, output] = limit, open_limit
-                keep = coupling.first_from(stream.next) if keep == m.ANY else keep
+                if keep == m.ANY:
+                    keep = coupling.first_from(stream.next)
+                    self._unneeded.add((key, rank))
                 if keep > floor:
                     floors.append((key, rank, keep))
         self._limits = limits
