@@ -1,0 +1,50 @@
+# Opening what an earlier release stored
+
+A chain of jobs outlives a release, and its folder holds lagged steps and part-filled means that exist
+nowhere else.
+
+## No converter
+
+Every format so far only adds to the one before: a field with a default, or a marker that old bytes cannot
+begin with. So there is one reader and nothing to convert, and a crash during an upgrade leaves no folder
+that is half of each. The number still rises, because MessagePack structs ignore unknown fields: an older
+release would take a plan with deputies for a plan with no rows.
+
+| Change | How old bytes are told apart |
+| --- | --- |
+| Deflated arrays in plans | A fourth element after dtype, shape and data |
+| Deputies | A field that defaults to none |
+| Deflated values in etcd | The first byte is C1, which MessagePack never uses |
+| A recording's integrals sent | A file of its own, so the format stayed at 1 |
+
+Running totals needed no format. They are worked out when a plan is loaded, so a plan stored by 0.1.0 gets them too.
+
+Processes are another matter. Ranks and brokers of two releases refuse each other, and an upgrade goes
+through `down`.
+
+## The check
+
+The archives in `tests/runs/` are tiny. For 0.3.0, a larger run was also stopped under each earlier release and
+resumed under the new one, beside an unbroken run of the old release. It had 13 ranks, ten inputs with lags,
+part-filled means, sums and maxima, invalid cells, three methods, budgets, and an archiver in the middle of a month.
+
+| Stopped under | Setting | Reads compared | Differing |
+| --- | --- | --- | --- |
+| 0.1.0 and 0.2.0 | Five simulated machines | 7,974 each | 0 |
+| 0.1.0 and 0.2.0 | One machine, synced to disk | 7,974 and 1,990 | 0 |
+| 0.1.0 and 0.2.0 | 540,000 source cells, eleven machines | 658 each | 0 |
+| 0.1.0 and 0.2.0 | `--share` on four folders, with etcd | 1,102 each | 0 |
+| 0.2.0 | Resumed with `--redecompose` | 1,990 | 0 |
+
+The archive's files had the same bytes, and the recordings replayed to the same bits. The etcd runs compared
+only the reads.
+
+## What a stable format does not give
+
+- A run keeps its weights, the wrong ones too. The fix for OASIS's `FRACNNEI` maps does not reach a stored plan.
+  Planning anew at each upgrade would mend that, but could change the bits of every other run in the middle
+  of a chain. The changelog names `--redecompose` instead.
+- A grid is known by its digest, so a fix to a reader can make a file give another grid than the one that the
+  run began on. The model is then refused, which is right for a mask. It is needless for areas that no input uses.
+  Keeping those areas, and refusing them only when a plan uses them, was considered. But a planner sees few cells, and
+  cannot tell wrong areas from those of a coast.
