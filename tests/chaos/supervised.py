@@ -12,12 +12,13 @@ from pathlib import Path
 
 import psutil
 
+from gridlink.launch.local import is_alive
 from gridlink.wire.folder import RunFolder
 from tests.harness import gridlink_command
 from tests.launch import runs
 
 _PATIENCE = 120
-_MACHINES = 5
+_TEXT = runs.coupled(checkpoints=True, ranks=5, viewer=True)
 _READERS = [(name, rank) for name in ("ocean", "atmosphere") for rank in range(5)]
 _READERS += [("viewer", 0), ("viewer", 1)]
 
@@ -38,8 +39,8 @@ class Job:
         self.roots, restarts = [], ("--restarts", self._restarts)
         if not self._shares:
             self.start(gridlink_command("run", self.file, "--dir", self.path / "disk0", *restarts))
-        for index in range(_MACHINES * self._shares):
-            runs.start_machine(self, self._seeds, index, f"{index}/{_MACHINES}", *restarts)
+        for index in range(self._shares):
+            runs.start_machine(self, self._seeds, index, f"{index}/{self._shares}", *restarts)
 
     def family(self):
         """The brokers of `gridlink run` are not its children."""
@@ -53,9 +54,10 @@ class Job:
         return [p for p in self.family() if any(w.endswith("model.py") for w in _words(p))]
 
     def brokers(self):
+        """The seeds come first."""
         folders, found = [RunFolder(folder) for folder in self.path.glob("disk*")], []
-        names = ["b0", "b1", "b2", *(f"m{index}" for index in range(_MACHINES))]
-        for card in filter(None, (folder.card(name) for folder in folders for name in names)):
+        names = ["b0", "b1", "b2", *(f"m{index}" for index in range(self._shares))]
+        for card in filter(None, (folder.card(name) for name in names for folder in folders)):
             with suppress(psutil.Error):
                 if str(self.path) in " ".join((process := psutil.Process(card.pid)).cmdline()):
                     found.append(process)
@@ -66,8 +68,8 @@ class Job:
             return runs.reads(self, name, rank)
         return []
 
-    def await_progress(self):
-        goal = max(max(self.reads(*reader), default=0) for reader in _READERS) + 10
+    def await_progress(self, goal=0):
+        goal = goal or max(max(self.reads(*reader), default=0) for reader in _READERS) + 10
         deadline = time.monotonic() + _PATIENCE
         while min(max(self.reads(*reader), default=0) for reader in _READERS) < goal:
             if any(root.poll() is not None for root in self.roots):
@@ -89,6 +91,13 @@ def _kill(processes):
             process.kill()
 
 
+def _outliving(processes):
+    deadline = time.monotonic() + _PATIENCE
+    while (left := list(filter(is_alive, processes))) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return left
+
+
 def strike(job, chance):
     kind = chance.choice(["rank", "ranks", "ranks in turn", "broker", "broker and rank", "stop"])
     print(time.strftime("%H:%M:%S"), kind, flush=True)
@@ -102,39 +111,99 @@ def strike(job, chance):
         family = job.family()
         for root in job.roots:
             root.terminate()
-        if left := psutil.wait_procs([*job.roots, *family], _PATIENCE)[1]:
+        if left := _outliving([*job.roots, *family]):
             sys.exit(f"BREACH: {left} outlived the stop; see {job.path}")
         job.begin()
     time.sleep(6 * ("broker" in kind))  # A broker is restarted ten times a minute at most.
+
+
+def go_on(job, chance, faults):
+    job.file.write_text(_TEXT.replace(f' {runs.STEPS}"', ' 100000000"'))
+    job.begin()
+    job.await_progress()
+    for _ in range(faults):
+        strike(job, chance)
+        job.await_progress()
+
+
+def end(job, chance):
+    """One fault strikes in the last steps, or while the machines agree to stop."""
+    job.file.write_text(_TEXT)
+    (hold := job.path / f"hold-ocean-{runs.STEPS - 1}").touch()
+    job.begin()
+    job.await_progress(runs.STEPS - 2)
+    kind = chance.choice(
+        ["rank", "broker", "seed", "broker and rank", "paused broker", "paused seed"]
+    )
+    family, ranks, brokers = job.family(), job.ranks(), job.brokers()
+    broker = chance.choice(brokers[:3] if "seed" in kind else brokers)
+    print(time.strftime("%H:%M:%S"), kind, flush=True)
+    hold.unlink()
+    time.sleep(chance.random() * (0.15 if "rank" in kind else chance.choice([0.2, 1, 2])))
+    if "rank" in kind:
+        _kill_before_its_close(job, chance.choice(ranks))
+    if "paused" in kind:
+        with suppress(psutil.Error):
+            broker.suspend()
+            time.sleep(chance.choice([0.5, 2, 6, 12]))
+            broker.resume()
+    elif kind != "rank":
+        _kill([broker])
+    if left := _outliving(job.roots):
+        sys.exit(f"BREACH: {left} did not end; see {job.path}")
+    if any(statuses := [root.wait() for root in job.roots]):
+        sys.exit(f"BREACH: the supervisors ended with {statuses}; see {job.path}")
+    if left := _outliving([*family, *job.brokers()]):
+        sys.exit(f"BREACH: {left} outlived the run; see {job.path}")
+
+
+def _kill_before_its_close(job, rank):
+    """Once every rank has closed, the machines may stop the run, and so cannot restart one."""
+    with suppress(psutil.Error, KeyError):
+        rank.suspend()
+        name, number = (rank.environ()[f"GRIDLINK_{key}"] for key in ("COMPONENT", "RANK"))
+        if runs.STEPS - 1 not in job.reads(name, number):
+            rank.kill()
+    with suppress(psutil.Error):
+        rank.resume()
+
+
+def check(options, story, steps=0):
+    """Play it in a new folder. Returns the last step that was read."""
+    path = Path(tempfile.mkdtemp(prefix="gridlink-chaos-"))
+    job = Job(path, options.shares, options.restarts)
+    try:
+        story(job)
+    finally:
+        _kill([*job.family(), *job.roots])
+    for reader in _READERS:
+        gaps = set(range(max(steps, last := max(reads := job.reads(*reader))))) - set(reads)
+        if gaps and reader[0] != "viewer":  # A viewer may die between a get and its note of it.
+            sys.exit(f"BREACH: {reader} never read {sorted(gaps)}; see {path}")
+    if "AssertionError" in (path / "output").read_text():
+        sys.exit(f"BREACH: a wrong value; see {path}")
+    if any("Traceback" in log.read_text() for log in path.glob("disk*/logs/[bm][0-9]*.log")):
+        sys.exit(f"BREACH: a broker has a traceback; see {path}")
+    shutil.rmtree(path)
+    return last
 
 
 def main():
     parser = argparse.ArgumentParser("python -m tests.chaos.supervised", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=20)
-    parser.add_argument("--shares", action="store_true", help="five machines, with etcd")
+    parser.add_argument("--shares", type=int, default=0, metavar="N", help="machines, with etcd")
     parser.add_argument("--restarts", type=int, default=1000, help="for the supervisors")
+    parser.add_argument("--endings", action="store_true", help="each fault strikes a run's end")
     options = parser.parse_args()
-    job = Job(Path(tempfile.mkdtemp(prefix="gridlink-chaos-")), options.shares, options.restarts)
-    text = runs.coupled(checkpoints=True, ranks=5, viewer=True)
-    job.file.write_text(text.replace(f' {runs.STEPS}"', ' 100000000"'))
     chance = random.Random(options.seed)
-    try:
-        job.begin()
-        job.await_progress()
+    if options.endings:
         for _ in range(options.faults):
-            strike(job, chance)
-            job.await_progress()
-    finally:
-        _kill([*job.family(), *job.roots])
-    for reader in _READERS:
-        gaps = set(range(last := max(reads := job.reads(*reader)))) - set(reads)
-        if gaps and reader[0] != "viewer":  # A viewer may die between a get and its note of it.
-            sys.exit(f"BREACH: {reader} never read {sorted(gaps)}; see {job.path}")
-    if "AssertionError" in (job.path / "output").read_text():
-        sys.exit(f"BREACH: a wrong value; see {job.path}")
-    print(f"The run went on through {options.faults} faults, to step {last}.")
-    shutil.rmtree(job.path)
+            check(options, lambda job: end(job, chance), runs.STEPS)
+        print(f"All {options.faults} runs ended in good order.")
+    else:
+        last = check(options, lambda job: go_on(job, chance, options.faults))
+        print(f"The run went on through {options.faults} faults, to step {last}.")
 
 
 if __name__ == "__main__":

@@ -87,6 +87,10 @@ def test_a_supervised_run_goes_on_through_random_kills(tmp_path):
     assert supervised(tmp_path).returncode == 0
 
 
+def test_a_supervised_run_ends_in_good_order_through_a_fault(tmp_path):
+    assert supervised(tmp_path, "--endings", "--faults", "2").returncode == 0
+
+
 def test_a_supervised_run_that_ends_is_a_breach(tmp_path):
     assert "BREACH: a supervisor has ended" in supervised(tmp_path, "--restarts", "0").stderr
 

@@ -11,7 +11,7 @@ from tests.harness import gridlink_command
 MODEL = f"python {shlex.quote(str(Path(__file__).with_name('model.py')))}"
 STEPS = 12
 EVERY_STEP = list(range(STEPS))
-HOSTS = [f"127.0.0.{n}" for n in range(1, 6)]
+HOSTS = [f"127.0.0.{n}" for n in range(1, 65)]
 
 
 def free_seeds():
