@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 from functools import partial
 from pathlib import Path
@@ -55,7 +56,7 @@ class FortranLink:
         component = workload.components[name]
         mesh, cells = component.mesh, component.cells(rank)
         self._sizes = len(cells), workload.levels
-        self._arrays = open(os.memfd_create("arrays"), "r+b", 0)  # noqa: SIM115
+        self._arrays = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
         descriptor, lattice = self._arrays.fileno(), isinstance(mesh, Lattice)
         self._program = subprocess.Popen(
             [records / _PROGRAM, f"/proc/self/fd/{descriptor}", "" if lattice else mesh.file],

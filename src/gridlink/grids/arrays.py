@@ -8,7 +8,7 @@ Ints = NDArray[np.int64]
 Bools = NDArray[np.bool_]
 
 
-def starts_of(counts: Ints) -> Ints:
+def starts_of(counts: NDArray[np.signedinteger]) -> Ints:
     """Where each row of these lengths begins, and lastly where they all end."""
     starts = np.zeros(len(counts) + 1, np.int64)
     np.cumsum(counts, out=starts[1:])

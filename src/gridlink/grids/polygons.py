@@ -114,7 +114,7 @@ def check(lon: Floats, lat: Floats, mask: Bools, index: Ints, shape: tuple[int, 
 def tolerance(area: Floats, diameter: Floats) -> Floats:
     """How far apart, in radians, two copies of one of a cell's corners may be."""
     width = area / np.maximum(np.radians(diameter), 1e-300)
-    return np.minimum(width / 100, np.radians(SINGLE_PRECISION))
+    return np.asarray(np.minimum(width / 100, np.radians(SINGLE_PRECISION)))
 
 
 def repeats(lon: Floats, lat: Floats, measures: Measures, mask: Bools) -> Bools:

@@ -61,7 +61,7 @@ def _table(file: File) -> tuple[Ints, Bools]:
     cells = int(np.prod(file.shape(_COUNTS)))
     file.check_cells(cells)
     used = leading_slots(file, _COUNTS, cells)
-    if file.shape(_TABLE) != (used.sum(),):
+    if file.shape(_TABLE) != (int(used.sum()),):
         raise file.error(f'"{_COUNTS}" does not add up to the length of "{_TABLE}".')
     table = np.zeros(used.shape, np.int64)
     table[used] = file.integers(_TABLE)
