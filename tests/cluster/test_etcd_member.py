@@ -1,6 +1,7 @@
 """Three real etcd members, killed, frozen and given the wrong disks."""
 
 import contextlib
+import json
 import socket
 import ssl
 
@@ -107,6 +108,35 @@ def test_the_next_job_resumes_on_other_hosts(seeds, fault):
     seeds.start(0, 1, 2)
     seeds.serving(0, 1, 2)
     assert seeds.read(0) == {"key": b"first"}
+
+
+def change_a_stored_byte(seeds, index):
+    """etcd writes its database 0.1 s behind its log, which would mend a change to a newer key."""
+    database = seeds.disk(index) / "etcd/disk/member/snap/db"
+    eventually(lambda: b"first" in database.read_bytes())
+    seeds.kill(0, 1, 2)
+    database.write_bytes(database.read_bytes().replace(b"first", b"firsT"))
+
+
+def test_a_changed_byte_in_one_of_the_newest_disks_is_never_read(seeds):
+    change_a_stored_byte(seeds, 0)
+    mark = seeds.disk(2) / "etcd/disk/mark.json"
+    mark.write_text(json.dumps(json.loads(mark.read_text()) | {"revision": 0}))
+    with open_member(seeds, 0) as damaged:
+        seeds.start(1, 2)
+        assert eventually(damaged.read_all) == {"key": b"first"}
+        assert [seeds.read(index) for index in range(3)] == [{"key": b"first"}] * 3
+
+
+def test_two_disks_that_differ_wait_for_the_third(seeds):
+    change_a_stored_byte(seeds, 0)
+    with open_member(seeds, 1) as sound:
+        seeds.start(0)
+        eventually(lambda: "disks differ" in sound.state)
+        with pytest.raises(StoreUnavailable):
+            sound.read_all()
+        seeds.start(2)
+        assert eventually(sound.read_all) == {"key": b"first"}
 
 
 def test_an_old_disk_and_a_lagging_one_do_not_outvote_the_newest(seeds):

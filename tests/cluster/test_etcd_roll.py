@@ -2,7 +2,7 @@ from itertools import permutations
 
 import pytest
 
-from gridlink.cluster.etcd_roll import PATIENCE, Answer, Mark, Move, decide
+from gridlink.cluster.etcd_roll import PATIENCE, Answer, Mark, Move, decide, may_open
 
 FORM, RESUME, WAIT = Move.FORM, Move.RESUME, Move.WAIT
 EMPTY, ABSENT = None, "absent"
@@ -43,3 +43,10 @@ def test_a_member_does_not_slip_back_in_while_the_others_elect():
 
 def test_a_cluster_that_crashed_while_forming_forms_again():
     assert decide(Answer(0), [Answer(1), Answer(2, has_log=True)], 0) is FORM
+
+
+def test_the_store_stays_shut_while_a_member_runs_that_no_other_has_agreed_with():
+    sound = [Answer(index, True, True, disk(5), trusted=True) for index in (0, 1)]
+    assert may_open([*sound, Answer(2, False, True, disk(5))])
+    assert not may_open([*sound, Answer(2, True, True, disk(5))])
+    assert not may_open([sound[0], Answer(2, False, True, disk(5))])

@@ -20,7 +20,17 @@ from gridlink.cluster.etcd_credentials import seed_login
 from gridlink.cluster.etcd_gateway import Gateway, Json, first_value
 from gridlink.cluster.etcd_process import EtcdProcess, die_with, peer_url
 from gridlink.cluster.etcd_relay import Address, Relay
-from gridlink.cluster.etcd_roll import SEEDS, Answer, Mark, Move, decide, explain, partners
+from gridlink.cluster.etcd_roll import (
+    SEEDS,
+    Answer,
+    Mark,
+    Move,
+    decide,
+    explain,
+    is_dispensable,
+    may_open,
+    partners,
+)
 from gridlink.cluster.store import StoreUnavailable
 from gridlink.errors import ConfigError
 
@@ -29,6 +39,8 @@ POLL = 0.1
 MARK_EVERY = 1.0
 LEFT_OUT_LIMIT = 20.0
 """Seconds that a member may fail to serve while the others do, before it is replaced."""
+
+_EVERYTHING: Json = {"key": b"\0", "range_end": b"\0"}
 
 
 class Orders(Struct, kw_only=True):
@@ -48,7 +60,7 @@ class Report(Struct):
     text: str
     serious: bool = False
     established: bool = False
-    """Two seeds' disks are marked, so that no new cluster can form over what is written now."""
+    """Whether the store may be used."""
 
 
 class Keeper:
@@ -56,11 +68,13 @@ class Keeper:
         self._orders = orders
         login = seed_login(Path(orders.folder))
         self._etcd = EtcdProcess(orders.program, Path(orders.folder), orders.index)
-        self._relay = Relay(orders.relays, orders.index, login, self._etcd.answer)
+        self._relay = Relay(orders.relays, orders.index, login, self._answer)
         urls = orders.urls()
-        self._own = Gateway([urls.pop(orders.index)], login)
-        self._others = Gateway(urls, login)
+        self._members = [Gateway([url], login) for url in urls]
+        self._own = self._members[orders.index]
+        self._others = Gateway(urls[: orders.index] + urls[orders.index + 1 :], login)
         self._established = False
+        self._trusted = self._disputed = False
         self._has_written = False
 
     def run(self) -> None:
@@ -74,8 +88,8 @@ class Keeper:
     def _start(self) -> None:
         first_partner = None
         while True:
-            me, others = self._etcd.answer(), self._call_roll()
-            if sum(other.running for other in others) == SEEDS - 1:
+            me, others = self._answer(), self._call_roll()
+            if is_dispensable(others):
                 with contextlib.suppress(StoreUnavailable):
                     return self._rejoin(me)
             now = time.monotonic()
@@ -84,6 +98,7 @@ class Keeper:
             move = decide(me, others, now - (first_partner or now))
             if move is not Move.WAIT:
                 self._tell("resuming from disk" if me.has_log else "forming a new cluster")
+                self._trusted = move is Move.FORM
                 return self._etcd.start(range(SEEDS), joining=move is Move.RESUME)
             reason = explain(me, others, self._orders.seeds)
             self._tell(reason, serious=reason.startswith("cannot"))
@@ -102,6 +117,7 @@ class Keeper:
         learner = {"peerURLs": [peer_url(self._orders.index)], "isLearner": True}
         self._others.call("cluster/member/add", learner)
         self._etcd.mark(Mark(quorum.history, 0))
+        self._trusted = True
         self._etcd.start(range(SEEDS), joining=True)
         self._tell("rejoining as a learner")
 
@@ -112,9 +128,14 @@ class Keeper:
                 left_out_since = None
                 if not self._established:
                     self._call_roll()
-                self._tell("serving" if self._established else "forming a new cluster")
+                self._tell("serving" if self._established else "waiting for the other members")
                 time.sleep(MARK_EVERY if self._established else POLL)
                 continue
+            if self._disputed:
+                if is_dispensable(self._call_roll()):
+                    return self._tell("this member's disk is damaged; replacing it", True)
+                self._tell("two members' disks differ; the third will show which is damaged", True)
+                time.sleep(POLL)
             try:
                 _read_mark(self._others)
             except StoreUnavailable:
@@ -131,18 +152,31 @@ class Keeper:
         self._tell(obituary, serious=True)
 
     def _serves(self) -> bool:
-        """Whether this member votes in a quorum. If so, mark its disk with how far it has come."""
+        """Whether this member is trusted and votes in a quorum. If so, mark its disk."""
         try:
             mark = _read_mark(self._own, 0.5)
             if not self._has_written:
                 # etcd notes on disk that a promotion is committed only with the next write.
                 self._own.call("kv/put", {"key": b"greeting"})
                 self._has_written = True
+            if not self._trusted:
+                self._compare()
         except StoreUnavailable:
             return False
-        if mark != self._etcd.answer().mark:
+        if self._trusted and mark != self._etcd.answer().mark:
             self._etcd.mark(mark)
-        return True
+        return self._trusted
+
+    def _compare(self) -> None:
+        """Trust this member if another holds the very same keys."""
+        own = self._own.call("kv/range", _EVERYTHING)
+        as_then = _EVERYTHING | {"revision": own["header"]["revision"]}
+        for other in self._call_roll():
+            with contextlib.suppress(StoreUnavailable):
+                if other.running and not self._trusted:
+                    theirs = self._members[other.index].call("kv/range", as_then)
+                    self._trusted = theirs.get("kvs") == own.get("kvs")
+                    self._disputed = not self._trusted
 
     def _find_self(self) -> Json | None:
         members: list[Json] = self._others.call("cluster/member/list", {})["members"]
@@ -151,9 +185,12 @@ class Keeper:
 
     def _call_roll(self) -> list[Answer]:
         others = self._relay.call_roll()
-        if not self._established and sum(bool(s.mark) for s in (self._etcd.answer(), *others)) > 1:
-            self._established = True
+        self._established = self._established or may_open([self._answer(), *others])
         return others
+
+    def _answer(self) -> Answer:
+        answer = self._etcd.answer()
+        return msgspec.structs.replace(answer, trusted=answer.running and self._trusted)
 
     def _tell(self, text: str, serious: bool = False) -> None:
         tell(Report(text, serious, self._established))

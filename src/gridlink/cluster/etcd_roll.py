@@ -1,7 +1,8 @@
 """The roll call by which seeds without a quorum decide whose disks to start from. No I/O.
 
 Raft trusts each member to remember what it has acknowledged. A member with an empty or old disk
-does not, and with one that lags it could outvote the member that has everything.
+does not, and with one that lags it could outvote the member that has everything. Nor does etcd
+notice a changed byte in its database, so a disk is believed only once a second one agrees with it.
 """
 
 from collections.abc import Sequence
@@ -29,6 +30,8 @@ class Answer(Struct, frozen=True):
     has_log: bool = False
     mark: Mark | None = None
     """None until the member has been part of a quorum. No key is written before two have one."""
+    trusted: bool = False
+    """It runs, and either began empty or has been seen to hold the same as another member."""
 
 
 class Move(Enum):
@@ -46,6 +49,18 @@ def partners(me: Answer, others: Sequence[Answer]) -> list[Answer]:
         and other.has_log
         and not (me.mark and other.mark and me.mark.history != other.mark.history)
     ]
+
+
+def may_open(seeds: Sequence[Answer]) -> bool:
+    """Whether no new cluster can form over what is written now, and any member may be asked."""
+    running = [seed for seed in seeds if seed.running]
+    marked = sum(bool(seed.mark) for seed in seeds)
+    return marked > 1 and len(running) > 1 and all(seed.trusted for seed in running)
+
+
+def is_dispensable(others: Sequence[Answer]) -> bool:
+    """Whether the other two have all that this seed's disk could give."""
+    return sum(other.trusted for other in others) == SEEDS - 1
 
 
 def decide(me: Answer, others: Sequence[Answer], waited: float) -> Move:
@@ -73,7 +88,7 @@ def explain(me: Answer, others: Sequence[Answer], seeds: Sequence[str]) -> str:
             "needs the same token and the same list of seeds"
         )
     if any(partners(seed, [s for s in present if s is not seed]) for seed in present):
-        return "waiting for the members with the newest disks to elect a leader"
+        return "waiting for the members with the newest disks to elect a leader, and to agree"
     holders = " and ".join(seeds[seed.index] for seed in present if seed.mark)
     return (
         f"cannot resume: {holders} has coordinator state that no other seed shares, and one disk "
