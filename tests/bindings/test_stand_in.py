@@ -1,3 +1,4 @@
+import cftime
 import numpy as np
 import pytest
 
@@ -89,6 +90,24 @@ def test_a_climatologys_records_are_held_from_the_start_of_their_seasons(tmp_pat
     records = find_records(run, saved([data], tmp_path), "sst", FieldSpec(), GridCheck(grid_of(4)))
     series = Series(records, np.array([0]), 0, "hold", 365 * 24 * HOUR)
     assert [series.at(day * 24 * HOUR)[0] for day in (0, 89, 90, 272, 273)] == [1, 1, 2, 2, 1]
+
+
+@pytest.mark.parametrize(
+    ("year", "stamp", "season", "days"),
+    [
+        (1985, 45, ((1971, 2, 1), (2000, 2, 29)), (31, 58)),
+        (1, 15, ((1960, 12, 1), (1991, 3, 1)), (-31, 59)),
+    ],
+    ids=["ends on a leap day", "begins before year 1"],
+)
+def test_a_season_that_its_records_year_lacks(year, stamp, season, days, tmp_path):
+    data = daily([1], [stamp], since=f"{year:04}-01-01", calendar="standard")
+    data.time.attrs["climatology"] = "seasons"
+    ends = [cftime.datetime(*date, calendar="standard") for date in season]
+    data["seasons"] = ("time", "nv"), [cftime.date2num(ends, data.time.attrs["units"])]
+    run = parse(RUN.replace("2030", f"{year:04}"))
+    [record] = find_records(run, saved([data], tmp_path), "sst", FieldSpec(), GridCheck(grid_of(4)))
+    assert (record.begin, record.end) == tuple(day * 24 * HOUR for day in days)
 
 
 def test_dates_may_be_in_an_auxiliary_coordinate(tmp_path):

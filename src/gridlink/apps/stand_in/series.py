@@ -1,6 +1,7 @@
 """One field's records across files, and its value at any model time."""
 
 import re
+import warnings
 from bisect import bisect_right
 from collections.abc import Sequence
 from contextlib import suppress
@@ -116,9 +117,10 @@ def _times(run: RunSpec, file: File, name: str) -> list[list[int]]:
         if run.start and not stated:
             with suppress(ValueError):  # Its reference date is not one of the standard calendar.
                 _check_default(file, name, dates, cftime.num2date(times, units, "standard"))
-        if seasons in file:
-            dates = np.array([_in_one_year(*record) for record in dates])
-        seconds = cftime.date2num(dates, time_units(run), calendar)
+        with warnings.catch_warnings(action="ignore", category=cftime.CFWarning):  # of year -1
+            if seasons in file:
+                dates = np.array([_in_one_year(*record) for record in dates])
+            seconds = cftime.date2num(dates, time_units(run), calendar)
     except (ValueError, OverflowError) as error:
         raise file.error(f'cannot read "{name}" as dates: {error}') from None
     return list(np.rint(seconds).astype(int).tolist())
@@ -126,9 +128,15 @@ def _times(run: RunSpec, file: File, name: str) -> list[list[int]]:
 
 def _in_one_year(time: Any, begin: Any, end: Any) -> tuple[Any, Any, Any]:
     """A climatology's bounds begin in its first year and end in its last."""
-    first = time.year - (begin.replace(year=time.year) > time)
-    begin = begin.replace(year=first)
-    return time, begin, end.replace(year=first + (end.replace(year=first) <= begin))
+    years = [time.year - 1 or (0 if time.has_year_zero else -1), time.year, time.year + 1]
+    begin = max(date for date in _anniversaries(begin, years) if date <= time)
+    return time, begin, min(date for date in _anniversaries(end, years) if date > begin)
+
+
+def _anniversaries(date: Any, years: list[int]) -> list[Any]:
+    """Those of 29 February may be on the 28th."""
+    months = [date.replace(year=year, day=1) for year in years]
+    return [month.replace(day=min(date.day, month.daysinmonth)) for month in months]
 
 
 def _in_full(units: str) -> str:
