@@ -96,11 +96,11 @@ def test_the_next_job_may_have_other_rank_counts(start_run, submit):
     assert not run.folder.inheritance_dir.exists()
 
 
-def test_a_task_of_an_array_runs_whatever_filters_the_user_has_set(start_run, submit, monkeypatch):
+def test_a_task_of_an_array_runs_whatever_defaults_the_user_has_set(start_run, submit, monkeypatch):
     run = start_run(coupled(), up=False)
     monkeypatch.setenv("SBATCH_ARRAY_INX", "3")
     filters = "SQUEUE_STATES=PENDING,SINFO_PARTITION=other,SLURM_CLUSTERS=test"
-    monkeypatch.setenv("SBATCH_EXPORT", f"ALL,{filters}")
+    monkeypatch.setenv("SBATCH_EXPORT", f"ALL,{filters},SLURM_EXACT=1,SLURM_EXCLUSIVE=1")
     submit(run).result()
     assert reads(run, "atmosphere") == EVERY_STEP
 
@@ -154,6 +154,15 @@ def test_a_job_whose_gpus_only_one_component_would_get_is_refused(start_run, sub
     monkeypatch.setenv("SLURM_STEP_GRES", "none")
     submit(run).result()
     assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_a_total_of_gpus_is_refused_even_if_the_components_share_no_node(
+    start_run, submit, monkeypatch
+):
+    run = start_run(coupled(ranks=1), up=False)
+    monkeypatch.setenv("SBATCH_GPUS", "3")
+    submit(run).result()
+    assert "--gpus-per-task" in (run.path / "slurm-1.out").read_text()
 
 
 def test_a_component_for_which_no_whole_core_is_left_ends_the_job(start_run, submit, monkeypatch):

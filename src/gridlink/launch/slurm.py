@@ -34,10 +34,9 @@ ASK_EVERY = 30.0
 LEAST_PATIENCE = 10
 """Seconds for which a step waits for its CPUs, if `timeouts.lost` is shorter."""
 
-_STEP = (
-    *("env", "--unset=SLURM_NTASKS_PER_NODE", "--unset=SLURM_CLUSTERS"),
-    *("srun", "--mem=0", "--export=ALL"),
-)
+_CLASHING = ("NTASKS_PER_NODE", "CLUSTERS", "EXACT", "EXCLUSIVE")
+"""Variables of the job or of a user's profile that srun would take for options."""
+_STEP = ("env", *(f"--unset=SLURM_{n}" for n in _CLASHING), "srun", "--mem=0", "--export=ALL")
 """With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
 
 
@@ -91,17 +90,19 @@ class Allocation(Site):
 
     def tasks(self) -> list[Task]:
         threads = int(os.environ.get("SLURM_CPUS_PER_TASK", "1"))
+        # Slurm 24.11 refuses this option beside a job's --cpus-per-gpu.
+        cpus = [f"--cpus-per-task={threads}"] if "SLURM_CPUS_PER_TASK" in os.environ else []
         tasks = []
-        needed = spread = 0
+        needed, spreads = 0, []
         for name, spec in self.run.components.items():
             argv = shell(spec.command)
             if spec.command and not has_launcher(spec.command):
                 needed += spec.ranks * threads
-                spread += min(spec.ranks, len(self._nodes))
+                spreads.append(min(spec.ranks, len(self._nodes)))
                 argv = [
                     *(*_STEP, "--exact", "--kill-on-bad-exit=1", "--wait=0", "--label"),
-                    *(f"--job-name={name}", f"--ntasks={spec.ranks}", f"--cpus-per-task={threads}"),
-                    f"--nodes=1-{min(spec.ranks, len(self._nodes))}",
+                    *(f"--job-name={name}", f"--ntasks={spec.ranks}", *cpus),
+                    f"--nodes=1-{spreads[-1]}",
                     f"--immediate={max(LEAST_PATIENCE, round(self.run.lost))}",
                     *argv,
                 ]
@@ -112,7 +113,7 @@ class Allocation(Site):
                 f"The components need {needed} CPUs, and the job has {self._cpus}: some would "
                 "never start. Ask Slurm for more tasks."
             )
-        if spread > len(self._nodes) and self._steps_take_all_gpus():
+        if self._compete_for_gpus(spreads):
             raise ConfigError(
                 "Slurm gives a step all the job's GPUs on its nodes, so one component would keep "
                 "the others from starting. Ask for them with --gpus-per-task. Or ask with --gres, "
@@ -130,10 +131,12 @@ class Allocation(Site):
                 "--hint=nomultithread.",
             )
 
-    def _steps_take_all_gpus(self) -> bool:
-        if "SLURM_STEP_GRES" in os.environ or "SLURM_OVERLAP" in os.environ:
+    def _compete_for_gpus(self, spreads: list[int]) -> bool:
+        """Each step, on so many nodes, asks again for the job's --gpus and its --gres."""
+        if len(spreads) < 2 or "SLURM_STEP_GRES" in os.environ or "SLURM_OVERLAP" in os.environ:
             return False
-        return "gpu" in " ".join(_ask(*self._squeue, "--Format=tres-per-node:200,tres-per-job:200"))
+        per_node = ",tres-per-node:200" if sum(spreads) > len(self._nodes) else ""
+        return "gpu" in " ".join(_ask(*self._squeue, f"--Format=jobid,tres-per-job:200{per_node}"))
 
     def start(self) -> None:
         with claims.turn(self.folder):
