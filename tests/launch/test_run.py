@@ -116,6 +116,15 @@ def test_down_from_outside_ends_the_run_without_restarts(start_run):
     assert not run.broker_processes()
 
 
+def test_a_stop_that_cuts_a_restart_short_names_the_crash(start_run):
+    run = start_run(coupled(checkpoints=True), up=False)
+    (run.path / "crash-ocean-0-1").touch()
+    supervisor = held_at(run, 2)
+    run.down()
+    assert supervisor.wait() == 1
+    assert "The last crash here: ocean rank 0" in supervisor.output
+
+
 def test_ranks_get_their_number_and_one_thread_but_a_launcher_runs_once(start_run, monkeypatch):
     monkeypatch.delenv("OMP_NUM_THREADS", raising=False)
     report = "echo rank=${GRIDLINK_RANK:-none} threads=$OMP_NUM_THREADS"

@@ -147,7 +147,7 @@ class _Supervisor:
             if crash.task in restarting:
                 continue
             if self._site.folder.stopped_file.exists() or crash.complaint.startswith("RunStopped"):
-                raise RunStopped(f"The run was stopped from outside, before {crash.task} finished.")
+                raise self._stopped(crash)
             if not self._tries[crash.task]:
                 self._site.check_first_start(crash)
             group = self._restart_group(crash.task)
@@ -165,6 +165,14 @@ class _Supervisor:
             restarting |= {task: None for task in self._tasks if task.component == component}
         self._end(list(restarting))
         self._start(list(restarting))
+
+    def _stopped(self, crash: Crash) -> RunStopped:
+        """Seeds end a run whose ranks have all closed, even if one then crashes."""
+        own = [each for each in self._crashes if not each.complaint]
+        earlier = f" The last crash here: {own[-1]}." if own else ""
+        return RunStopped(
+            f"The run was stopped from outside, before {crash.task} finished.{earlier}"
+        )
 
     def _restart_group(self, task: Task) -> list[Task]:
         spec = self._site.run.components[task.component]
