@@ -14,9 +14,9 @@ from gridlink.broker import vault
 from gridlink.broker.blob import Meter
 from gridlink.broker.ledger import freeze
 from gridlink.broker.storage import Storage, Unreadable
-from gridlink.client.frame import Frame
+from gridlink.client.frame import Budget, Frame
 from gridlink.client.heir import inherit
-from gridlink.client.recording import Track, write_label
+from gridlink.client.recording import Sent, Track, write_label
 from gridlink.client.replay import ReplayLink
 from gridlink.cluster import sqlite_clerk
 from gridlink.config.coupling import couplings
@@ -180,29 +180,36 @@ def store_files(folder):
 
 
 def recordings(folder):
-    run = parse(pair(lag=10) + "fields.x = {}\n")
+    """Only an integral sent may be lost without an error, and is then NaN."""
+    run = parse(pair(lag=10, budget=True) + "fields.x = {}\n")
     coupling, air = couplings(run.components)["air.ocean"], run.components["air"]
     registration, times = register(air, {"": GRID}, {}, {}), (10, 20)
     (source := RunFolder(folder / "run")).create(Manifest(run=run))
     write_label(folder / "sound", source, run, "air")
     track = Track.create(folder / "sound", coupling, registration.grids[""])
+    (sent := Sent(folder / "sound", coupling)).path.touch()
     for t in times:
-        fields = {"x": np.ma.masked_greater(values(t), t + 0.3)}
-        track.write(Frame(t, coupling.window(t), fields, lambda _: INDEX / 24, specs={}))
+        fields, budgets = {"x": np.ma.masked_greater(values(t), t + 0.3)}, {"x": Budget(t, 0)}
+        frame = Frame(t, coupling.window(t), fields, lambda _: INDEX / 24, budgets, {})
+        track.write(frame)
+        sent.write(frame)
 
     def replayed(place):
         link = ReplayLink(place, "air", 0, lambda spec: register(spec, {"": GRID}, {}, {}))
         frames = [link.get("ocean", t) for t in times]
-        return [(f.window, bits({name: (f[name], f.fraction(name)) for name in f})) for f in frames]
+        found = [(f.window, bits({n: (f[n], f.fraction(n)) for n in f})) for f in frames]
+        return found, np.array([frame.budget("x").sent for frame in frames])
 
-    expected = replayed(folder / "sound")
+    expected, integrals = replayed(folder / "sound")
+    assert tuple(integrals) == times
 
     def case(dice):
         try:
-            found = replayed(spoil_one(dice, folder / "sound", folder / "spoilt"))
+            found, integrals = replayed(spoil_one(dice, folder / "sound", folder / "spoilt"))
         except GridlinkError:
             return "refused"
         assert found == expected, "other frames"
+        assert (np.isnan(integrals) | (integrals == times)).all(), "another budget"
         return "accepted"
 
     return case

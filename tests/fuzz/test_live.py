@@ -15,13 +15,16 @@ from msgspec import DecodeError, msgpack
 from gridlink.broker.freight import Parcel
 from gridlink.broker.heritage import registration_in
 from gridlink.client import control, joining
+from gridlink.config.fingerprint import fingerprint
 from gridlink.errors import GridlinkError
 from gridlink.plan.codec import encode
 from gridlink.plan.registration import register
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel
+from gridlink.wire.folder import Card
 from gridlink.wire.inheritance import Heritage, KeptFeed, KeptStream, Standing
+from gridlink.wire.report import Health
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
 from tests.fuzz.senseless import invent, invent_body, kinds
 from tests.fuzz.streams import has_shaken_hands
@@ -69,6 +72,7 @@ class Bystanders:
         self.run = run = start(pair(max_behind=1) + model("stray", puts=True, reads=reads) + others)
         self._links = run.link("ocean", broker="b0"), run.link("air", broker="b0")
         self.stray = run.link("stray", broker="b0")
+        self.fingerprint = fingerprint(run.folder.manifest().run)
         self._pids, self._time = self._brokers(), 0
         self.step()
 
@@ -143,11 +147,30 @@ def test_senseless_messages_from_a_stranger_harm_nobody(live, seed):
     """It is not told to stop the run, nor given the name of a rank or coupling to speak for."""
     dice, allowed = random.Random(seed), [kind for kind in kinds() if kind is not m.Stop]
     for _ in range(10):
-        epoch = live.placement().epoch
+        given = {"shard": "b0", "epoch": live.placement().epoch, "run": live.fingerprint}
         for _ in range(100):
-            message = invent(dice, dice.choice(allowed), ("out", "x"), shard="b0", epoch=epoch)
+            message = invent(dice, dice.choice(allowed), ("out", "x"), **given)
             with closing(Caller(live.run, dice.choice(live.run.folder.cards()))) as caller:
                 caller.say(message, invent_body(dice))
+        live.step()
+    live.finish()
+
+
+def test_senseless_words_of_an_enlisted_broker_harm_nobody(live, seed):
+    """Its heartbeats and surveys go into the answers that others ask for."""
+    dice, folder = random.Random(seed), live.run.folder
+    words = [m.Beat, m.Beat, m.Surveyed, m.Ready, m.Broken, m.Suspect, m.Stored, m.Peek, m.Inquire]
+    [leader] = (broker.name for broker in control.status(folder).brokers if broker.coordinator)
+    names = ("ocean", "ocean.out", "stray", "out")
+    for life in range(1, 11):
+        with closing(Caller(live.run, folder.card(leader))) as caller:
+            caller.ask(invent(dice, m.Seek, ()), m.Lead)
+            card = Card(name="odd", life=life, address="@nowhere", machine="odd", started=life)
+            caller.ask(m.Enlist(card, {}, Health(), live.fingerprint), m.Update)
+            for _ in range(10):
+                caller.say(invent(dice, dice.choice(words), names))
+                control.headway(folder)
+        control.status(folder)
         live.step()
     live.finish()
 
