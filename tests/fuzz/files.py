@@ -72,6 +72,7 @@ _TOML_VALUES = (
     *('""', '" "', '"."', '"\\u0000"', '"٣h"', '"²"', '"1e400s"', '"nan"', '"-1h"', '"P"', '"~x"'),
     *(f'"{"9" * 4000}d"', '"99999999999999999d"', '"1000003s"', '"air.wind"', '"ocean.surface"'),
     *('"5h"', '"30d"', '"m/(s)2"', '"1e999 K"', '"((m))"', '"kg/m^-99"', '"min"', '"bilinear"'),
+    *(f'1{sign * 80_000}"' for sign in (" !", " //", "=  ", ", {")),
 )
 _TOML_KEYS = ("grid", "grids", "weights", "initial", "fields", "every", "budget", "fields.sst")
 

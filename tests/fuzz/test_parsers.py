@@ -41,6 +41,12 @@ MANGLED = {
     "curly quotes": (RUN_FILE.replace('"60s"', "“60s”").encode(), "curly"),
     "no-break spaces": (RUN_FILE.replace(" = ", "\xa0= ").encode(), "no-break"),
     "no quotes": (RUN_FILE.replace('"30min"', "30min").encode(), "needs quotes"),
+    "a table over two lines": (RUN_FILE.replace(", levels", ",\n levels").encode(), "one line"),
+    "a comma too many": (RUN_FILE.replace("2 }", "2, }").encode(), "no comma"),
+    "Python's truth": (f"{RUN_FILE}budget = True".encode(), "lower case"),
+    "Fortran's truth": (f"{RUN_FILE}budget = .TRUE.".encode(), "lower case"),
+    "Fortran's comment": (RUN_FILE.replace("# naïve", "! naïve").encode(), "begins with #"),
+    "a list in quotes": (RUN_FILE.replace('["sst", "u", "v"]', '"sst, u"').encode(), "or a list"),
 }
 
 

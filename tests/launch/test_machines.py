@@ -10,7 +10,9 @@ import pytest
 import gridlink
 from gridlink.client import control
 from gridlink.cluster.etcd_member import find_etcd
+from gridlink.config.runfile import parse
 from gridlink.errors import ConfigError
+from gridlink.launch.machines import settle
 from gridlink.launch.station import Station, locate, split_address
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, results, wait_until
@@ -229,6 +231,14 @@ def test_a_token_must_be_given_and_private(start_run):
     assert "the same --token-file" in cli(*broker).stderr
     token.chmod(0o644)
     assert "chmod 600" in cli(*broker, "--token-file", token).stderr
+
+
+def test_a_token_is_the_same_when_saved_on_windows(tmp_path):
+    (file := tmp_path / "token").touch(0o600)
+    file.write_text("f" * 256 + "\r\n", "utf-8-sig")
+    folder = RunFolder(tmp_path / "run")
+    settle(parse(coupled()), folder, Station(name="b0", machine="m"), [], file)
+    assert folder.token() == "f" * 256
 
 
 def test_a_broker_knows_itself_among_the_seeds_by_address_and_port():

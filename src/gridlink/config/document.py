@@ -22,6 +22,15 @@ _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 _KEY = r"""[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
 _DEEP_KEY = re.compile(rf"(?:^|[\[{{,])(?:{_KEY}\.){{{MAX_DEPTH}}}", re.MULTILINE)
 _STATEMENT = re.compile(rf"^(?:[ \t]*\[|{_KEY}[.=])", re.MULTILINE)
+_HINTS = {
+    "[“”‘’]": "Replace the curly quotes with straight ones.",
+    "\xa0": "Replace the no-break spaces with ordinary ones.",
+    r"=\s*+(?:\.(?i:true|false)\.|True|False|TRUE|FALSE)": "Write true or false, in lower case.",
+    r"=\s*+(?!true|false)(\d+\s*)?[A-Za-z]": 'Text needs quotes, as in every = "30min".',
+    r"^[^{]*+\{[^}]*+$|,\s*+\}": "A table in braces is on one line, with no comma at its end.",
+    r"(?:^|\s)(?:[!;]|//)[^\"'!;/]*+$": "A comment begins with #.",
+}
+"""For a line that is not TOML: the sign of a usual mistake, and its remedy."""
 
 
 @dataclass(frozen=True)
@@ -48,14 +57,8 @@ class Document:
         place = re.search(r"\(at line (\d+),", message)
         if not place:
             return f"{self.origin}: not valid TOML: {message}"
-        line = self.text.split("\n")[int(place[1]) - 1].strip()
-        hint = ""
-        if re.search("[“”‘’]", line):
-            hint = "\nReplace the curly quotes with straight ones."
-        elif "\xa0" in self.text.split("\n")[int(place[1]) - 1]:
-            hint = "\nReplace the no-break spaces with ordinary ones."
-        elif re.search(r"=\s*(?!true|false)(\d+\s*)?[A-Za-z]", line):
-            hint = '\nText needs quotes, as in every = "30min".'
+        line = self.text.split("\n")[int(place[1]) - 1].strip(" \t")
+        hint = next((f"\n{hint}" for sign, hint in _HINTS.items() if re.search(sign, line)), "")
         return f"{self.origin}:{place[1]}: not valid TOML: {message}\n    {shown(line)[1:-1]}{hint}"
 
     def line_of(self, keys: Keys) -> int | None:
@@ -177,6 +180,8 @@ class Table:
                     a for a, b in zip(value, [*parent.values, None], strict=False) if a != b
                 )
                 self.fail(key, f"{shown(twice)} is listed twice.")
+        elif isinstance(value, str):
+            self.fail(key, f'must be a table or a list such as ["a", "b"], not {shown(value)}.')
         else:
             parent = self.table(key)
         if len(parent.values) > most:

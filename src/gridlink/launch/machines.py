@@ -1,6 +1,7 @@
 """One machine of a run that has a broker on each, and no shared file system."""
 
 import re
+from codecs import BOM_UTF8
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -69,7 +70,7 @@ def settle(
 def _read_token(path: Path) -> str:
     try:
         with open(path, "rb") as file:
-            token = file.read(LONGEST_TOKEN + 3).strip()
+            token = file.read(LONGEST_TOKEN + 6).removeprefix(BOM_UTF8).strip()
         open_to_others = path.stat().st_mode & 0o077
     except OSError as error:
         raise ConfigError(f"Cannot read the token file {path}: {error.strerror}.") from None
