@@ -419,11 +419,22 @@ def test_angle_follows_the_rows_or_a_variable(read):
 @pytest.mark.parametrize(
     "rule", [{}, {"mask_keep": 1}, {"mask_drop": 0}, {"mask_above": 0.0}], ids=str
 )
-def test_a_packed_mask_holds_the_whole_numbers_that_were_packed(tmp_path, rule):
+def test_a_packed_mask_holds_the_whole_numbers_that_were_packed(tmp_path, refused, rule):
     packing = {"scale_factor": np.float32(1 / 65533), "add_offset": np.float32(0.500008)}
     packed = ("lat lon", np.where(SEA, 32766, -32767).astype("i2"), packing | {"_FillValue": 1})
     path = write(tmp_path / "g.nc", axes() | {"sea": packed})
     assert (Grid.from_file(path, mask="sea", **rule).mask == SEA).all()
+    assert "looks like a mask" in refused(axes() | {"mask": packed})
+
+
+@pytest.mark.parametrize("options", [{}, {"mask": "areacello"}])
+def test_a_packed_area_of_zero_is_land(tmp_path, options):
+    """Its 0 comes back as 1,024 m²."""
+    area = Grid.rectilinear(LON_EDGES, LAT_EDGES).area * SEA * 6371e3**2
+    packing = {"scale_factor": 2.0**28, "add_offset": 2.0**28 * 32766 + 1024, "units": "m2"}
+    packed = ("lat lon", np.int16(np.rint(area / 2**28) - 32766), packing)
+    path = write(tmp_path / "g.nc", axes() | {"areacello": packed})
+    assert (Grid.from_file(path, **options).mask == SEA).all()
 
 
 def test_a_formats_own_mask_may_be_packed_too(tmp_path):

@@ -17,6 +17,8 @@ _MOST_VARIABLES = 32
 
 _PACKING_ERROR = 0.6
 """In steps: a half, and the rounding of the scale and offset to 32 bits."""
+_ERROR_AT_AN_END = 0.02
+"""The least value has only the second. A mesh's smallest areas may be less than half a step."""
 
 _MASK_NAMES = r"([itk]_?|grid_i?)?mask|mask_rho|wet"
 
@@ -72,7 +74,7 @@ def implied_mask(file: File, variables: list[str], dimensions: tuple[str, ...]) 
     if mask is not None and not mask.all():
         return mask
     for name in variables:
-        if _is_mask(file, name) and (arranged(file, name, dimensions) == 0).any():
+        if _is_mask(file, name) and _has_zeros(file, name, dimensions):
             raise file.error(
                 f'"{name}" looks like a mask, but CF does not say which way round. Give mask = '
                 f'"{name}" if 1 marks the cells that exist, with mask_keep = 0 if 0 does; or give '
@@ -139,11 +141,17 @@ def _apply_rule(file: File, options: Options, name: str, values: Floats) -> Bool
 
 def _as_before_packing(file: File, name: str, values: Floats) -> Floats:
     """Packing moves a 0 or a 1 by up to half a step, and a rule must still find it."""
-    step = 0 if file.dtype(name).kind == "f" else file.number(name, "scale_factor", 0)
+    step = 0 if file.dtype(name).kind == "f" else abs(file.number(name, "scale_factor", 0))
     if not step:
         return values
+    if _is_area(file, name):
+        return np.where(values < _ERROR_AT_AN_END * step, 0, values)
     whole = np.rint(values)
-    return np.where(abs(values - whole) < _PACKING_ERROR * abs(step), whole, values)
+    return np.where(abs(values - whole) < _PACKING_ERROR * step, whole, values)
+
+
+def _has_zeros(file: File, name: str, dimensions: tuple[str, ...]) -> bool:
+    return bool((_as_before_packing(file, name, arranged(file, name, dimensions)) == 0).any())
 
 
 def _is_area(file: File, name: str) -> bool:
@@ -175,5 +183,6 @@ def _present(file: File, name: str, dimensions: tuple[str, ...], last_time: bool
     present = []
     for level in _end_levels({d: n for d, n in others.items() if d not in times}):
         values = arranged(file, name, dimensions, times | level, valid_range=True)
-        present.append(values > 0 if _is_area(file, name) else ~np.isnan(values))
+        is_area = _is_area(file, name)
+        present.append(_as_before_packing(file, name, values) > 0 if is_area else ~np.isnan(values))
     return np.asarray(np.any(present, axis=0))
