@@ -10,6 +10,8 @@ import signal
 import time
 from itertools import product
 
+import numpy as np
+
 from gridlink.client import control
 from gridlink.config.runfile import load
 from gridlink.launch import claims
@@ -296,11 +298,9 @@ class Faults:
         elif disk == "empty":
             shutil.rmtree(cluster.disk(machine))
         elif disk == "damaged":
-            for path in cluster.disk(machine).glob("*.shard"):
-                if content := bytearray(path.read_bytes()):
-                    for _ in range(4):
-                        content[random.randrange(len(content))] ^= 0x10
-                    path.write_bytes(content)
+            for pattern in ("*.shard", "etcd/disk/member/snap/db"):
+                for path in cluster.disk(machine).glob(pattern):
+                    _damage(path)
         if disk != "good" and cluster.disks:
             cluster.disks[machine].sync()
 
@@ -322,3 +322,11 @@ class Faults:
     def _both_ways(these, those):
         pairs = [(one, other) for one, other in product(these, those) if one != other]
         return pairs + [(other, one) for one, other in pairs]
+
+
+def _damage(path):
+    """Four bits. Half are in bytes that are not zero, since most of etcd's file is unused."""
+    content = np.fromfile(path, np.uint8)
+    if len(used := np.flatnonzero(content)):
+        content[[*random.choices(used, k=2), *random.choices(range(len(content)), k=2)]] ^= 0x10
+        content.tofile(path)
