@@ -3,7 +3,8 @@
 #
 #     slurm_cluster.sh FOLDER COMMAND...
 #
-# With THREADS_A_CORE=2, those are the threads of two cores.
+# With THREADS_A_CORE=2, those are the threads of two cores. With OWN_ADDRESS=127.0.1.1, each node
+# finds that address for its own name, as Debian's installer arranges.
 # Each node has its own host name, network, processes and /dev/shm. All of it lives in namespaces
 # that end with the command, and none of it can reach the machine's network. Needs root.
 set -euo pipefail
@@ -61,8 +62,10 @@ for n in 1 2 3 4; do
     ip -n node$n address add 10.2.0.$n/24 dev eth0
     ip -n node$n link set eth0 up
     ip -n node$n link set lo up
+    sed "s/.* node$n$/${OWN_ADDRESS:-10.2.0.$n} node$n/" /run/hosts >/run/hosts$n
     nsenter --net=/run/netns/node$n unshare --uts --pid --fork --mount-proc bash -c \
-        "hostname node$n; mount -t tmpfs tmpfs /dev/shm; slurmd -D & wait" \
+        "hostname node$n; mount --bind /run/hosts$n /etc/hosts; mount -t tmpfs tmpfs /dev/shm
+        slurmd -D & wait" \
         >"$state/node$n.log" 2>&1 &
 done
 

@@ -241,6 +241,15 @@ def test_a_token_is_the_same_when_saved_on_windows(tmp_path):
     assert folder.token() == "f" * 256
 
 
+def test_a_seed_whose_own_name_is_on_loopback_must_listen_there_too():
+    """Nothing is sent to these addresses, which are for documentation."""
+    seeds = ["192.0.2.1:7700", "localhost:7700", "192.0.2.3:7700"]
+    found = locate(Station(name="b", machine="m", listen="0.0.0.0", advertise="192.0.2.2"), seeds)
+    assert (found.seed, found.advertise) == (1, "192.0.2.2")
+    with pytest.raises(ConfigError, match="/etc/hosts"):
+        locate(Station(name="b", machine="m", listen="192.0.2.2"), seeds)
+
+
 def test_a_broker_knows_itself_among_the_seeds_by_address_and_port():
     seeds = ["localhost:7700", "127.0.0.1:7702", "127.0.0.2:7700"]
 

@@ -7,8 +7,10 @@ from pathlib import Path
 import pytest
 
 from gridlink.launch.slurm import count_cpus, seconds_left
+from gridlink.wire.folder import RunFolder
+from tests.cluster.seeds import etcd_or_skip
 from tests.harness import REPOSITORY, wait_until
-from tests.launch.runs import EVERY_STEP, coupled, reads
+from tests.launch.runs import EVERY_STEP, coupled, reads, token_file
 
 CLUSTER = Path(__file__).with_name("slurm_cluster.sh")
 
@@ -102,6 +104,31 @@ def test_a_task_of_an_array_runs_whatever_defaults_the_user_has_set(start_run, s
     filters = "SQUEUE_STATES=PENDING,SINFO_PARTITION=other,SLURM_CLUSTERS=test"
     monkeypatch.setenv("SBATCH_EXPORT", f"ALL,{filters},SLURM_EXACT=1,SLURM_EXCLUSIVE=1")
     submit(run).result()
+    assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_a_node_may_know_its_own_name_only_as_loopback(start_run, submit, monkeypatch):
+    run = start_run(coupled(ranks=5), up=False)
+    monkeypatch.setenv("OWN_ADDRESS", "127.0.1.1")
+    submit(run).result()
+    hosts = [card.address.partition(":")[0] for card in run.folder.cards()]
+    assert hosts == ["10.2.0.1", "10.2.0.2", "10.2.0.3"]
+    assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_so_may_a_seed_that_is_started_by_hand(start_run, submit, monkeypatch):
+    """Slurm only stands in for ssh here."""
+    etcd_or_skip()
+    run = start_run(coupled(), up=False)
+    monkeypatch.setenv("OWN_ADDRESS", "127.0.1.1")
+    machine = (
+        f"{Path(sys.executable).parent}/gridlink broker run.toml --dir disk$SLURM_PROCID "
+        f"--token-file {token_file(run)} --seeds node1:7700,node2:7700,node3:7700 "
+        "--listen 0.0.0.0 --share $SLURM_PROCID/4"
+    )
+    run.start([CLUSTER, run.path / "slurm", "srun", "--nodes=4", "sh", "-c", machine]).result()
+    cards = [card for index in range(4) for card in RunFolder(run.path / f"disk{index}").cards()]
+    assert [card.address.partition(":")[0] for card in cards] == [f"10.2.0.{n}" for n in "1234"]
     assert reads(run, "atmosphere") == EVERY_STEP
 
 

@@ -53,7 +53,7 @@ class Orders(Struct, kw_only=True):
     broker_pid: int
 
     def urls(self) -> list[str]:
-        return [f"https://{f'[{h}]' if ':' in h else h}:{port}" for h, port in self.relays]
+        return [f"https://{host}:{port}" for host, port in self.relays]
 
 
 class Report(Struct):

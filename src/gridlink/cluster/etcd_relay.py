@@ -106,6 +106,7 @@ class Relay:
         async with asyncio.timeout(DIAL_TIMEOUT):
             reader, writer = await asyncio.open_connection(
                 *self._others[index],
+                family=socket.AF_INET,  # All that seeds listen on.
                 ssl=self._contexts[service],
                 server_hostname=self._login.server_name,
             )

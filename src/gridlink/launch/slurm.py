@@ -22,7 +22,7 @@ from gridlink.launch.logs import open_log, tail
 from gridlink.launch.redecompose import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
 from gridlink.launch.sites import Site
-from gridlink.launch.station import LOOPBACK, Station, address_facing, split_address
+from gridlink.launch.station import LOOPBACK, Station, address_facing, is_loopback, split_address
 from gridlink.launch.supervisor import TICK, on_stop_signals
 from gridlink.launch.tasks import Task, has_launcher, shell
 from gridlink.wire.folder import Manifest, RunFolder
@@ -196,13 +196,13 @@ class Allocation(Site):
         if len(self._nodes) == 1:
             refuse_memory_only(self.run)
         if len(self._nodes) > 1 or os.environ.get("SLURMD_NODENAME") != self._nodes[0]:
-            first = f"--nodes={self._nodes[0]}"
-            host = _ask("sinfo", "--all", "--noheader", first, "--format=%o")[0]
+            host = _address_of(self._nodes[0])
         folder.create(Manifest(run=resumed(self.run, folder), seeds=[f"{host}:{self._port}"]))
         folder.stopped_file.unlink(missing_ok=True)
         return local.broker_names(max(len(self._nodes), had, 3))
 
     def _start_brokers(self, count: int) -> "subprocess.Popen[bytes]":
+        neighbour = _address_of(self._nodes[1]) if self._nodes[1:] else socket.gethostname()
         with open(open_log(self._log), "ab") as output:
             self._log_start = output.tell()
             return subprocess.Popen(
@@ -211,7 +211,7 @@ class Allocation(Site):
                     *("--overlap", "--overcommit", "--whole", "--distribution=cyclic"),
                     *("--no-kill", "--kill-on-bad-exit=1", "--wait=0"),
                     *(f"--nodes={len(self._nodes)}", f"--ntasks={count}"),
-                    *(sys.executable, "-P", "-m", __name__, self.folder.path),
+                    *(sys.executable, "-P", "-m", __name__, self.folder.path, neighbour),
                 ],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
@@ -240,6 +240,10 @@ def seconds_left(text: str) -> float:
     return ((days * 24 + hours) * 60 + minutes) * 60 + seconds
 
 
+def _address_of(node: str) -> str:
+    return _ask("sinfo", "--all", "--noheader", f"--nodes={node}", "--format=%o")[0]
+
+
 def _ask(*command: str) -> list[str]:
     """Without the filters that a user's profile may set, which could hide this very job."""
     filters = ("SQUEUE_", "SINFO_", "SLURM_CLUSTERS")
@@ -253,16 +257,22 @@ def _ask(*command: str) -> list[str]:
     return answer.stdout.split()
 
 
-def _keep_broker(folder: RunFolder) -> None:
-    """What each task of the brokers' step does."""
+def _keep_broker(folder: RunFolder, neighbour: str) -> None:
+    """What each task of the brokers' step does. `neighbour` is a host other than the first node."""
     index = int(os.environ["SLURM_PROCID"])
     host, port = split_address(folder.manifest().seeds[0])
+    if os.environ["SLURM_NODEID"] != "0":
+        advertise = address_facing(host, port)
+    elif host != LOOPBACK and is_loopback(host):  # by its own /etc/hosts
+        advertise = address_facing(neighbour, port)
+    else:
+        advertise = host
     station = Station(
         name=local.broker_names(index + 1)[index],
         machine=socket.gethostname(),
         listen=LOOPBACK if host == LOOPBACK else "0.0.0.0",
         port=0 if index else port,
-        advertise=host if os.environ["SLURM_NODEID"] == "0" else address_facing(host, port),
+        advertise=advertise,
         seed=None if index else 0,
         shared_host=True,
     )
@@ -276,6 +286,6 @@ def _keep_broker(folder: RunFolder) -> None:
 
 if __name__ == "__main__":
     try:
-        _keep_broker(RunFolder(sys.argv[1]))
+        _keep_broker(RunFolder(sys.argv[1]), sys.argv[2])
     except GridlinkError as error:
         sys.exit(str(error))

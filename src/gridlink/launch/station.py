@@ -85,21 +85,20 @@ def local_station(name: str, manifest: Manifest) -> Station:
 
 
 def locate(station: Station, seeds: Sequence[str]) -> Station:
-    """Fill in whether this is a seed, its port, and the address by which others reach it."""
+    """Fill in whether this is a seed, its port, and the address by which others reach it.
+
+    Debian's /etc/hosts puts a machine's own name on loopback, which is no address to give others.
+    """
     places = [split_address(seed) for seed in seeds]
+    afar = [place for place in places if not is_loopback(place[0])]
+    _check_reach(station.listen, places, afar)
     everywhere = station.listen == EVERYWHERE
     if station.advertise or not everywhere:
         mine = resolve(station.advertise or station.listen)
     else:
         mine = {a.address for card in psutil.net_if_addrs().values() for a in card}
-        mine |= {ip for host, _ in places for ip in resolve(host) if ip_address(ip).is_loopback}
-    if not everywhere and is_loopback(station.listen):
-        for host, _ in places:
-            if not is_loopback(host):
-                raise ConfigError(
-                    f"The seed {host} could not reach a broker on loopback. "
-                    "Add --listen with this machine's address, or 0.0.0.0."
-                )
+    if everywhere and (afar or not station.advertise):
+        mine |= {ip for host, _ in places if is_loopback(host) for ip in resolve(host)}
     here = [
         index
         for index, (host, port) in enumerate(places)
@@ -111,10 +110,28 @@ def locate(station: Station, seeds: Sequence[str]) -> Station:
             "or give a port of its own to a broker that is not a seed."
         )
     if here:
-        host, port = places[here[0]]
-        return msgspec.structs.replace(station, seed=here[0], port=port, advertise=host)
-    advertise = station.advertise or (address_facing(*places[0]) if everywhere else station.listen)
+        host, port = place = places[here[0]]
+        station = msgspec.structs.replace(station, seed=here[0], port=port)
+        if place in afar or not afar:
+            return msgspec.structs.replace(station, advertise=host)
+    first = (afar or places)[0]
+    advertise = station.advertise or (address_facing(*first) if everywhere else station.listen)
     return msgspec.structs.replace(station, advertise=advertise)
+
+
+def _check_reach(listen: str, places: list[tuple[str, int]], afar: list[tuple[str, int]]) -> None:
+    if listen == EVERYWHERE or not afar:
+        return
+    if is_loopback(listen):
+        raise ConfigError(
+            f"The seed {afar[0][0]} could not reach a broker on loopback. "
+            "Add --listen with this machine's address, or 0.0.0.0."
+        )
+    if near := [host for host, port in places if (host, port) not in afar]:
+        raise ConfigError(
+            f"On this machine the seed {near[0]} is a loopback address, perhaps by /etc/hosts. "
+            "Give --listen 0.0.0.0, or name the seeds by their addresses."
+        )
 
 
 def split_address(address: str) -> tuple[str, int]:
