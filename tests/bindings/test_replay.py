@@ -86,6 +86,12 @@ def test_a_replay_on_another_decomposition_has_the_same_bits_and_rules(recorded,
         assert contents(link.get("in", link.restart_time)) == contents(frames[240][1])
 
 
+def test_whoever_may_read_the_frames_may_read_the_whole_recording(recorded, tmp_path):
+    (ordinary := tmp_path / "ordinary").touch()
+    modes = {file.stat().st_mode for file in recorded[0].rglob("*") if file.is_file()}
+    assert modes == {ordinary.stat().st_mode}
+
+
 def test_a_replay_has_the_budgets_of_the_run(recorded):
     root, frames = recorded
 

@@ -29,6 +29,8 @@ from gridlink.wire.folder import RunFolder, write_whole
 
 PARTS = ("values", "mask", "fraction")
 _FORMAT = 1
+_BY_UMASK = 0o666
+"""A recording holds no secret, and somebody else may be the one to replay it."""
 
 
 class Label(msgspec.Struct, frozen=True, kw_only=True):
@@ -75,7 +77,7 @@ def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> 
     label = Label(format=_FORMAT, component=component, origin=origin, run=run, digest=digest)
     path.mkdir(parents=True, exist_ok=True)
     draft = path / f".{os.urandom(8).hex()}"
-    write_whole(draft, msgspec.json.encode(label))
+    write_whole(draft, msgspec.json.encode(label), _BY_UMASK)
     try:
         os.link(draft, path / "recording.json")  # unlike a rename, the first stands
     except FileExistsError:
@@ -141,7 +143,7 @@ class Track(Reel):
         path = root / coupling.name / f"{xxhash.xxh3_128_hexdigest(content)}.frames"
         path.parent.mkdir(exist_ok=True)
         path.touch()
-        write_whole(path.with_suffix(".cells"), content)
+        write_whole(path.with_suffix(".cells"), content, _BY_UMASK)
         return cls(path, coupling, index)
 
     @classmethod

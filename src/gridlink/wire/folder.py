@@ -136,10 +136,10 @@ class RunFolder:
         return manifest.seeds or [c.address for n in manifest.local[:3] if (c := self.card(n))]
 
 
-def write_whole(path: Path, content: bytes) -> None:
-    """Replace a file at once and durably. Only its owner can read it."""
+def write_whole(path: Path, content: bytes, mode: int = 0o600) -> None:
+    """Replace a file at once and durably. By default, only its owner can read it."""
     draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
