@@ -140,10 +140,8 @@ class Outlets:
         """A consumer that yields waits a small part of the time between its reads."""
         now = self.holding.env.now()
         for outlet, stock in self._waiting(self._fresh):
-            if (
-                outlet.yields
-                and (pause := min(_AFTER_EXCHANGE, (now - outlet.sent_at) / 8)) > _LINGER
-            ):
+            pause = min(_AFTER_EXCHANGE, (now - outlet.sent_at) / 8) if outlet.yields else 0
+            if pause > _LINGER:
                 self._defer(outlet, stock, pause)
             else:
                 self._serve(outlet, stock)

@@ -26,12 +26,8 @@ class Stock:
             self.look_at(rank)
 
     def look_at(self, rank: int) -> None:
-        member, producer, output, time = (
-            self._members[rank],
-            self._producer,
-            self._output,
-            self.time,
-        )
+        producer, output, time = self._producer, self._output, self.time
+        member = self._members[rank]
         stream = member.streams[output]
         feed = stream.feeds[self._key]
         if time < feed.floor:

@@ -46,10 +46,10 @@ class Subscription:
 
     def renew_tail(self) -> bool:
         """True if the tail is a new one, which knows of no earlier pull."""
-        line = (
-            self._holding.context.line(self.shard, "tail", self._relayed) if self._table else None
-        )
-        if line is None or self._table is None or line == self._tail:
+        if self._table is None:
+            return False
+        line = self._holding.context.line(self.shard, "tail", self._relayed)
+        if line is None or line == self._tail:
             return False
         self._tail = line
         offer = m.Offer(self.shard, line[1], *self._origin, self._direct, self._patient)
