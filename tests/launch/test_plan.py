@@ -4,7 +4,8 @@ import netCDF4
 import numpy as np
 
 import gridlink
-from tests.harness import cli, wait_until
+from gridlink.client import control
+from tests.harness import PATIENCE, cli, wait_until
 
 RUN = """
 [components.ocean]
@@ -84,3 +85,24 @@ def test_a_live_run_shows_its_own_schedule(start_run, tmp_path):
     sea = wait_until(lambda: report()["inputs"]["atmosphere.sea"])
     assert (sea["pairs"], sea["uncovered"]) == (2, 4)
     assert sum(report()["storage"].values()) >= 2 * 5 * 16 * 8
+
+
+def test_the_schedule_is_shown_though_a_shard_moves_while_it_is_asked_for(
+    start_run, tmp_path, monkeypatch
+):
+    write_grids(tmp_path)
+    run = start_run(RUN.replace('grid = "', 'grid = "../'), brokers=4)
+    with run.join("atmosphere") as atmosphere:
+        for rank in (0, 1):
+            with run.join("ocean", rank, cells=np.arange(8) + 8 * rank) as ocean:
+                ocean.put("surface", 0, {"sst": np.ones(8)})
+        atmosphere.get("sea", 0)
+    before = control._view(run.folder, PATIENCE)
+    (shard,) = before.components["atmosphere"].shards
+    old = before.placements[shard]
+    run.kill_broker(old.head.name)
+    wait_until(lambda: control._view(run.folder, PATIENCE).placements[shard].epoch > old.epoch)
+
+    views, fresh = [before], control._view
+    monkeypatch.setattr(control, "_view", lambda *given: views.pop() if views else fresh(*given))
+    assert control.plan(run.folder, 30).inputs["atmosphere.sea"].pairs == 2

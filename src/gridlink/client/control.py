@@ -22,6 +22,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import Card, Manifest, RunFolder, write_whole
 from gridlink.wire.plan_report import PlanReport
+from gridlink.wire.records import Placement
 from gridlink.wire.report import Headway
 from gridlink.wire.status import Status
 
@@ -145,17 +146,34 @@ def _inspect(
     """An answer from each of the component's shards, or None if one has none yet."""
     bodies = []
     for shard in view.components[component].shards:
-        placement = view.serving(shard)
-        if placement is None or placement.tail is None:
+        placement = view.placements.get(shard)
+        if placement is None or placement.lost or not placement.complete:
             return None
-        with _caller(folder) as caller:
-            caller.send(placement.tail.address, m.Inspect(shard, placement.epoch, 1, what, name))
-            if not caller.wait(timeout):
-                raise Timeout(f"Broker {placement.tail.name} has not answered in {timeout:g} s.")
-        if caller.body is None:
+        if (body := _ask_tail(folder, placement, what, name, timeout)) is None:
             return None
-        bodies.append(caller.body)
+        bodies.append(body)
     return bodies or None
+
+
+def _ask_tail(
+    folder: RunFolder, placement: Placement, what: Any, name: str, timeout: float
+) -> Body | None:
+    """A shard drops what is sent to an epoch that has ended, so it is followed if it moves."""
+    shard, asked = placement.shard, 0
+    deadline, patience = time.monotonic() + timeout, _SECOND_OPINION
+    with _caller(folder) as caller:
+        while (left := deadline - time.monotonic()) > 0:
+            if placement.active and placement.tail and (placement.epoch > asked or not caller.open):
+                asked = placement.epoch
+                caller.send(placement.tail.address, m.Inspect(shard, asked, 1, what, name))
+            if caller.wait(min(left, patience)):
+                return caller.body
+            if caller.open:
+                patience *= 1.5
+            else:
+                time.sleep(_SECOND_OPINION)
+            placement = _view(folder, timeout).placements[shard]
+    raise Timeout(f"The holders of the ranks on {shard} have not answered in {timeout:g} s.")
 
 
 def _ask(folder: RunFolder, request: m.Request, timeout: float, via: Card | None = None) -> Any:
