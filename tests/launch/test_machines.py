@@ -16,7 +16,16 @@ from gridlink.launch.machines import settle
 from gridlink.launch.station import Station, locate, split_address
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, results, wait_until
-from tests.launch.runs import EVERY_STEP, coupled, free_seeds, reads, start_machine, token_file
+from tests.launch.runs import (
+    EVERY_STEP,
+    MODEL,
+    STEPS,
+    coupled,
+    free_seeds,
+    reads,
+    start_machine,
+    token_file,
+)
 
 
 def is_listening(url):
@@ -151,6 +160,34 @@ def test_a_crash_on_one_machine_restarts_the_component_on_all(start_run):
     outputs = results(machines)
     assert [output.count("begins") for output in outputs] == [2, 2, 1, 1]
     assert reads(run, "atmosphere", 0) == EVERY_STEP
+
+
+def slow_to_restart(text, component, seconds):
+    """Its rank 1 is. A rank that crashes also takes two seconds to exit."""
+    model = f"{MODEL} {component} {STEPS}"
+    nap = f"[ $GRIDLINK_RANK = 1 -a -e {component}.1.reads ] && sleep {seconds}"
+    return text.replace(model, f"{nap}; {model} || {{ sleep 2; exit 1; }}")
+
+
+def test_the_run_waits_for_a_rank_that_had_closed_before_its_component_restarted(start_run):
+    run = start_run(slow_to_restart(coupled(checkpoints=True), "ocean", 8), up=False)
+    (run.path / f"crash-ocean-0-{STEPS - 1}").touch()
+    results(start_machines(run))
+    assert reads(run, "ocean", 1) == EVERY_STEP + EVERY_STEP[8:]
+
+
+def test_a_run_older_than_lost_waits_for_a_consumer_that_crashes_at_its_end(start_run):
+    """The seeds' own ranks exit late, so none of them has looked at the run before."""
+    text = slow_to_restart(coupled(viewer=True).replace('"60s"', '"15s"'), "viewer", 6)
+    run = start_run(text.replace(f' {STEPS}"', f' {STEPS} && sleep 4"'), up=False)
+    (hold := run.path / "hold-ocean-6").touch()
+    (run.path / f"crash-viewer-1-{STEPS - 1}").touch()
+    machines = start_machines(run)
+    wait_until((run.path / "ocean.0.held").exists)
+    time.sleep(12)
+    hold.unlink()
+    results(machines)
+    assert reads(run, "viewer", 1) == EVERY_STEP
 
 
 def test_a_spare_takes_over_a_lost_machine_and_its_component_restarts(start_run):

@@ -42,11 +42,10 @@ def overview(
         if record.guest and record.detached:
             continue
         reports = [findings.ranks.get((name, rank)) for rank in range(spec.ranks)]
+        known = roster.ranks(name)
         by_component[name] = ranks = [
-            _rank(name, rank, holders.get(shard, []), report)
-            for rank, (shard, report) in enumerate(
-                zip(roster.ranks(name).shards, reports, strict=True)
-            )
+            _rank(name, rank, holders.get(known.shards[rank], []), known.lives[rank], report)
+            for rank, report in enumerate(reports)
         ]
         status.ranks += ranks
         times = [report.time for report in reports if report and report.time is not None]
@@ -95,13 +94,15 @@ def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:
     )
 
 
-def _rank(component: str, rank: int, holders: list[str], report: RankReport | None) -> RankStatus:
+def _rank(
+    component: str, rank: int, holders: list[str], life: int, report: RankReport | None
+) -> RankStatus:
     if report is None:
         return RankStatus(component=component, rank=rank, holders=holders)
     return RankStatus(
         component=component,
         rank=rank,
-        state=_state(report),
+        state=_state(report, life),
         holders=holders,
         host=report.host,
         pid=report.pid,
@@ -113,11 +114,12 @@ def _rank(component: str, rank: int, holders: list[str], report: RankReport | No
     )
 
 
-def _state(report: RankReport) -> RankState:
+def _state(report: RankReport, life: int) -> RankState:
+    """A restart of its component ends a rank's life, and so takes back its close."""
     if not report.joined:
         return "absent"
     if report.closed:
-        return "closed"
+        return "closed" if report.life >= life else "lost"
     if report.away != 0:
         return "lost"
     return "waiting" if report.wait else "running"

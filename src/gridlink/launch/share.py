@@ -6,6 +6,7 @@ import secrets
 import socket
 import time
 from contextlib import suppress
+from math import inf
 
 from msgspec.structs import replace
 
@@ -77,7 +78,8 @@ class Share(Site):
             if run.components[task.component].checkpoint_every
         }
         self._next_look = self._next_glance = 0.0
-        self._last_activity = time.monotonic()
+        self._idle_since = inf
+        """When this seed first saw that no rank runs."""
         self._next_knock = 0.0
         self._unanswered_knocks = 0
 
@@ -196,9 +198,10 @@ class Share(Site):
         running = control.headway(self.folder, via=self._card).running
         states = {"running"} if self.run.components.keys() & running else self._states()
         if states - {"closed", "lost"}:
-            self._last_activity = time.monotonic()
+            self._idle_since = inf
             return False
-        return "lost" not in states or time.monotonic() - self._last_activity > self.run.lost
+        self._idle_since = min(self._idle_since, now := time.monotonic())
+        return "lost" not in states or now - self._idle_since > self.run.lost
 
     def _states(self) -> set[str]:
         """Of the run file's ranks. Nobody waits for a detached one to join."""
