@@ -50,6 +50,25 @@ mark; the store stays shut until two have one. Otherwise the two newest start, a
 them. The marks only choose who starts first. With one disk left we refuse, as nothing says that it is
 current.
 
+## A disk that is wrong, not missing
+
+etcd checksums its log, but not its database. Every test of a damaged disk had spoilt the log. With
+one byte of a value changed in one database, that member served `checkpoint 9000` for `checkpoint 1000`,
+and Raft had no reason to notice. Of 90 random damages to one seed's files between jobs, 4 gave other
+keys with no error, and 8 a value that would not inflate.
+
+Now a member that resumes from disk is trusted only once another holds the same keys at the same
+revision. The store opens, and the third seed erases its own disk, only when the running members are
+trusted. If the first two differ, the third resumes after its 10 s and decides. All 90 then read back right.
+
+| Not chosen | Why |
+| --- | --- |
+| A checksum in each value | It misses a key that has gone, and a member whose stamp key is damaged would silently skip every later swap |
+| etcd's own check at start | Its flag is gone in 3.7, for a feature gate that 3.4 lacks |
+| Comparing two members at every election | A member that has just rejoined serves only after 6.5 s, which a failover would wait for |
+
+The price: a member that resumes but never serves keeps the store shut until it is replaced, after 20 s.
+
 ## What went wrong
 
 - A cold start just after a rejoin took 11 s, not 1.6 s: the two newest could not elect until the

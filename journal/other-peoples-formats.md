@@ -24,8 +24,7 @@ cluster of four nodes. The worst mismatches gave a wrong value with no error.
 
 These held: the classic format's padding; the order of cell bounds; rotated poles; `cell_methods`;
 OASIS's masks, partitions and lags; `--mem=0`, `--overlap` and the time left in Slurm; and etcd's
-gateway paths, error bodies, sessions, limit of 128 operations and rules for learners. No etcd later
-than 3.5.1 has been run.
+gateway paths, error bodies, sessions, limit of 128 operations and rules for learners.
 
 ## With the real tools
 
@@ -62,6 +61,28 @@ sources, as that release lacks them.
 A step that Slurm cannot place is not predicted, but given a time limit. Prediction needs the threads
 of each node, the unit of allocation and Slurm's choice of nodes, and a safe bound would refuse full
 jobs that do fit. `squeue` does not list a pending step.
+
+## With later releases
+
+A third pass ran Slurm 24.11, with 31 shapes of job, and etcd 3.5.16 and 3.5.30. The tests passed on
+them unchanged, and a store made by 3.4 went on under 3.5 and under a mix of the two. Going back to 3.4
+is refused by etcd, whose words are in the broker's log. etcd 3.6 and 3.7 were only read: all our flags
+remain, `--snapshot-count` after a reprieve, and their error bodies lose `error` but keep `message`.
+
+| Of | Assumed | In fact | Effect before the fix |
+| --- | --- | --- | --- |
+| Debian | A host's name resolves to an address that others can reach | Its own `/etc/hosts` may say 127.0.1.1 | With the documented command, every seed advertised that, and every `join` failed |
+| etcd | It notices a damaged disk | Only in its log | [A changed value, with no error](etcd.md#a-disk-that-is-wrong-not-missing) |
+| Slurm | The command line overrides `SLURM_EXACT` and `SLURM_EXCLUSIVE` | They clash with `--whole` | The brokers' step failed |
+| | `--cpus-per-task=1` is always allowed | Not beside `--cpus-per-gpu`, in 24.11 | No component started |
+| | Steps on different nodes never compete for GPUs | Each asks for the whole of `--gpus` | "Unspecified error" |
+| netCDF | Only masks need their packed 0 restored | So do areas: `cdo pack` made it -330,976 m², and the sign is chance | Land could be unmasked |
+| CF | A climatology's bounds exist in any year | Not 29 February, nor the December before year 1 | Refused |
+| msgspec | Bad bytes raise `DecodeError` | Bad UTF-8 does only from 0.23 | A damaged mark would stop a seed's keeper at every start |
+
+Restoring an area's 0 as a mask's is restored, within half a packing step, would have masked the
+smallest cells of a mesh whose areas span five orders of magnitude. The least value is off only by the
+rounding of the offset, 0.002 steps with CDO, so the bound is 0.02.
 
 ## Where the documents are not followed
 
