@@ -3,6 +3,7 @@
 from functools import partial
 
 from gridlink.config.spec import RunSpec
+from gridlink.wire.folder import Card
 from tests.simulator.broker import Broker
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import Scenario, component
@@ -36,3 +37,28 @@ def test_no_shard_is_placed_away_from_a_home_whose_record_is_being_committed(mon
 
     monkeypatch.setattr(Broker, "work", slow_commits)
     World(crowd(), seed=0).play(script)
+
+
+def test_a_thousand_brokers_seldom_dial_a_seed_that_is_late(monkeypatch):
+    dial, dials = Broker.dial, []
+
+    def counted(broker, address):
+        dials.append(broker.card.name)
+        return dial(broker, address)
+
+    def script(world):
+        for name in world.names:
+            world.start_broker(name)
+        sleep(1)
+        world.brokers["b2"].kill()
+        dials.clear()
+        sleep(10)
+        assert 9 <= dials.count("b9") <= 11
+        world.start()
+        world.finish()
+
+    monkeypatch.setattr(Broker, "dial", counted)
+    monkeypatch.setattr(Card, "machines", 1000)
+    scenario = crowd()
+    scenario.fixed_ports = True
+    World(scenario, seed=0).play(script)

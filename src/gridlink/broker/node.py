@@ -55,7 +55,7 @@ class Node:
         """Why the coordinator has sent this broker away, if it has."""
         run = fingerprint(spec)
         self._uplink = Uplink(
-            self._context, card.seed, lambda: m.Enlist(card, self._disks(), self._health(), run)
+            self._context, card, lambda: m.Enlist(card, self._disks(), self._health(), run)
         )
         self.candidate = Candidate(env, spec, card, store) if store else None
         self._ticks = self._unsurveyed_ticks = 0

@@ -11,25 +11,36 @@ from itertools import count
 from gridlink.broker.context import Context
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
+from gridlink.wire.folder import Card
+
+_DIALS_A_TICK = 100
+"""By all the brokers together, to a seed that is not up. Refusing more would delay its start."""
+_LONGEST_REST = 10
+"""In ticks. A seed that has started again must hear of old lives before it assumes a power cut."""
 
 
 class Uplink:
-    def __init__(self, context: Context, seed: bool, enlistment: Callable[[], m.Enlist]) -> None:
-        self._context, self._seed, self._enlistment = context, seed, enlistment
+    def __init__(self, context: Context, card: Card, enlistment: Callable[[], m.Enlist]) -> None:
+        self._context, self._card, self._enlistment = context, card, enlistment
         self._seeds: dict[str, Peer] = {}
+        self._rest = 0
         self.term = 0
         self._tickets = count(1)
         self._relayed: dict[int, tuple[Peer, int, m.Request]] = {}
 
     def tick(self) -> None:
-        if len(self._seeds) < 3 or any(peer.closed for peer in self._seeds.values()):
+        self._rest -= 1
+        lacking = len(self._seeds) < 3 or any(peer.closed for peer in self._seeds.values())
+        if lacking and self._rest <= 0:
+            brokers = max(self._card.machines, len(self._context.view.placements))
+            self._rest = 0 if self._card.seed else min(brokers // _DIALS_A_TICK, _LONGEST_REST)
             self._seeds = {
                 address: peer for address, peer in self._seeds.items() if not peer.closed
             }
             for address in self._context.env.seeds():
                 if address not in self._seeds:
                     self._seeds[address] = self._context.env.dial(address)
-                    self._seeds[address].send(m.Seek(self._seed))
+                    self._seeds[address].send(m.Seek(self._card.seed))
 
     def follow(self, peer: Peer, lead: m.Lead) -> None:
         if lead.term >= self.term and peer in self._seeds.values():

@@ -97,8 +97,7 @@ class Membership:
         record = self.known.get(card.name)
         if record and card.life in record.past:
             return None
-        if (machines := card.share.partition("/")[2]).isdecimal():
-            self._expected = int(machines)
+        self._expected = card.machines or self._expected
         if record is None or record.card.life != card.life:
             self._arriving.add(card.life)
             past = [*record.past[-7:], record.card.life] if record else []

@@ -50,6 +50,12 @@ class Card(Struct, frozen=True, kw_only=True):
     def holder(self) -> Holder:
         return Holder(self.name, self.life, self.address, self.machine)
 
+    @property
+    def machines(self) -> int:
+        """How many the ranks are shared among, or 0 if that is not known."""
+        count = self.share.partition("/")[2]
+        return int(count) if count.isdecimal() else 0
+
 
 def local_address(life: int) -> str:
     """A broker's Unix socket, in the abstract namespace."""
