@@ -9,6 +9,7 @@ from greenlet import getcurrent
 
 from gridlink import errors
 from gridlink.client import control
+from gridlink.wire.records import NEVER
 from tests.simulator.clock import Breach, sleep, until
 from tests.simulator.world import STORE
 
@@ -208,6 +209,9 @@ def down_and_up(world, seconds, missing=None):
     else:
         world.note("stopped")
         world.folder.stopped = True
+        if any(p.synced and p.closed_at == NEVER for p in world.placements().values()):
+            # Neither of its holders was there. Its disks have every put, as after a power cut.
+            world.referee.amnesia.add(_generation(world))
         until(lambda: not any(broker.alive for broker in world.brokers.values()), 1)
         for process in (*world.brokers.values(), *world.ranks.values()):
             process.kill()

@@ -39,6 +39,12 @@ def test_models_that_do_rarer_things_break_no_promise(first):
             raise
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_dense_schedules_break_no_promise(seed):
+    """See one with: python -m tests.simulator --first SEED --trace --varied --dense"""
+    variety.simulate(seed, dense=True)
+
+
 def test_a_seed_sends_the_same_messages_at_the_same_times_in_any_process():
     def histories(hash_seed):
         return subprocess.run(

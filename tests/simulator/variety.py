@@ -68,10 +68,7 @@ class Wayward(Rank):
         return first
 
     def _try_to_skip(self, name, time):
-        """A `down` that met another fault may have left only the puts of a synced shard."""
-        world = self._world
-        inexact = world.scenario.durable and "down" in world.faults and len(world.faults) > 1
-        if not (inexact or self._referee.may_skip((*self.key, name))):
+        if not self._referee.may_skip((*self.key, name)):
             with suppress(errors.UsageError):
                 self._call(self.link.get, name, time)
                 raise Breach("skipped", f"{self} was allowed to begin {name} at {time}")
