@@ -70,7 +70,7 @@ other passes 151. In that run each machine had one rank with the cells of ten, a
 is summed in one place, and 3.1 of the ocean's 7 million cells lie under viewer cells that span two
 machines. So they travel raw, and the viewer's broker keeps their weights. Partial sums would end that,
 and with it the independence of the bits from the decomposition. Having one producer finish each such
-cell would keep both, but makes it a third party to the read. Neither was built.
+cell would keep both, but makes it a third party to the read. [Deputies](deputies.md) came of that.
 
 Tiles follow each other with the same topic, so answers carry the tile's number. Without it, a second
 answer after a failover would have given the next tile the wrong cells.
@@ -165,15 +165,35 @@ brokers of each. Its machine was full: at one look 13% for the broker, 19% for t
 31% taken by the host. About nine machines in each step had a put of over 0.5 s, close to the number of
 moves, while the median exchange was 50–200 ms.
 
-The first guess was that slow first packets had made partners look estranged, and left brokers with two
-second copies. So a large run was allowed three more on a broker before it rebalanced. That left 475
-moves and a slower run, and was not kept. The better guess is that shards were again placed too early:
-the starts were spread over 9–11 s, so half a second without an arrival proves nothing. Placement now waits
-for all the machines that `--share` names. That has not been run on 1,000 machines, and the guess is weak.
-On one host, 150 machines that started in ten waves over 14 s had one move without the change and none with
-it. Each broker brings one shard, so an early placement is not by itself uneven. Since slack did not help, the
-moves were more likely of shards going home, or of partners whose first packets were slow. A move's log line
-does not give its reason, which is the first thing to add.
+That run lost 35% of its time, and its exchange had a p50 of 3.4 s. The log did not say why a shard moved.
+
+| Guess | What was done | Result |
+| --- | --- | --- |
+| Slow first packets made partners look estranged, and left brokers with two second copies | Three more were allowed on a broker before rebalancing | 475 moves and 61% overhead. Not kept |
+| The starts were spread over 9–11 s, so half a second without an arrival proved nothing | Placement waits for all the machines that `--share` names | No difference on one host, with 150 machines in ten waves. Kept, but it was half the answer |
+| A broker counted as arrived when it enlisted, but could hold shards only once its record was committed. A thousand records take etcd longer than the half second | Placement waits for the commits (10d1efb) | Reproduced in the simulator with a store that takes 1 s. On 1,000 machines: 2 moves, and 3.0% overhead |
+
+So shards had been placed among the brokers admitted so far, and spent the run going home, four at a time.
+One host never showed it, because its store was quick and had cores to itself. The last run had other changes
+too, so the cause is shown by the simulator and only borne out by the machines. Each move now logs its reason.
+The two that remained came before the first frame: the coordinator's own broker, on a full core, was taken
+for silent.
+
+**The seeds started last.** In that run 99% of the ranks were launched within 0.7 s, but the three seeds took 6,
+12 and 14 s to start their brokers, with their cores full. Every broker dialled each missing seed at each
+tick, which is 10,000 refusals a second through the seed's tunnel. Ranks had been taught patience; brokers
+had not. They now dial once a second at that size. That is by reading and arithmetic: the number of dials has a
+test, but the gain has not been measured. The wait is capped at 1 s, since a restarted seed that hears no old
+life for 2 s may assume a power cut.
+
+**Checkpoints grow with the ranks.** One costs the coordinator about 70 µs for each rank, on these machines:
+0.75 s in all. A broker could gather its ranks' marks for some milliseconds and send one packet. It was not
+built, since no machines were left to measure it on, and a real model's checkpoint takes longer than that to write.
+
+**The slowest rank.** On 300 machines the usual rank's exchange was 23 ms and the slowest's 361. Single packets
+were held up for about 200 ms, and nearly all of TCP's retransmissions were needless, so they were late rather than
+lost. The demo has no barrier, so one such delay travels from partner to partner for many steps. At 60 machines,
+one put of 116 ms in step 11 raised the exchange from 35 to over 90 ms for the rest of the run.
 
 **The floor was handicapped.** The bare-sockets probes used the hosts' default, BBR, where Gridlink sets
 Reno. They now set it too. On these machines that did not make them quicker.

@@ -36,6 +36,42 @@ All runs are `benchmarks.two_hops` on one 32-core host that other work shared, a
 - **The last row is the only win seen, and it did not repeat.** The same trial with framing in C gave 955
   against 1,679 ms.
 
+## The comparison at 0.2.0
+
+| Separate machines | Exchange p50, one hop | Two hops | Overhead, one hop | Two hops |
+| --- | --- | --- | --- | --- |
+| 60, Halvard | 196–243 ms | 384 ms | 6.6–7.9% | 14% |
+| 190, large | 392 ms | 488 ms | 12% | 17% |
+| 60, bare sockets, slowest machine | 55 ms | 153 ms | | |
+| 250, bare sockets, slowest machine | 116 ms | 143 ms | | |
+
+The two-hop runs at 60 shared the network with machines that were being set up.
+
+    python -m benchmarks.two_hops --machines 250 --step-seconds 1.5
+
+This runs the comparison on one host, with simulated machines of one rank each, and no archiver or
+viewer. It has a tenth of the large run's cells for each machine, or a twentieth
+from 500 brokers on, since small bundles favour two hops.
+
+| Brokers | Pairs | Step | Exchange p50, one hop | Two hops | A broker's CPU a step, one hop | Two hops |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60, two runs | 768 | 1 s | 12–17 ms | 16–19 ms | 11 ms | 15–16 ms |
+| 250, two runs | 13,400 | 1.5 s | 79–85 ms | 90–97 ms | 25–26 ms | 34–36 ms |
+| 500 | 53,600 | 3 s | 955 ms | 1,369 ms | 76 ms | 89 ms |
+| 750, with `--stretch`, on an earlier build | 120,600 | 6 s | 3,183 ms | 4,606 ms | 214 ms | 263 ms |
+
+From 500 brokers on, the host's cores set these times. A thousand did not fit: by one hop an exchange took
+8 s or more, and starved brokers were taken for dead.
+
+`python -m benchmarks.two_hops_costs` gives one broker's transport a core to itself. These CPU times, for
+one message to each partner and one from each, are what the planner's costs are fitted to.
+
+| Partners | 16 bytes, one hop | Two hops | 8 kB, one hop | Two hops |
+| --- | --- | --- | --- | --- |
+| 121 | 2.7 ms | 3.5 ms | 2.5 ms | 4.8 ms |
+| 529 | 10 ms | 11 ms | 10 ms | 14 ms |
+| 2,025 | 35 ms | 20 ms | 38 ms | 53 ms |
+
 ## The wrong guess
 
 We expected Gridlink to favour two hops sooner than the bare probe, since it does more for each message.
