@@ -7,6 +7,7 @@ import weakref
 import numpy as np
 import pytest
 
+from gridlink.client.sheets import Sheets
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
 from gridlink.plan.packing import Packer
@@ -135,6 +136,17 @@ def test_the_memory_of_a_dropped_frame_is_used_again(get):
         addresses.add(frame["a"].ctypes.data)
         clutter.append(np.empty_like(frame["a"].base.base))
     assert len(addresses) == 2
+
+
+def test_gets_with_out_make_no_new_sheets_and_leave_a_kept_frames_mask_alone(get, monkeypatch):
+    out = {name: np.zeros_like(field.data) for name, field in get(0).items()}
+    frames = [get(1, out), get(2, out)]
+    monkeypatch.delattr(Sheets, "_fields_over")
+    for step in range(3, 9):
+        frames.pop(0)
+        frames[0]["a"].mask[:] = True
+        frames.append(get(step, out))
+        assert [frame["a"].count() for frame in frames] == [0, 13]
 
 
 def test_a_frame_can_be_copied_and_pickled_in_the_inputs_order(get):

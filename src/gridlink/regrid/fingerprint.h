@@ -20,7 +20,7 @@ static uint64_t mix_array(uint64_t state, PyObject *object) {
 }
 
 /* For a dict of masked arrays: 0 if anything but its one owner and this call refers to it, or
- * anything but it to one of them. Otherwise a number that any change to them would alter. */
+ * anything else to one of them or its mask. Otherwise a number that any change would alter. */
 static PyObject *py_fingerprint(PyObject *module, PyObject *fields) {
     if (!PyDict_Check(fields) || Py_REFCNT(fields) > 2) return PyLong_FromLong(0);
     uint64_t state = Py_REFCNT(fields);
@@ -31,11 +31,15 @@ static PyObject *py_fingerprint(PyObject *module, PyObject *fields) {
         PyObject *attributes = PyObject_GenericGetDict(field, NULL);
         if (!attributes) return NULL;
         state = mixed(mix_array(state, field), Py_REFCNT(attributes));
+        bool lent = false;
         for (Py_ssize_t at = 0; PyDict_Next(attributes, &at, &name, &value);) {
             state = mixed(mixed(state, (uintptr_t)name), (uintptr_t)value);
-            if (PyArray_CheckExact(value)) state = mix_array(state, value);
+            if (!PyArray_CheckExact(value)) continue;
+            state = mix_array(state, value);
+            lent |= Py_REFCNT(value) > 1;
         }
         Py_DECREF(attributes);
+        if (lent) return PyLong_FromLong(0);
     }
     return PyLong_FromUnsignedLongLong(state | 1ull << 63);
 }
