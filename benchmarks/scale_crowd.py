@@ -1,13 +1,15 @@
 """The large run's 10,000 ranks and 1,000 brokers on one host, to load the coordinator.
 
 Ranks are threads, the grids are small, and a step is long, so that the host can keep up. So this
-measures set-up, `status` and the coordinator's work, and says nothing of exchange time.
+measures set-up, `status`, the coordinator's work and the loss of a broker, and says nothing of
+exchange time.
 """
 
 import argparse
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
@@ -25,6 +27,7 @@ from gridlink.apps.demo.world import World
 from gridlink.client import control
 from gridlink.config import runfile
 from gridlink.launch import local
+from gridlink.wire.status import Status
 
 _THREADS = 25
 
@@ -49,6 +52,25 @@ def run_ranks(job: driver.Job, ranks: list[tuple[str, int]]) -> None:
             list(threads.map(run, *zip(*groups[number], strict=True)))
 
     sys.exit(not fork_ranks(run_group, range(len(groups))))
+
+
+def _stall(job: driver.Job, status: Status, await_exchanges: Callable[[int], None]) -> float:
+    """Freeze an ocean broker as its last puts begin. The time until one of them is saved."""
+    scenario, records = job.scenario, job.records["ocean"]
+    others = {broker.name: broker for broker in status.brokers[3:]}
+    homes = {r.rank: r.holders[0] for r in status.ranks if r.component == "ocean"}
+    latest = max((r for r in homes if homes[r] in others), key=lambda r: records["ended"][r, -2])
+    victim, ranks = others[homes[latest]], [r for r in homes if homes[r] == homes[latest]]
+    due = min(records["ended"][rank, -2] + scenario.compute_seconds(rank) for rank in ranks)
+    time.sleep(max(0, due - 0.05 - time.time()))
+    (broker := psutil.Process(victim.pid)).suspend()
+    frozen = time.time()
+    try:
+        await_exchanges(scenario.steps + 1)
+    finally:
+        broker.resume()
+    saved = (records["ended"] - records["exchange"] + records["put"])[ranks, -1]
+    return float(saved[saved > frozen].min() - frozen)
 
 
 def measure(job: driver.Job) -> None:
@@ -89,14 +111,14 @@ def measure(job: driver.Job) -> None:
         say("all have their first frames")
         job.ledger.set_start(time.time())
 
-        leader = psutil.Process(
-            next(b.pid for b in control.status(job.folder).brokers if b.coordinator)
-        )
+        status = control.status(job.folder)
+        leader = psutil.Process(next(b.pid for b in status.brokers if b.coordinator))
         await_exchanges(2)
         leader.cpu_percent()
         await_exchanges(scenario.steps)
         percent, resident = leader.cpu_percent(), leader.memory_info().rss >> 20
         say(f"the coordinator used {percent}% of a core, and has {resident} MiB")
+        say(f"a frozen broker held its ranks up for {_stall(job, status, await_exchanges):.2f} s")
         for program in programs:
             program.join()
     finally:
