@@ -15,8 +15,20 @@ from tests.harness import PATIENCE, REPOSITORY
 
 TINY = (
     "--ocean-ranks 3 --atmosphere-ranks 4 --ocean-grid 50x28 --atmosphere-grid 12x9 "
-    "--ranks-per-machine 2 --fields 3 --steps 2 --json"
+    "--ranks-per-machine 2 --fields 3 --steps 2"
 )
+
+
+def printed_by(command):
+    done = subprocess.run(
+        [sys.executable, "-m", *f"benchmarks.{command}".split()],
+        cwd=REPOSITORY,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE,
+    )
+    assert done.returncode == 0, done.stderr
+    return done.stdout
 
 
 @pytest.mark.parametrize(
@@ -30,30 +42,19 @@ TINY = (
     ],
 )
 def test_a_tiny_case_is_measured_with_no_wrong_value(command):
-    done = subprocess.run(
-        [sys.executable, "-m", *f"benchmarks.{command} {TINY}".split()],
-        cwd=REPOSITORY,
-        capture_output=True,
-        text=True,
-        timeout=PATIENCE,
-    )
-    assert done.returncode == 0, done.stderr
-    result = json.loads(done.stdout)
+    result = json.loads(printed_by(f"{command} {TINY} --json"))
     assert result["wrong_values"] == 0
     assert result["p99_ms"] >= result["p50_ms"] > 0
 
 
+def test_the_memory_of_ranks_that_start_on_their_own_is_measured():
+    lines = printed_by(f"rank_memory land {TINY}").splitlines()
+    assert [line.split(":")[0] for line in lines] == ["ocean", "atmosphere"]
+
+
 def test_the_dense_demo_is_measured_by_two_hops():
     options = "--machines 9 --steps 5 --step-seconds 0.2 --delivery relayed"
-    done = subprocess.run(
-        [sys.executable, "-m", "benchmarks.two_hops", *options.split()],
-        cwd=REPOSITORY,
-        capture_output=True,
-        text=True,
-        timeout=PATIENCE,
-    )
-    assert done.returncode == 0, done.stderr
-    assert json.loads(done.stdout)["exchange_p50_ms"] > 0
+    assert json.loads(printed_by(f"two_hops {options}"))["exchange_p50_ms"] > 0
 
 
 def test_the_probe_of_unit_costs_gets_all_its_bundles_through_a_relay():
