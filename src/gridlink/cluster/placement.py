@@ -160,10 +160,12 @@ class Placer:
             for holder, stamp in copies.items()
             if holder.life not in old.damaged and (old.closed_at == NEVER or stamp >= old.closed_at)
         }
-        copies = sound or copies
+        cold = old.complete_in < self._view.run.generation
+        dispensable = cold and self._usable(old, DiskState((0, 0), {}))
+        # A damaged spill that no checkpoint needs is worse than none.
+        copies = sound if sound or (dispensable and not old.synced) else copies
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
-        cold = old.complete_in < self._view.run.generation
         back = all(brokers.gone(holder) and brokers.named(holder.name) for holder in old.complete)
         if newest is not None and newest >= old.closed_at:
             return "disk", sources
@@ -173,7 +175,7 @@ class Placer:
             return "disk", []
         if sources and (old.synced or cold):
             return "disk" if old.synced else "rollback", sources
-        if cold and self._usable(old, DiskState((0, 0), {})):
+        if dispensable:
             return "rollback", self._any_two(old)
         if not back:  # One that is only slow to return may still have its copy.
             return "disk", []
