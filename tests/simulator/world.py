@@ -222,8 +222,8 @@ class World:
             return False
         lasting = self.clock.now - self._trouble_began if self.troubled() else 0
         long = max(self._longest_trouble + RECOVERY, lasting) >= self.scenario.run.lost - 1
-        guests = (life for life in self.rank_lives if life.key[0] == "guest")
-        long |= any(life.gave_up and not life.alive for life in guests)
+        quitters = (life for life in self.rank_lives if life.gave_up and not life.alive)
+        long |= any(life.link and life.link.component == rank.link.component for life in quitters)
         return rank.key[0] != "guest" or long or self.records("run").run.generation > 1
 
     def keeps_last_read(self, reader):
