@@ -84,6 +84,8 @@ rot, and lowering the thresholds that only large pieces reach, each brought new 
 - If both disks of a durable shard go back in time, only a rank that lived on can show it, and it
   gets `DataLost` as it attaches. A restarted rank may put a step again with other values.
 - After a power cut, `max_behind` counts from where a rank's other calls are until its first get.
+- `max_behind` counts in that way too after a `down` of a synced run that reached neither holder of a shard: its cursors were not on disk.
+- A guest is dropped at once if one of its ranks dies straight after a failed wait.
 - A disk that is full as a registration is sealed refuses that component.
 
 ## Fresh seeds, and harsh ones
@@ -111,6 +113,24 @@ cut. That allowance had hidden the second bug.
 
 One report was the simulator's own: it audited memory 0.3 s after a broker had heard of a move, and the
 broker frees an ended epoch after 0.6 s. Rest now counts from when the last broker hears.
+
+## Checking the checks
+
+A second reading of the chaos run and the simulator found that each could not see some things.
+
+| Blind spot | What was changed | What that found |
+| --- | --- | --- |
+| Values and masks were compared in 24 to 96 cells of a frame | All cells count, by their number and integral | Nothing |
+| The Halvard load was in strips, and never had running totals | Blocks, and `--dense`. Each run says which paths it reached | Nothing in the data. `gridlink plan` hung if a shard moved as it asked |
+| Three ranks at most: 10 of 60 seeds had two deputies, and none a rank over land | `--dense`: 53 and 14 of 60 | A rank that a consumer did not need was released only in a lull. It kept 1.4 GB where `plan` allowed 9 MB |
+| No skipped read was tried after a `down` that came with any other fault | Only a `down` that reached neither holder excuses one | Nothing |
+| Supervised runs were killed, and never finished | `--endings` | A seed stopped the run under a rank that was being restarted, in two ways |
+
+One fresh seed showed a damaged disk doing more harm than an empty one. A holder had spilled before any checkpoint,
+the power failed, and the shard went on from that file alone, to raise `DataLost` for good.
+
+A rank that crashes after its close can still lose the race with the end of a run under `--share`. The seeds go by the
+ranks' closes, and a full cure needs every supervisor to say that it has finished.
 
 ## Going round a cut
 
