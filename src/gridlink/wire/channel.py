@@ -56,7 +56,7 @@ class Channel(Frames):
     def await_body(self) -> list[Received]:
         """Block until the body that is being read has come, or its sender pauses.
 
-        Each stride is one system call, so threads that do this seldom compete for the interpreter.
+        One system call takes it all, so threads that do this seldom compete for the interpreter.
         """
         self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _PAUSE)
         self.sock.setblocking(True)

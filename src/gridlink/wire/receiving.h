@@ -4,8 +4,6 @@
 #define MAX_MESSAGE (64L << 20)
 #define MAX_BODY (16L << 30)
 enum { FIRST_READ = 32 << 10 };
-/* Threads that read long bodies queue for the interpreter twice a stride, so strides are few. */
-enum { STRIDES = 4 };
 
 static bool refuse(const char *why) {
     PyErr_SetString(Refused, why);
@@ -58,7 +56,7 @@ static bool complete(Frames *self, PyObject *found) {
     return added;
 }
 
-/* The next `count` bytes of the body are in place. A long one is hashed while they are in cache. */
+/* The next `count` bytes of the body are in place. A long one is hashed as it comes. */
 static bool filled(Frames *self, size_t count, PyObject *found) {
     const char *start = PyArray_BYTES(self->body->data);
     size_t size = PyArray_DIM(self->body->data, 0);
@@ -80,9 +78,8 @@ static bool filled(Frames *self, size_t count, PyObject *found) {
 
 static bool read_body(Frames *self, PyObject *read, PyObject *found) {
     while (self->lacking) {
-        size_t size = PyArray_DIM(self->body->data, 0), stride = Py_MAX(size / STRIDES, LONG_BODY);
-        char *next = PyArray_BYTES(self->body->data) + size - self->lacking;
-        Py_ssize_t count = fill(self, read, next, Py_MIN((size_t)self->lacking, stride));
+        char *end = PyArray_BYTES(self->body->data) + PyArray_DIM(self->body->data, 0);
+        Py_ssize_t count = fill(self, read, end - self->lacking, self->lacking);
         if (count <= 0) return count == 0;
         if (!filled(self, count, found)) return false;
     }
