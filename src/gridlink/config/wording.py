@@ -1,6 +1,5 @@
 """The parts of a message that quote what a user wrote, and guess what was meant."""
 
-import difflib
 from collections.abc import Collection
 
 
@@ -14,6 +13,8 @@ def shown(value: object) -> str:
 
 def suggestion(wrong: str, valid: Collection[str]) -> str:
     """The nearest valid name, or else the first few."""
+    import difflib  # Only here: a rank that makes no mistake is spared its memory.
+
     by_lower = {name.lower(): name for name in valid}
     if near := difflib.get_close_matches(wrong[:80].lower(), by_lower, n=1):
         return f'Did you mean "{by_lower[near[0]]}"?'

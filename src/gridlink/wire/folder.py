@@ -1,7 +1,6 @@
 """The run folder: how a process finds the run, its token and its brokers."""
 
 import os
-import secrets
 from pathlib import Path
 
 import msgspec
@@ -83,7 +82,7 @@ class RunFolder:
         """Write the manifest, any TLS key, and the token unless the folder has one."""
         self.path.mkdir(parents=True, exist_ok=True)
         if not self.token_file.exists():
-            write_whole(self.token_file, (token or secrets.token_hex(32)).encode())
+            write_whole(self.token_file, (token or os.urandom(32).hex()).encode())
         if manifest.run.tls:
             from gridlink.wire.certificate import derive
 
@@ -144,7 +143,7 @@ class RunFolder:
 
 def write_whole(path: Path, content: bytes, mode: int = 0o600) -> None:
     """Replace a file at once and durably. By default, only its owner can read it."""
-    draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
+    draft = path.with_name(f".{path.name}.{os.urandom(4).hex()}")
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
         file.write(content)
         file.flush()
