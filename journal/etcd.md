@@ -67,7 +67,10 @@ trusted. If the first two differ, the third resumes after its 10 s and decides. 
 | etcd's own check at start | Its flag is gone in 3.7, for a feature gate that 3.4 lacks |
 | Comparing two members at every election | A member that has just rejoined serves only after 6.5 s, which a failover would wait for |
 
-The price: a member that resumes but never serves keeps the store shut until it is replaced, after 20 s.
+The price is that a damaged disk among the two newest delays a start by 10 s. At first a member that
+resumed but never served kept the store shut for its usual 20 s, and a chaos run's start took 24 s. It
+now leaves once the other two are trusted and both vote: without the second condition it could leave a
+learner and one voter with no quorum, again and again.
 
 ## What went wrong
 

@@ -118,14 +118,32 @@ def change_a_stored_byte(seeds, index):
     database.write_bytes(database.read_bytes().replace(b"first", b"firsT"))
 
 
+def make_oldest(seeds, index):
+    mark = seeds.disk(index) / "etcd/disk/mark.json"
+    mark.write_text(json.dumps(json.loads(mark.read_text()) | {"revision": 0}))
+
+
 def test_a_changed_byte_in_one_of_the_newest_disks_is_never_read(seeds):
     change_a_stored_byte(seeds, 0)
-    mark = seeds.disk(2) / "etcd/disk/mark.json"
-    mark.write_text(json.dumps(json.loads(mark.read_text()) | {"revision": 0}))
+    make_oldest(seeds, 2)
     with open_member(seeds, 0) as damaged:
         seeds.start(1, 2)
         assert eventually(damaged.read_all) == {"key": b"first"}
         assert [seeds.read(index) for index in range(3)] == [{"key": b"first"}] * 3
+
+
+def test_a_member_that_resumes_and_hangs_gives_way_to_the_other_two(seeds, tmp_path, monkeypatch):
+    seeds.kill(0, 1, 2)
+    make_oldest(seeds, 2)
+    (hanging := tmp_path / "etcd").write_text("#!/bin/sh\nexec /bin/sleep 600\n")
+    hanging.chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(tmp_path))
+        seeds.start(0)
+    with open_member(seeds, 1) as sound:
+        seeds.start(2)
+        assert eventually(sound.read_all) == {"key": b"first"}
+        assert "replacing it" in seeds.log(0)
 
 
 def test_two_disks_that_differ_wait_for_the_third(seeds):

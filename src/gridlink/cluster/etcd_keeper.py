@@ -132,8 +132,6 @@ class Keeper:
                 time.sleep(MARK_EVERY if self._established else POLL)
                 continue
             if self._disputed:
-                if is_dispensable(self._call_roll()):
-                    return self._tell("this member's disk is damaged; replacing it", True)
                 self._tell("two members' disks differ; the third will show which is damaged", True)
                 time.sleep(POLL)
             try:
@@ -143,7 +141,7 @@ class Keeper:
                 self._tell("no quorum: two of the three seeds must run and reach each other")
                 continue
             left_out_since = left_out_since or time.monotonic()
-            if time.monotonic() - left_out_since > LEFT_OUT_LIMIT:
+            if time.monotonic() - left_out_since > LEFT_OUT_LIMIT or self._is_in_the_way():
                 return self._tell("the others serve without this member; replacing it", True)
             # etcd refuses this until the learner has caught up.
             with contextlib.suppress(StoreUnavailable):
@@ -178,10 +176,19 @@ class Keeper:
                     self._trusted = theirs.get("kvs") == own.get("kvs")
                     self._disputed = not self._trusted
 
+    def _is_in_the_way(self) -> bool:
+        """Whether it keeps the store shut, though the others have a quorum without its vote."""
+        with contextlib.suppress(StoreUnavailable):
+            if not self._trusted and is_dispensable(self._call_roll()):
+                return sum(not member.get("isLearner") for member in self._list()) == SEEDS
+        return False
+
     def _find_self(self) -> Json | None:
-        members: list[Json] = self._others.call("cluster/member/list", {})["members"]
         url = peer_url(self._orders.index)
-        return next((member for member in members if url in member["peerURLs"]), None)
+        return next((member for member in self._list() if url in member["peerURLs"]), None)
+
+    def _list(self) -> list[Json]:
+        return list(self._others.call("cluster/member/list", {})["members"])
 
     def _call_roll(self) -> list[Answer]:
         others = self._relay.call_roll()
