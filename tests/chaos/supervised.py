@@ -3,6 +3,7 @@
 import argparse
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -196,6 +197,7 @@ def main():
     parser.add_argument("--restarts", type=int, default=1000, help="for the supervisors")
     parser.add_argument("--endings", action="store_true", help="each fault strikes a run's end")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     chance = random.Random(options.seed)
     if options.endings:
         for _ in range(options.faults):
