@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import gridlink
+from gridlink.cluster import etcd_store
 from gridlink.plan import codec
 from gridlink.wire.folder import FORMAT
 from tests.harness import Run
@@ -80,6 +81,11 @@ def test_an_array_of_a_large_plan_reads_as_format_2_wrote_it():
         "94a33c6934920203c4147801636760606084e25fffffff87b1012a8a0403a86465666c61746564"
     )
     assert codec.decode(written, np.ndarray).tolist() == [[7, 8, 9], [3, 4, 5]]
+
+
+def test_a_large_value_in_etcd_reads_as_format_2_wrote_it():
+    written = bytes.fromhex("c178014b4c4a1c85a321301a0223340400f3b48610")
+    assert etcd_store._inflated(written) == b"ab" * 512
 
 
 def test_a_folder_of_a_later_format_is_refused(story):
