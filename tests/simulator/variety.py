@@ -177,6 +177,7 @@ class Tempter(Nemesis):
         rank.kill()
         calm = self._outlast(world.scenario.run.lost)
         absent = any(other.error in _FENCED for other in world.ranks.values())
+        absent |= rank.generation <= world.fenced  # It was killed before it could hear so.
         if world.ranks[rank.key] is rank and not (world.beyond or absent):
             self._require_answers(calm)
         faults.restart_later(world, rank, 0)
