@@ -132,17 +132,17 @@ def test_so_may_a_seed_that_is_started_by_hand(start_run, submit, monkeypatch):
     assert reads(run, "atmosphere") == EVERY_STEP
 
 
-def losing(node):
+def losing(node, log="run/logs/ocean.all.log"):
     """Words that cut a node off, end its processes and tell Slurm, once the ocean is at step 6.
 
-    The ocean is held there until it has restarted, since Slurm takes a while to end the old ranks.
+    It is held there until `log` shows its restart, since Slurm takes a while to end the old ranks.
     """
     return f"""
         until [ $(ls ocean.*.held | wc -l) = 5 ]; do sleep 0.1; done 2>/dev/null
         ip -n {node} link set eth0 down
         kill -KILL $(ip netns pids {node})
         scontrol update nodename={node} state=down reason=test
-        until [ $(grep -c "begins at 4" run/logs/ocean.all.log) = 5 ]; do sleep 0.1; done
+        until [ "$(grep -sc "ocean . begins at 4" {log})" = 5 ]; do sleep 0.1; done
         rm hold-ocean-6
     """
 
@@ -160,10 +160,12 @@ def test_a_job_that_outlives_a_node_leaves_the_rest_to_the_next(start_run, submi
     run = start_run(coupled(checkpoints=True, ranks=5), up=False)
     monkeypatch.setenv("SBATCH_NO_KILL", "")
     (run.path / "hold-ocean-6").touch()
-    submit(run, steer=losing("node2")).result()
+    submit(run, steer=losing("node2", "slurm-2.out")).result()
     assert "Stopping since the job has lost a node" in (run.path / "slurm-1.out").read_text()
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
-    assert all(reads(run, "ocean", rank) == [*range(6), *range(4, 12)] for rank in range(5))
+    # The two nodes left have room for either component to start again in the first job.
+    again = [4, 5] if "ocean 0 begins at 4" in (run.path / "slurm-1.out").read_text() else []
+    assert all(reads(run, "ocean", rank) == [*range(6), *again, *range(4, 12)] for rank in range(5))
 
 
 def test_a_job_that_was_submitted_from_a_step_uses_all_its_nodes(start_run, submit):
