@@ -36,6 +36,27 @@ A wrong first result: all 2,000 damaged shard files were "accepted", because the
 older format and nothing loaded from either copy. Each target's test now needs both outcomes.
 Likewise 6,000 damaged recordings showed nothing, because the sample had no label.
 
+## The last run
+
+On 0f84404, with new seeds:
+
+| Targets | Cases | Faults |
+| --- | --- | --- |
+| All 18, under the caps | 20,000 each | 1: a CDO map with a row of subnormal weights was rescaled to infinity |
+| The 9 that reach C, under the sanitizers | 10,000 each | 0 |
+| Live messages and damaged run folders, brokers under the sanitizers | 10 seeds of 12 tests | 0 |
+| One seed's etcd files | 90 | 0, and 12 before [members were compared](etcd.md#a-disk-that-is-wrong-not-missing) |
+
+The only serious fault of this pass was in the one stored file that had never been fuzzed, because its
+parser is etcd's. Another 520,000 cases of the old targets under the sanitizers found nothing. Two
+targets had fallen behind the code: recordings had no budget, and senseless claims were all turned
+away by the new fingerprint of the run file.
+
+Three run files were saved in 97 ways and a token in 10, and 34 more mistakes were typed in. None was
+misread. `budget = True` was told to add quotes, and a table in braces over two lines got only the
+parser's "Invalid initial character"; such mistakes now have hints. The first pattern for one of those
+took 37 s on a line of 240 kB, so the run-file target now has long lines.
+
 ## Decisions
 
 **Bounds go in the types.** msgspec checks them while decoding, so they hold for every path by which
@@ -60,3 +81,6 @@ cell can hide; clipping the source grid against itself would find it, at the cos
 
 The token is the only trust. Whoever has it can stop the run or speak for a rank or broker, and the
 messages kept for a coming epoch are bounded in number, not in bytes.
+
+`run.json`, `status.json` and `history.jsonl` have no digest. Of 6,000 damaged folders, `gridlink report`
+took two thirds as they were, and 5 with a spoilt date or calendar ended it with a traceback.
