@@ -43,11 +43,11 @@ On 0f84404, with new seeds:
 | Targets | Cases | Faults |
 | --- | --- | --- |
 | All 18, under the caps | 20,000 each | 1: a CDO map with a row of subnormal weights was rescaled to infinity |
-| The 9 that reach C, under the sanitizers | 10,000 each | 0 |
+| 9 of them, under the sanitizers | 10,000 each | 0 |
 | Live messages and damaged run folders, brokers under the sanitizers | 10 seeds of 12 tests | 0 |
 | One seed's etcd files | 90 | 0, and 12 before [members were compared](etcd.md#a-disk-that-is-wrong-not-missing) |
 
-The only serious fault of this pass was in the one stored file that had never been fuzzed, because its
+The only serious fault of this pass was in a stored file that had never been fuzzed, because its
 parser is etcd's. Another 520,000 cases of the old targets under the sanitizers found nothing. Two
 targets had fallen behind the code: recordings had no budget, and senseless claims were all turned
 away by the new fingerprint of the run file.
