@@ -5,8 +5,10 @@ from gridlink.client import control
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
+from tests.simulator.rank import Rank
 from tests.simulator.scenario import INPUT, component
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way, play
+from tests.simulator.world import World
 
 GUEST = "guest", 0
 
@@ -60,3 +62,35 @@ def test_a_detached_consumer_that_starts_again_is_told_that_it_is_detached():
         assert world.ranks[AIR].error is errors.StepReleased
 
     play(one_way(resumes=("next",)), story)
+
+
+def test_the_read_that_next_time_gave_may_be_made_after_a_power_cut():
+    """The consumer has closed and come back. Its producer's last release was not on disk."""
+
+    class Dawdler(Rank):
+        def _first_get(self, name):
+            first = super()._first_get(name)
+            sleep(10 if self.key in self._referee.left else 0)
+            return first
+
+        def _get(self, name, time):
+            super()._get(name, time)
+            if self.key == AIR and not self._referee.left:
+                self._referee.leaves(AIR)
+                self.link.close()
+                sleep(1000)
+
+    def script(world):
+        world.start()
+        ocean = after(world, OCEAN, "put", 20, pause=True)
+        sleep(2)
+        world.ranks[AIR].kill()
+        world.start_rank(AIR)
+        sleep(1)
+        faults.power_cut(world, 1, spare_ranks=True)
+        ocean.resume()
+        world.finish()
+
+    scenario = one_way(air={"produces": False}, run={"durability": "disk"}, steps=30)
+    world = World(scenario, seed=0, model=Dawdler).play(script)
+    assert world.referee.made[(*AIR, INPUT)] == {0, *range(21, 30)}

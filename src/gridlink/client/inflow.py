@@ -58,6 +58,7 @@ class Inflow:
         if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
             # No producer is to wait for the reads that this rank can no longer make.
             self._session.tell_done(self._name, oldest - self.coupling.input.every)
+            self._reach = max(self._reach, oldest)  # A power cut may bring older reads back.
             return oldest
         return self._unread
 
