@@ -7,9 +7,10 @@ from gridlink.broker import node
 from gridlink.client import control
 from gridlink.errors import Timeout
 from gridlink.wire import messages as m
+from tests.simulator import faults
 from tests.simulator.clock import Thread, sleep
 from tests.simulator.scenario import OUTPUT
-from tests.simulator.scripting import HOME, OCEAN, after, expect, holding, one_way, play
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, head, holding, one_way, play
 from tests.simulator.test_large_runs import daily, listen
 from tests.simulator.world import World
 
@@ -103,3 +104,28 @@ def test_a_machine_stops_asking_when_another_s_request_has_ended_its_broker():
         assert world.clock.now - began < 2
 
     with_brokers(script)
+
+
+def test_a_holder_that_down_missed_in_a_failover_serves_if_the_other_disk_is_lost():
+    """The source has stamped its copy with the new epoch, in which nothing was written."""
+
+    def story(world):
+        after(world, AIR, "get", 0, pause=True)
+        after(world, OCEAN, "put", 3)
+        sleep(2)
+        silent, epoch = world.brokers[head(world)], world.placements()[HOME].epoch + 1
+
+        def at_the_end(_, message):
+            if isinstance(message, m.Retire):
+                world.network.taps.remove(at_the_end)
+                silent.resume()
+                world.clock.later(3, lambda: world.disks[HOME].become("empty"))
+
+        with holding(world, m.Snapshot, lambda _, sent: (sent.shard, sent.epoch) == (HOME, epoch)):
+            silent.pause()
+            expect(lambda: world.placements()[HOME].epoch == epoch)
+            sleep(0.5)
+            world.network.taps.append(at_the_end)
+            faults.down_and_up(world, 5)
+
+    assert not play(one_way(air={"delivery": "bundled"}), story).beyond

@@ -191,6 +191,7 @@ class Coordinator:
             placement,
             active=True,
             complete=placement.holders,
+            complete_epoch=placement.epoch,
             complete_in=placement.generation,
             synced=placement.durable,
             floor=(placement.epoch, 0) if ready.stored else (0, 0),

@@ -67,7 +67,11 @@ class Generations:
         ]
         stamps = [b.disks[placement.shard].stamp for b in brokers if b.stored]
         if stamps:
-            closed = replace(placement, floor=min(stamps), closed_at=min(stamps))
+            epoch, number = min(stamps)
+            if placement.complete_in == placement.generation:
+                # Later epochs took no writes, so a holder that missed them may lack nothing.
+                epoch = min(epoch, placement.complete_epoch)
+            closed = replace(placement, floor=(epoch, number), closed_at=(epoch, number))
             self._publish(f"placement/{placement.shard}", closed)
         safe = placement.synced or placement.closed_at != NEVER or not placement.complete
         return bool(stamps or safe or placement.lost)

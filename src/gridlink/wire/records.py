@@ -50,6 +50,7 @@ class Placement(Struct, frozen=True, kw_only=True):
     """Whether a put is synced to disk before it is acknowledged."""
     complete: tuple[Holder, ...] = ()
     """The holders of the last active epoch. Each has all that was ever acknowledged."""
+    complete_epoch: int = NEVER[0]
     complete_in: int = 0
     """The generation of that epoch."""
     synced: bool = False
