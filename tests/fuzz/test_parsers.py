@@ -27,6 +27,10 @@ def test_spoilt_input_is_accepted_or_refused_within_the_caps(name):
     assert outcomes["refused"] and outcomes["accepted"]
 
 
+def test_a_map_whose_rows_are_rescaled_may_have_subnormal_weights():
+    assert fuzz(TARGETS["map-files"], [9505960]) == ({"accepted": 1}, {})
+
+
 SAVED = {
     "on Windows": RUN_FILE.replace("\n", "\r\n").encode("utf-8-sig"),
     "with carriage returns": RUN_FILE.replace("\n", "\r").encode(),

@@ -21,7 +21,7 @@ _ASTRAY = 0.25
 _ROUNDING = 1e-9
 """A negative weight that is no larger than this stands for 0."""
 _ABSURD = 1e100
-"""Sums of weights this large could overflow."""
+"""Sums of weights this large could overflow, as could dividing by weights as small."""
 _SPELLINGS = {"fracartr": "fracarea", "nonenone": "none", "no norm": "none"}
 """OASIS's words for normalizations."""
 _FRACTIONS_UNKNOWN = "fracarea, with false fractions"
@@ -107,7 +107,7 @@ def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints
     if file.shape(name)[:1] == (0,):
         return target.index[:0], target.index[:0], np.zeros(0)
     weight = _first_order(file, name)
-    used = weight != 0  # OASIS fills unused links with address 0
+    used = ~(abs(weight) < 1 / _ABSURD)  # OASIS fills unused links with address 0
     weight = weight[used]
     row = _addresses(file, side.address, used, math.prod(target.shape))
     column = _addresses(file, _side(file, "source").address, used, sources)
