@@ -129,3 +129,14 @@ def test_a_holder_that_down_missed_in_a_failover_serves_if_the_other_disk_is_los
             faults.down_and_up(world, 5)
 
     assert not play(one_way(air={"delivery": "bundled"}), story).beyond
+
+
+def test_down_leaves_two_copies_though_a_disk_is_full_for_a_moment():
+    def story(world):
+        after(world, AIR, "get", 0, pause=True)
+        after(world, OCEAN, "put", 3)
+        sleep(2)
+        faults.fill_disk(world, HOME, 1.5)
+        faults.down_and_up(world, 1, missing=head(world))
+
+    assert not play(one_way(air={"delivery": "bundled"}), story).beyond

@@ -14,6 +14,8 @@ from gridlink.wire.records import NEVER, Placement
 
 _COLD_TICKS = 20
 """How long a coordinator that knows only new lives waits for an old one to speak up."""
+_LAST_CHANCE_TICKS = 20
+"""How long a stop waits for a broker that is silent or whose disk fails, to leave two copies."""
 
 
 class Generations:
@@ -21,6 +23,7 @@ class Generations:
         self, view: View, brokers: Membership, roster: Roster, publish: Callable[[str, Any], None]
     ) -> None:
         self._view, self._brokers, self._roster, self._publish = view, brokers, roster, publish
+        self._last_chance = 0
 
     def gathering(self) -> bool:
         """After a cold start, shards wait while brokers keep returning, so as to move once."""
@@ -56,7 +59,10 @@ class Generations:
         """The shards that are on no disk, or None while brokers are still writing."""
         brokers, placements = self._brokers, list(self._view.placements.values())
         awaited = any(brokers.awaited(h) for p in placements for h in p.complete)
-        if awaited or not all(b.stored or b.health.disk_error for b in brokers.live()):
+        self._last_chance = self._last_chance or brokers.ticks + _LAST_CHANCE_TICKS
+        sound = (broker for broker in brokers.live() if not broker.health.disk_error)
+        due = brokers.by_name.values() if brokers.ticks < self._last_chance else sound
+        if awaited or not all(broker.stored for broker in due):
             return None
         return [placement.shard for placement in placements if not self._close(placement)]
 
