@@ -67,3 +67,18 @@ A broker could have left as soon as it had written its data and lost the seeds. 
 only being replaced, the next would find nobody to vouch for the disks, and the run would fall back to
 its checkpoints. So the seeds wait instead. A machine cut off for 2–3 s during `down` now leaves with the
 rest. The first version counted a seed's connections, and one seed's early exit then let the others go.
+
+## Two copies at a stop
+
+`down` records how far each shard got, and the next job refuses a disk that is older. Two harsh seeds of the
+simulator showed that this could leave one usable copy where there were two. The loss of that disk then cost the run.
+
+| Seed | What happened | Cure |
+| --- | --- | --- |
+| 4501505 | The stop came 5 ms into a failover. The source had stamped its copy with the new epoch, so the suspected holder's equal copy counted as old | An epoch that never became active took no writes, so the record names the last active one |
+| 4701221 | A disk had been full for 20 ms, and its broker was not waited for. It wrote its copy 0.25 s later, one unacknowledged write short of the other's | A stop gives such a broker, or a silent one, 2 s |
+
+The first was nearly written off as a second loss before two copies were back. But the steps were on a disk, and
+were refused. Comparing the counts of writes alone would be unsound, since a head of an earlier epoch may have as many
+that were never acknowledged. Finishing every failover before a stop was not built: a holder can always go silent
+just after. One that stays away for the 2 s still leaves a single copy.
