@@ -75,8 +75,8 @@ def main() -> None:
         for name, sizes in measure(workload, Path(scratch)).items():
             imported, total = np.transpose(sizes) / 1e6
             print(
-                f"{name}: {np.median(total):.1f} MB in the median rank and {total.max():.1f} in "
-                f"the largest; importing takes {np.median(imported):.1f}"
+                f"{name}: {np.median(total):.2f} MB in the median rank and {total.max():.2f} in "
+                f"the largest; importing takes {np.median(imported):.2f}"
             )
 
 

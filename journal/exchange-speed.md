@@ -117,3 +117,37 @@ A rank and its share of two brokers cost about 0.9 ms of processor time a step, 
 own barrier and loop are a part. The bare-sockets floor is 29 ms on the Milan, so half of YAC's time is out
 of reach for anything that makes a second copy there. With few ranks that copy is itself the gap: one
 broker has to take 10 MB out of the kernel, in about 2 ms, and YAC's whole step takes 1.5.
+
+## The third pass
+
+The lull, the shared stock, running totals and deputies came after the second pass. Timed in turns with 0.2.0
+(`c055c5c`) on the Milan, they had cost nothing that showed through the noise. That noise was the host's other
+guests: with 78 s of stolen processor time in a run, blocks took 63.9, and with none 37.6.
+
+We traced every event of the two cases with few ranks.
+
+**`small`** is one broker's serial work. All ranks have sent by 1.9 ms. The broker then needs until 4.7 to read and hash
+16 pieces and until 5.5 to acknowledge, and the last frame is done at 6.3. Its helper threads begin 0.1 to 0.7 ms after they
+are asked, so four read hardly faster than one.
+
+**`fat`.** A reader thread hashed its quarter of a body in 0.2 ms, but often took 2 to 7 ms to get back to its socket.
+Each stride means two turns at the interpreter's lock, and a wake-up is dear on a virtual machine. Strides were
+there to hash bytes while they were in cache, and that was the wrong thing to save: 16, 4 and 1 strides gave 40.4, 31.0 and 28.1.
+One call now reads a body. It won all nine pairs, by about a tenth.
+
+**`out=`** was slow by a mistake. Such a frame borrows only the masks of its sheet, so the sheet looked changed, not lent,
+and every get made its 20 masked arrays anew. Mending that took the ranks' extra processor time from about 190 to 120 ms a step.
+The rest is checking and wrapping the caller's arrays. Keeping the wrappers would mean holding on to those arrays, and was not built.
+
+**A rank's memory** was given as 14.5 MB: the imports, plus the growth of a forked rank. But a forked rank's growth is mostly its
+parent's pages, copied when a reference count changes. Ranks that start on their own had 8.3. Doing without `difflib`, `secrets` and,
+until somebody dials the rank, OpenSSL left 7.3.
+
+| Tried and dropped | Result, in three runs each |
+| --- | --- |
+| Ranks spin for 5 ms before they sleep, as MPI's do | small 6.2 → 6.3, at three times the processor time |
+| No drafts | small 6.2 → 6.6 |
+| Eight reader threads, or one | small 6.2 → 6.5, or 6.3 |
+| Ranks bound to cores, as YAC's are | small 6.9 → 6.3; fat 34.5 → 31.5. That is the launcher's choice, and the benchmark stays as it was |
+| Reader threads bound too | fat 28.5 → 26.5; small no better. A broker cannot know which cores a model leaves free |
+| A synced write waits 25 ms for more pieces | disk 299 → 273, but 231 → 257 in the first pair, and a lone put would pay it all |
