@@ -47,6 +47,9 @@ On 0f84404, with new seeds:
 | Live messages and damaged run folders, brokers under the sanitizers | 10 seeds of 12 tests | 0 |
 | One seed's etcd files | 90 | 0, and 12 before [members were compared](etcd.md#a-disk-that-is-wrong-not-missing) |
 
+That map's weights now count as 0. On 25bd267, which has that fix, 5,000 more cases of each target and
+3 seeds of the live tests and etcd's files found nothing.
+
 The only serious fault of this pass was in a stored file that had never been fuzzed, because its
 parser is etcd's. Another 520,000 cases of the old targets under the sanitizers found nothing. Two
 targets had fallen behind the code: recordings had no budget, and senseless claims were all turned
