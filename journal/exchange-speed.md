@@ -133,10 +133,11 @@ are asked, so four read hardly faster than one.
 **`fat`.** A reader thread hashed its quarter of a body in 0.2 ms, but often took 2 to 7 ms to get back to its socket.
 Each stride means two turns at the interpreter's lock, and a wake-up is dear on a virtual machine. Strides were
 there to hash bytes while they were in cache, and that was the wrong thing to save: 16, 4 and 1 strides gave 40.4, 31.0 and 28.1.
-One call now reads a body. It won all nine pairs, by about a tenth.
+One call now reads a body. It won all nine pairs with the commit before it, by about a tenth. Against 0.2.0 it showed no gain
+in one sitting (31.0 to 30.3), and won all six pairs of the next (27.2 to 30.2).
 
 **`out=`** was slow by a mistake. Such a frame borrows only the masks of its sheet, so the sheet looked changed, not lent,
-and every get made its 20 masked arrays anew. Mending that took the ranks' extra processor time from about 190 to 120 ms a step.
+and every get made its 20 masked arrays anew. Mending that took the ranks' extra processor time from about 190 to 115 ms a step, on a noisy host.
 The rest is checking and wrapping the caller's arrays. Keeping the wrappers would mean holding on to those arrays, and was not built.
 
 **A rank's memory** was given as 14.5 MB: the imports, plus the growth of a forked rank. But a forked rank's growth is mostly its
