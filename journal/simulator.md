@@ -129,6 +129,13 @@ A second reading of the chaos run and the simulator found that each could not se
 One fresh seed showed a damaged disk doing more harm than an empty one. A holder had spilled before any checkpoint,
 the power failed, and the shard went on from that file alone, to raise `DataLost` for good.
 
+What was meant as the last check had 589 real faults without a breach, but its 15,000 seeds found two more.
+
+| What went wrong | The rule now |
+| --- | --- |
+| `down` came in a failover, and took the floor from the new epoch's stamp. The other holder's equal copy was then too old | An epoch that never became active does not raise the floor. `down` also waits 2 s for a silent broker or a full disk |
+| A power cut brought released reads back, and a get refused the read that `next_time` had given | What `next_time` said stands |
+
 A rank that crashes after its close can still lose the race with the end of a run under `--share`. The seeds go by the
 ranks' closes, and a full cure needs every supervisor to say that it has finished.
 
