@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from gridlink.client.guides import Guides
+from gridlink.config.spec import ComponentSpec, RunSpec
 
 PATIENCE = 240
 
@@ -15,7 +16,7 @@ def dials(ranks, broker_answers):
         lines.append(SimpleNamespace(closed=False, unanswered=0, send=id, close=list))
         return lines[-1]
 
-    run = SimpleNamespace(components={"ocean": SimpleNamespace(ranks=ranks)})
+    run = RunSpec(components={"ocean": ComponentSpec(ranks=ranks)})
     directory = SimpleNamespace(manifest=SimpleNamespace(run=run), address="seed{}:1".format)
     guides = Guides(SimpleNamespace(dial=dial), directory, None, PATIENCE)
     for tick in range(1, PATIENCE):

@@ -10,4 +10,4 @@ ON_SCREEN, IN_BACKGROUND = 1000, 300
 
 
 def interval(run: RunSpec, rate: int) -> float:
-    return max(1, sum(spec.ranks for spec in run.components.values()) / rate)
+    return max(1, run.ranks / rate)

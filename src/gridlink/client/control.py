@@ -207,7 +207,7 @@ def _ask(folder: RunFolder, request: m.Request, timeout: float, via: Card | None
 
 
 def _size(manifest: Manifest) -> float:
-    return max(1, sum(spec.ranks for spec in manifest.run.components.values()) / _MANY_RANKS)
+    return max(1, manifest.run.ranks / _MANY_RANKS)
 
 
 class _Caller:

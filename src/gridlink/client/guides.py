@@ -20,8 +20,7 @@ class Guides:
         self._lines: list[Line] = []
         self._attempts = count()
         self._shard = ""
-        ranks = sum(spec.ranks for spec in directory.manifest.run.components.values())
-        self._calm_ticks = min(ranks // _A_TICK, int(0.8 * patience))
+        self._calm_ticks = min(directory.manifest.run.ranks // _A_TICK, int(0.8 * patience))
 
     def are_too_few(self, waited: int, ping: bool) -> bool:
         """Thousands of ranks that dial a slow coordinator's seeds would keep it from serving."""

@@ -101,3 +101,8 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     memory: int = 2 << 30
     durability: Literal["auto", "memory", "disk"] = "auto"
     tls: bool = False
+
+    @property
+    def ranks(self) -> int:
+        """Of all its components together."""
+        return sum(spec.ranks for spec in self.components.values())

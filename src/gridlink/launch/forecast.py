@@ -34,7 +34,7 @@ class _Component:
 def forecast(run: RunSpec, count: int) -> PlanReport:
     """Components that leave a grid to their program are left out, and so are their couplings."""
     brokers = [f"b{index}" for index in range(count)]
-    total = sum(spec.ranks for spec in run.components.values())
+    total = run.ranks
     homes = (brokers[place * count // total] for place in range(total))
     components = {}
     for name, spec in run.components.items():
