@@ -90,15 +90,16 @@ def locate(station: Station, seeds: Sequence[str]) -> Station:
     Debian's /etc/hosts puts a machine's own name on loopback, which is no address to give others.
     """
     places = [split_address(seed) for seed in seeds]
-    afar = [place for place in places if not is_loopback(place[0])]
-    _check_reach(station.listen, places, afar)
+    near = [host for host, _ in places if is_loopback(host)]
+    afar = [place for place in places if place[0] not in near]
+    _check_reach(station.listen, near, afar)
     everywhere = station.listen == EVERYWHERE
     if station.advertise or not everywhere:
         mine = resolve(station.advertise or station.listen)
     else:
         mine = {a.address for card in psutil.net_if_addrs().values() for a in card}
     if everywhere and (afar or not station.advertise):
-        mine |= {ip for host, _ in places if is_loopback(host) for ip in resolve(host)}
+        mine |= {ip for host in near for ip in resolve(host)}
     here = [
         index
         for index, (host, port) in enumerate(places)
@@ -119,7 +120,7 @@ def locate(station: Station, seeds: Sequence[str]) -> Station:
     return msgspec.structs.replace(station, advertise=advertise)
 
 
-def _check_reach(listen: str, places: list[tuple[str, int]], afar: list[tuple[str, int]]) -> None:
+def _check_reach(listen: str, near: list[str], afar: list[tuple[str, int]]) -> None:
     if listen == EVERYWHERE or not afar:
         return
     if is_loopback(listen):
@@ -127,7 +128,7 @@ def _check_reach(listen: str, places: list[tuple[str, int]], afar: list[tuple[st
             f"The seed {afar[0][0]} could not reach a broker on loopback. "
             "Add --listen with this machine's address, or 0.0.0.0."
         )
-    if near := [host for host, port in places if (host, port) not in afar]:
+    if near:
         raise ConfigError(
             f"On this machine the seed {near[0]} is a loopback address, perhaps by /etc/hosts. "
             "Give --listen 0.0.0.0, or name the seeds by their addresses."
