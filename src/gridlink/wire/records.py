@@ -51,6 +51,7 @@ class Placement(Struct, frozen=True, kw_only=True):
     complete: tuple[Holder, ...] = ()
     """The holders of the last active epoch. Each has all that was ever acknowledged."""
     complete_epoch: int = NEVER[0]
+    """Its number, if that is known."""
     complete_in: int = 0
     """The generation of that epoch."""
     synced: bool = False
