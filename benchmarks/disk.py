@@ -17,7 +17,7 @@ import numpy as np
 import gridlink
 from benchmarks.shared import Barrier, shared_zeros
 from gridlink.apps.demo.processes import fork_ranks
-from gridlink.broker.storage.disk import aligned_memory
+from gridlink.broker.disk import aligned_memory
 from gridlink.config import runfile
 from gridlink.launch import local
 from gridlink.wire.folder import RunFolder

@@ -7,7 +7,7 @@ import pytest
 import xarray as xr
 
 from gridlink import UsageError
-from gridlink.client.conversions import model_time
+from gridlink.client.model_time import model_time
 from gridlink.config.spec import RunSpec
 from tests.bindings.netcdf_files import grid_of
 

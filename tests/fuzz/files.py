@@ -10,9 +10,9 @@ import numpy as np
 
 from gridlink.apps.archive.months import Month
 from gridlink.apps.dates import DAY
-from gridlink.broker.replication.shard_state import freeze
-from gridlink.broker.storage.blob import MemoryBudget
-from gridlink.broker.storage.disk import FolderDisk
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.state.blob import MemoryBudget
+from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.shard_store import ShardStore, Unreadable
 from gridlink.client.carryover import inherit
 from gridlink.client.frame import Budget, Frame
@@ -23,7 +23,7 @@ from gridlink.config.coupling import couplings
 from gridlink.config.description import describe
 from gridlink.config.runfile import load, parse
 from gridlink.errors import ConfigError, DataLost, GridlinkError
-from gridlink.launch.redecompose import carry_over
+from gridlink.launch.redecompose.export import carry_over
 from gridlink.plan.registration import register
 from gridlink.wire.folder import Manifest, RunFolder
 from tests.fuzz.mutations import spoil_bytes

@@ -15,14 +15,9 @@ from unittest.mock import Mock
 import numpy as np
 
 from gridlink.broker.replication.near import NearHolder
-from gridlink.broker.replication.shard_state import (
-    Cursor,
-    OutputState,
-    RankState,
-    Retention,
-    ShardState,
-)
-from gridlink.broker.storage.blob import MemoryBudget
+from gridlink.broker.state.blob import MemoryBudget
+from gridlink.broker.state.rank_state import Cursor, OutputState, RankState, Retention
+from gridlink.broker.state.shard_state import ShardState
 from gridlink.client.bundled import BoardSource
 from gridlink.wire import messages as m
 from gridlink.wire import segment as layout

@@ -12,7 +12,7 @@ from contextlib import closing, suppress
 import pytest
 from msgspec import DecodeError, msgpack
 
-from gridlink.broker.replication.carryover import registration_in
+from gridlink.broker.state.carryover import registration_in
 from gridlink.client import admin, join
 from gridlink.config.fingerprint import fingerprint
 from gridlink.errors import GridlinkError

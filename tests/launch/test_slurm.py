@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from gridlink.launch.slurm_job import node_counts, seconds_left
+from gridlink.launch.slurm.job import node_counts, seconds_left
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import REPOSITORY, wait_until

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from gridlink.launch.layout import lay_out
+from gridlink.launch.slurm.layout import lay_out
 from tests.bindings.compiling import need
 from tests.launch.runs import EVERY_STEP, MODEL, coupled, reads
 from tests.launch.test_slurm import CLUSTER, submit  # noqa: F401

@@ -3,7 +3,7 @@
 from copy import copy
 
 from gridlink.broker.replication.near import NearHolder
-from gridlink.broker.replication.shard_state import freeze
+from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.cuts import most_cuts
 from gridlink.plan.summary import reads_kept, worst_disk, worst_storage

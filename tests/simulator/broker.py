@@ -4,9 +4,10 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest.mock import patch
 
+from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
 from gridlink.broker.node import Node
-from gridlink.broker.replication import epoch, state_transfer
+from gridlink.broker.replication import state_transfer
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.cluster import membership
 from gridlink.cluster.store.interface import StoreUnavailable

@@ -1,14 +1,14 @@
 """Each function takes one rule out of the production code, by pytest's `monkeypatch`."""
 
 from gridlink.broker import context
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.broker.health import wait_report
 from gridlink.broker.net.tunnel import Tunnels
 from gridlink.broker.replication import state_transfer
-from gridlink.broker.replication.epoch import ShardEpoch
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
-from gridlink.broker.replication.sessions import Sessions
+from gridlink.broker.sessions import Sessions
 from gridlink.client.direct import DirectSource, Sender
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry

@@ -7,8 +7,9 @@ from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.broker.exchange.flow_control import FlowControl
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
-from gridlink.broker.replication.shard_state import Cursor, ShardState
 from gridlink.broker.replication.state_transfer import Joiner
+from gridlink.broker.state.rank_state import Cursor
+from gridlink.broker.state.shard_state import ShardState
 from gridlink.client.bundled import BoardSource
 from gridlink.client.input import Input
 from gridlink.client.net.session import Session

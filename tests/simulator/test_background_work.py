@@ -6,7 +6,7 @@ import pytest
 
 from gridlink.broker.exchange import route_sender
 from gridlink.broker.exchange.reduction import BATCH, _batch
-from gridlink.broker.replication.shard_state import Retention
+from gridlink.broker.state.rank_state import Retention
 from tests.plan.exchange import couple
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, one_way, play

@@ -5,9 +5,9 @@ import random
 import msgspec
 import pytest
 
-from gridlink.broker.replication.shard_state import freeze
+from gridlink.broker.state.blob import Blob, MemoryBudget, Place
+from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage import shard_file
-from gridlink.broker.storage.blob import Blob, MemoryBudget, Place
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.wire.body import Body

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from gridlink import errors
-from gridlink.broker.replication import cuts
+from gridlink.broker.state import cuts
 from gridlink.client import admin
 from gridlink.client.join import enter
 from gridlink.client.net.discovery import RunLocator

@@ -4,7 +4,7 @@ import gc
 from typing import Literal
 
 from gridlink.broker.net.tunnel import Tunnels
-from gridlink.broker.storage.blob import MemoryBudget
+from gridlink.broker.state.blob import MemoryBudget
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.messages import Message

@@ -5,16 +5,15 @@ from functools import partial
 from typing import Any
 
 from gridlink.broker.context import Context
+from gridlink.broker.disk import Disk
 from gridlink.broker.health.coordinator_client import CoordinatorClient
 from gridlink.broker.health.disk_watch import DiskWatch
 from gridlink.broker.health.failure_detector import OFTEN, TICK, FailureDetector
 from gridlink.broker.health.heartbeat import StallDetector, headway_of
 from gridlink.broker.health.speed_test import SpeedTester
 from gridlink.broker.health.wait_report import report
-from gridlink.broker.replication import cuts
 from gridlink.broker.replication.replica import Replica
-from gridlink.broker.replication.sessions import RankSession
-from gridlink.broker.storage.disk import Disk
+from gridlink.broker.sessions import RankSession
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.cluster import membership
 from gridlink.cluster.election import Candidate
@@ -246,7 +245,7 @@ class Node:
         for replica in self.replicas.values():
             if replica.role and replica.state:
                 replica.state.forget_digests(component, time)
-                cuts.keep_only(replica.state, self.view.cuts())
+                replica.state.keep_only(self.view.cuts())
         for session in self._sessions():
             if session.component == component:
                 session.peer.send(m.Checkpointed(time))

@@ -17,12 +17,12 @@ def command(
     from gridlink.config.description import describe
     from gridlink.config.runfile import load
     from gridlink.errors import ConfigError
-    from gridlink.plan.review import review
+    from gridlink.plan.file_check import check_files
 
     run = load(run_file)
     typer.echo(describe(run))
     try:
-        for line in review(run):
+        for line in check_files(run):
             typer.echo(line)
         if folder:
             from gridlink.launch.preview import preview

@@ -15,9 +15,9 @@ def command(
 ) -> None:
     """In a Slurm allocation, test what a run will rely on, and say what to change."""
     from gridlink.errors import ConfigError
-    from gridlink.launch import doctor, slurm_job
+    from gridlink.launch.slurm import doctor, job
 
-    if not slurm_job.in_allocation():
+    if not job.in_allocation():
         raise ConfigError(
             "`doctor` tests the nodes of a Slurm job. Run it under `salloc --nodes=2`, or with "
             "`sbatch --nodes=2 --wrap 'gridlink doctor'`."
@@ -25,7 +25,7 @@ def command(
     folder = folder.absolute()
     place = next(path for path in (folder, *folder.parents) if path.exists())
     changes = 0
-    for finding in doctor.examine(slurm_job.Job(), place, port):
+    for finding in doctor.examine(job.Job(), place, port):
         typer.echo(f"{'CHANGE' if finding.change else 'ok':7}{finding.topic:15}{finding.text}")
         if finding.change:
             typer.echo(f"{'':22}{finding.change}")

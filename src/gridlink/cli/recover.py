@@ -5,7 +5,7 @@ from gridlink.cli.options import Folder
 
 def command(folder: Folder) -> None:
     """Go on from this seed's records, when the other two seeds have lost their disks."""
-    from gridlink.launch.quorum import recover
+    from gridlink.launch.recover import recover
     from gridlink.wire.folder import RunFolder
 
     recover(RunFolder(folder))

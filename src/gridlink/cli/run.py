@@ -74,8 +74,10 @@ def command(
     from gridlink.apps.monitor.history import recording
     from gridlink.config.quantities import wall_duration
     from gridlink.config.runfile import load
-    from gridlink.launch import slurm, slurm_job, supervisor
+    from gridlink.launch import supervisor
     from gridlink.launch.launcher import Launcher, LocalLauncher
+    from gridlink.launch.slurm.allocation import Allocation
+    from gridlink.launch.slurm.job import in_allocation
     from gridlink.wire.folder import RunFolder
 
     run = load(run_file)
@@ -89,8 +91,8 @@ def command(
         folder = Path(tempfile.mkdtemp(prefix=prefix, dir="gridlink-runs"))
     place = RunFolder(folder)
     launcher: Launcher
-    if slurm_job.in_allocation() and not (local or brokers or simulate_machines):
-        launcher = slurm.Allocation(run, place, margin, port, redecompose, spares, network)
+    if in_allocation() and not (local or brokers or simulate_machines):
+        launcher = Allocation(run, place, margin, port, redecompose, spares, network)
     else:
         launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose)
     typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)

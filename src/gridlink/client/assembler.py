@@ -17,7 +17,7 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
-from gridlink.regrid.recipe import Pick, Program, Recipe
+from gridlink.regrid.sparse_operator import Pick, Program, Recipe
 
 Masks = tuple[bytes, bytes] | None
 """From the kernel: a list of planes and the counts of their masks, unless all were valid."""

@@ -14,7 +14,7 @@ from gridlink.config.spec import OutputSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints
 from gridlink.plan import codec
-from gridlink.plan.recut import Cut, Parts, cut_piece, cut_total
+from gridlink.plan.carryover import Cut, Parts, cut_piece, cut_total
 from gridlink.plan.registration import LocalCells, Registration, grid_label
 from gridlink.wire.body import Body
 from gridlink.wire.carryover import (

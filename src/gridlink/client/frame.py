@@ -103,9 +103,9 @@ class Frame(Mapping[str, Field]):
         return self._budgets[name]
 
     def to_xarray(self) -> "xarray.Dataset":
-        from gridlink.client.conversions import to_xarray
+        from gridlink.client.dataset import to_dataset
 
-        return to_xarray(self, self._specs)
+        return to_dataset(self, self.window, self.fraction, self._specs)
 
 
 def check_out(out: Out, forms: Mapping[str, tuple[tuple[int, ...], np.dtype[Any]]]) -> None:

@@ -6,12 +6,12 @@ from typing import Protocol
 
 from gridlink.client.assembler import FrameAssembler, Layout
 from gridlink.client.bundled import BoardSource
-from gridlink.client.converting import assembler_for
 from gridlink.client.direct import DirectSource
 from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out
 from gridlink.client.net.session import Session
 from gridlink.client.read_cursor import ReadCursor
+from gridlink.client.unit_conversion import assembler_for
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
 from gridlink.plan import codec

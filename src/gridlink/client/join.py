@@ -16,7 +16,7 @@ from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.input import Input
 from gridlink.client.link import Link
-from gridlink.client.merging import MergedInput, PartInput
+from gridlink.client.merged_input import MergedInput, PartInput
 from gridlink.client.mpi_world import check_world
 from gridlink.client.net.discovery import (
     RECORD,

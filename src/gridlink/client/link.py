@@ -11,11 +11,11 @@ from weakref import WeakSet
 import numpy as np
 from numpy.typing import ArrayLike
 
-from gridlink.client import conversions
 from gridlink.client.frame import Frame, Out
 from gridlink.client.input import LEAST_TIMEOUT, Input
 from gridlink.client.labels import Labels
-from gridlink.client.merging import MergedInput
+from gridlink.client.merged_input import MergedInput
+from gridlink.client.model_time import model_time, step_seconds
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.progress_thread import ProgressThread
 from gridlink.client.net.session import Session
@@ -98,7 +98,7 @@ class Link:
     def due(self, name: str, t: Any) -> bool:
         """Whether an input or output has a step at this time."""
         try:
-            time = t if type(t) is int else conversions.model_time(self.run, t)
+            time = t if type(t) is int else model_time(self.run, t)
             if flow := self._outputs.get(name):
                 return self.run.begin <= time < (self.run.end or m.ANY) and time % flow.period == 0
             coupling = self._find(
@@ -113,7 +113,7 @@ class Link:
         """The model times from `restart_time` up to, but without, the run file's `run.end`."""
         if not self.run.end:
             raise UsageError(f"{self.component}: times() needs run.end in the run file.")
-        return range(self.restart_time, self.run.end, conversions.step(self.run, step))
+        return range(self.restart_time, self.run.end, step_seconds(self.run, step))
 
     @overload
     def put(self, output: str, t: Any, fields: Any, wait: Literal[True] = True) -> None: ...
@@ -139,7 +139,7 @@ class Link:
                 try:
                     if flow is None or self._closed:
                         flow = self._find(output, self._outputs, "output")
-                    time = t if type(t) is int else conversions.model_time(self.run, t)
+                    time = t if type(t) is int else model_time(self.run, t)
                     expected = (
                         time if flow.expected in (None, time) or time == flow.interrupted else None
                     )
@@ -184,7 +184,7 @@ class Link:
                 try:
                     if flow is None or self._closed:
                         flow = self._find(input, self._inputs, "input")
-                    time = t if type(t) is int else conversions.model_time(self.run, t)
+                    time = t if type(t) is int else model_time(self.run, t)
                     if time != flow.cursor.next and self._is_initial(flow, time):
                         return self._initial(input, time, out)
                     expected = time if flow.cursor.next in (None, time) else None
@@ -239,7 +239,7 @@ class Link:
             self._finish_puts()
             session = self._session
             try:
-                time = t if type(t) is int else conversions.model_time(self.run, t)
+                time = t if type(t) is int else model_time(self.run, t)
                 self._check_checkpoint(time)
                 if time > session.restart_time:
                     write = m.Checkpoint(time, session.restart_time)

@@ -13,9 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.assembler import FieldGroupAssembler, Masks
-from gridlink.client.converting import ConvertingAssembler
 from gridlink.client.frame import Frame
 from gridlink.client.stacks import StackedPool, arithmetic
+from gridlink.client.unit_conversion import ConvertingAssembler
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.grids.arrays import Bools, Floats
 from gridlink.plan.registration import LocalCells, Registration

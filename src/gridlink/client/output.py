@@ -19,7 +19,7 @@ from gridlink.plan.packing import Packer
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.schedule import SendTable
 from gridlink.regrid.blocks import padded
-from gridlink.regrid.recipe import Program
+from gridlink.regrid.sparse_operator import Program
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.segment import credit_word

@@ -3,7 +3,7 @@
 import datetime
 from typing import TYPE_CHECKING, Any
 
-from gridlink.client.conversions import model_time, start_date
+from gridlink.client.model_time import model_time, start_date
 from gridlink.config.spec import RunSpec
 from gridlink.errors import UsageError
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from math import inf
 
 from gridlink.client.input import Input
-from gridlink.client.merging import MergedInput
+from gridlink.client.merged_input import MergedInput
 from gridlink.client.net.session import Session
 from gridlink.client.output import Output
 from gridlink.wire import messages as m

@@ -99,7 +99,7 @@ class Grid:
             model_area=checked_area(model_area, shape, exists),
             angle=None if angle is None else per_cell(angle, "angle", shape, exists),
         )
-        check_arguments(grid, shape, None, mask=mask, model_area=model_area, angle=angle)
+        check_arguments(grid.cells, shape, None, mask=mask, model_area=model_area, angle=angle)
         return grid
 
     @classmethod
@@ -167,7 +167,7 @@ class Grid:
                 "on two meridians and two latitudes."
             )
         grid.parallels = bool(parallels)
-        check_arguments(grid, given, cells, mask=mask, model_area=model_area, angle=angle)
+        check_arguments(grid.cells, given, cells, mask=mask, model_area=model_area, angle=angle)
         return grid
 
     @classmethod
@@ -175,7 +175,7 @@ class Grid:
         """The grid in a CF, SCRIP, UGRID, ESMF mesh, MPAS, FMS or OASIS file."""
         from gridlink.grids.files import read_grid
 
-        grid = read_grid(path, **options)
+        grid = read_grid(cls, path, options)
         grid.read_from = os.path.abspath(path), options
         return grid
 
@@ -184,7 +184,7 @@ class Grid:
         if self.read_from:
             from gridlink.grids.files.earlier import earlier_grid
 
-            return earlier_grid(*self.read_from)
+            return earlier_grid(type(self), *self.read_from)
         grid = copy(self)
         grid.parallels = False
         for cached in ("digest", "area"):

@@ -4,7 +4,7 @@ Dimensions are put in order. Values are never moved along one: that is refused.
 """
 
 import re
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from itertools import permutations
 from typing import TYPE_CHECKING, Any
 
@@ -18,8 +18,6 @@ from gridlink.grids.placement import axis_of, is_mirrored, misplacement
 
 if TYPE_CHECKING:
     from xarray import DataArray
-
-    from gridlink.grids.grid import Grid
 
 Order = tuple[Hashable, ...]
 
@@ -208,7 +206,9 @@ def _is(kind: str, name: str, attributes: dict[str, Any]) -> bool:
     )
 
 
-def check_arguments(grid: "Grid", shape: tuple[int, ...], held: Any, **given: Any) -> None:
+def check_arguments(
+    all_cells: Callable[[], Cells], shape: tuple[int, ...], held: Any, **given: Any
+) -> None:
     """Refuses a grid's mask, areas or angles if their labels show that they were misread.
 
     They have this `shape`, and are for the cells `held` or else for all.
@@ -218,7 +218,7 @@ def check_arguments(grid: "Grid", shape: tuple[int, ...], held: Any, **given: An
             continue
         if str(array.attrs.get("units", "")).lower().startswith("rad") and name == "angle":
             raise ConfigError("angle is in radians, but must be in degrees.")
-        cells = grid.cells()
+        cells = all_cells()
         places = np.searchsorted(cells.index, cells.index if held is None else held).reshape(shape)
         try:
             order = Arranger(cells, places).arranged(array).dims

@@ -16,7 +16,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, Timeout
 from gridlink.launch import locks
 from gridlink.launch.logs import tail
-from gridlink.launch.redecompose import carry_over, drop_taken
+from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
 from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder, write_whole
 

@@ -8,9 +8,9 @@ from gridlink.config.edits import edited, other_edits, refuse_at_sight, with_set
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
-from gridlink.launch.progress import open_for, progress
+from gridlink.launch.redecompose.progress import open_for, progress
+from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.launch.resume import resumed
-from gridlink.launch.stored_run import StoredRun
 from gridlink.wire.folder import RunFolder
 
 

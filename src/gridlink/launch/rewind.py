@@ -14,8 +14,8 @@ from gridlink.errors import ConfigError
 from gridlink.launch import locks
 from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
-from gridlink.launch.redecompose import complete, prepare
-from gridlink.launch.stored_run import StoredRun
+from gridlink.launch.redecompose.export import complete, prepare
+from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.wire.folder import RunFolder, sync_folder
 
 _WITHOUT_PROCESS = ("absent", "closed", "lost")

@@ -9,7 +9,7 @@ from msgspec import structs
 
 from gridlink.grids.arrays import Bools, Floats, starts_of
 from gridlink.plan.schedule import AssemblyPlan, ShardSchedule
-from gridlink.regrid.recipe import Recipe
+from gridlink.regrid.sparse_operator import Recipe
 
 _GAIN = 2
 """How many times shorter a delivery must become."""

@@ -13,7 +13,7 @@ from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
 from gridlink.plan.footprint import COARSE, Footprint, expand, two_owners
 from gridlink.plan.registration import LocalCells, Registration, squeeze
-from gridlink.regrid.recipe import Index
+from gridlink.regrid.sparse_operator import Index
 from gridlink.regrid.weights import reach
 
 BUDGET_RANK = 0

@@ -12,7 +12,7 @@ from gridlink.grids.cells import Cells
 from gridlink.plan.cell_query import Excerpt, target_shares
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
-from gridlink.plan.source_cells import Sources
+from gridlink.plan.sources import Sources
 from gridlink.plan.weighting import weighting
 
 

@@ -14,7 +14,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, starts_of
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Route, ShardSchedule
-from gridlink.regrid.recipe import Recipe
+from gridlink.regrid.sparse_operator import Recipe
 
 _WORTH = 0.85
 """The largest share of a field group's rows that may be left."""

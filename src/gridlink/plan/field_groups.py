@@ -14,7 +14,7 @@ from gridlink.config.measures import whole_in
 from gridlink.config.spec import FieldSpec, Method, OutputSpec, Vectors
 from gridlink.regrid.derivation import Derivation, Formula
 from gridlink.regrid.preparation import Preparation, Source
-from gridlink.regrid.recipe import Arithmetic, Pick
+from gridlink.regrid.sparse_operator import Arithmetic, Pick
 
 CONSERVING = ("conservative", "conservative2")
 

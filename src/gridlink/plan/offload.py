@@ -19,7 +19,7 @@ from gridlink.plan.footprint import Footprint
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.registration_set import pack_registrations
 from gridlink.plan.schedule import AssemblyPlan, Part, Route, SendTable, ShardSchedule, WorkerPlan
-from gridlink.regrid.recipe import Recipe
+from gridlink.regrid.sparse_operator import Recipe
 
 SOURCES = 60_000
 """About how many source cells lie under one regrid worker's run, if there are enough."""

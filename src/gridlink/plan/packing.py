@@ -12,7 +12,7 @@ from gridlink.plan.schedule import Gathering, RankSchedule, SendTable, ShardSche
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.preparation import Preparation
-from gridlink.regrid.recipe import Program, Recipe
+from gridlink.regrid.sparse_operator import Program, Recipe
 
 _Call = tuple[Program, list[Buffer]]
 _Prepared = dict[tuple[Preparation, int], Buffer]

@@ -18,7 +18,7 @@ from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.derivation import derive
 from gridlink.regrid.preparation import fold_planes, valid_together
-from gridlink.regrid.recipe import Arithmetic, Pick, Recipe
+from gridlink.regrid.sparse_operator import Arithmetic, Pick, Recipe
 
 
 def field_shape(field: FieldSpec, cells: tuple[int, ...]) -> tuple[int, ...]:

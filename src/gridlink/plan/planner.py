@@ -18,10 +18,10 @@ from gridlink.plan.meanings import refuse_doubts
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
-from gridlink.plan.source_cells import Sources
+from gridlink.plan.sources import Sources
 from gridlink.plan.weighting import Weighting, areas, budget_areas, weighting
-from gridlink.regrid.recipe import Recipe
 from gridlink.regrid.rows import Rows
+from gridlink.regrid.sparse_operator import Recipe
 
 __all__ = ["Excerpt", "Query", "build", "excerpt", "query"]
 

@@ -12,7 +12,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Bools, Ints, distinct, starts_of
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Route, SendTable
-from gridlink.regrid.recipe import Recipe
+from gridlink.regrid.sparse_operator import Recipe
 
 GAIN = 2
 """How many times fewer values the broker must have to read."""

@@ -16,7 +16,7 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan.codec import inflate
 from gridlink.regrid.blocks import BYTE, Buffer
-from gridlink.regrid.recipe import Index
+from gridlink.regrid.sparse_operator import Index
 
 MOST_POLYGONS_FOR_STRAYS = 300_000
 _CHUNK = 1 << 11

@@ -16,9 +16,9 @@ from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, spread,
 from gridlink.grids.cells import Cells
 from gridlink.plan.field_groups import FieldGroup
 from gridlink.plan.schedule import AssemblyPlan, Route
-from gridlink.plan.source_cells import Sources
+from gridlink.plan.sources import Sources
 from gridlink.plan.weighting import Weighting
-from gridlink.regrid.recipe import Recipe
+from gridlink.regrid.sparse_operator import Recipe
 from gridlink.regrid.stages import Signed, Stages, Stencil, Turns
 
 

@@ -13,7 +13,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats, starts_of
-from gridlink.regrid.recipe import Index, Recipe
+from gridlink.regrid.sparse_operator import Index, Recipe
 from gridlink.regrid.stages import Stages
 
 

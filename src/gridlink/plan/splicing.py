@@ -9,7 +9,7 @@ import numpy as np
 
 from gridlink.grids.arrays import Ints, spread, starts_of
 from gridlink.plan.schedule import AssemblyPlan, Part, Route, SendTable, ShardSchedule
-from gridlink.regrid.recipe import Recipe
+from gridlink.regrid.sparse_operator import Recipe
 
 
 def splice(tiles: Sequence[ShardSchedule]) -> ShardSchedule:

@@ -1,5 +1,5 @@
 from gridlink.grids.arrays import Floats
-from gridlink.regrid.recipe import Index
+from gridlink.regrid.sparse_operator import Index
 
 def add(
     values: Floats,

@@ -10,7 +10,7 @@ from msgspec import Struct
 from gridlink.grids.arrays import Floats, sums
 from gridlink.regrid import _slopes
 from gridlink.regrid.blocks import Planes
-from gridlink.regrid.recipe import Index
+from gridlink.regrid.sparse_operator import Index
 
 
 class Stencil(Struct, frozen=True, eq=False):

@@ -80,7 +80,7 @@ def grid_for(
                 outline.mask[cells] = exists
             else:
                 cells = None
-        grid = assemble(file, options, outline, _angle(file, options, outline, variables))
+        grid = assemble(Grid, file, options, outline, _angle(file, options, outline, variables))
     grid.read_from = path, earlier
     return grid, cells
 

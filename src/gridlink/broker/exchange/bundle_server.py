@@ -5,10 +5,10 @@ import logging
 from collections.abc import Iterator
 from itertools import count
 
+from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.exchange.route_sender import Availability, Packing, RouteSender
-from gridlink.broker.replication.epoch import Handlers, ShardEpoch
-from gridlink.broker.replication.sessions import RankSession
-from gridlink.broker.replication.shard_state import OutputState
+from gridlink.broker.sessions import RankSession
+from gridlink.broker.state.rank_state import OutputState
 from gridlink.plan import codec, rank_rows
 from gridlink.plan.schedule import SendTable
 from gridlink.wire import messages as m

@@ -7,8 +7,8 @@ is lost with its machine, a new life may begin on either side of that one read.
 
 from collections.abc import Mapping
 
-from gridlink.broker.replication.epoch import ShardEpoch
-from gridlink.broker.replication.shard_state import RankState
+from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.plan.schedule import SendTable
 from gridlink.wire import messages as m

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from gridlink.broker.replication.epoch import ShardEpoch
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.config.coupling import Coupling
 from gridlink.plan.packing import Unpacker
 from gridlink.plan.schedule import ShardSchedule

@@ -11,9 +11,9 @@ import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
-from gridlink.broker.replication.epoch import Handlers, ShardEpoch
-from gridlink.broker.replication.sessions import RankSession, Waiting
-from gridlink.broker.replication.shard_state import OutputState
+from gridlink.broker.epoch import Handlers, ShardEpoch
+from gridlink.broker.sessions import RankSession, Waiting
+from gridlink.broker.state.rank_state import OutputState
 from gridlink.config.coupling import Coupling
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer

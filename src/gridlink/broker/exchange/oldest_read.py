@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from gridlink.broker.exchange.cursors import CursorReporter
-from gridlink.broker.replication.sessions import RankSession
+from gridlink.broker.sessions import RankSession
 from gridlink.wire import messages as m
 from gridlink.wire.report import Failure
 

@@ -10,6 +10,7 @@ outside the window, or from another machine.
 
 from contextlib import suppress
 
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.broker.exchange.fetcher import Fetcher, PendingRead
 from gridlink.broker.exchange.oldest_read import OldestReadQueries
@@ -17,8 +18,7 @@ from gridlink.broker.planning.coverage_job import CoverageJob
 from gridlink.broker.planning.plan_job import PlanRequest
 from gridlink.broker.planning.plan_loader import Loaded, PlanLoader
 from gridlink.broker.planning.registry import Registry
-from gridlink.broker.replication.epoch import ShardEpoch
-from gridlink.broker.replication.sessions import RankSession
+from gridlink.broker.sessions import RankSession
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.packing import rank_schedule

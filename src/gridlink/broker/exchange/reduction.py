@@ -6,12 +6,12 @@ Each holder folds at its own pace. The bits do not depend on how the pieces are 
 import logging
 from collections.abc import Callable
 
-from gridlink.broker.replication.epoch import ShardEpoch
-from gridlink.broker.replication.shard_state import OutputState, Retention
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.rank_state import OutputState, Retention
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.coupling import Coupling
-from gridlink.plan.recut import fold_grafting
+from gridlink.plan.carryover import fold_grafting
 from gridlink.wire.body import Body, Buffer
 
 log = logging.getLogger(__name__)

@@ -8,11 +8,11 @@ rest is renewed after a failover.
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.fetcher import Fetcher, PendingRead
 from gridlink.broker.planning.plan_job import PlanRequest
 from gridlink.broker.planning.plan_loader import Loaded, PlanLoader
 from gridlink.broker.planning.registry import Registry
-from gridlink.broker.replication.epoch import ShardEpoch
 from gridlink.plan import codec, offload
 from gridlink.plan.packing import Packer
 from gridlink.plan.registration_set import unpack_registrations

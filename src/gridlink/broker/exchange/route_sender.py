@@ -9,9 +9,9 @@ import logging
 from collections.abc import Iterator, Mapping
 from functools import partial
 
-from gridlink.broker.replication.epoch import ShardEpoch
-from gridlink.broker.replication.shard_state import Retention
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.rank_state import Retention
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.coupling import Coupling
 from gridlink.plan.packing import Order, Packer, pack_together

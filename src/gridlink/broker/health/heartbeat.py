@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from gridlink.broker.replication.replica import Replica
-from gridlink.broker.replication.sessions import RankSession
+from gridlink.broker.sessions import RankSession
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.report import Pace, ProgressSummary
 

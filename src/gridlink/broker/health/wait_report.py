@@ -3,7 +3,7 @@
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.replica import Replica
-from gridlink.broker.replication.sessions import RankSession
+from gridlink.broker.sessions import RankSession
 from gridlink.wire.report import RankReport, Wait, WaitEdge, merge_holdups
 
 _IDLE = 1.0

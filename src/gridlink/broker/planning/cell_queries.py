@@ -6,7 +6,7 @@ On a dense schedule every consumer shard asks, so the cells are kept ready for a
 from collections.abc import Callable
 from functools import partial
 
-from gridlink.broker.replication.epoch import ShardEpoch
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.plan import codec
 from gridlink.plan.cell_query import CellIndex, Query
 from gridlink.wire.body import Body

@@ -9,9 +9,9 @@ from typing import TypeVar
 
 import numpy as np
 
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.registry import Ranks, Registry
-from gridlink.broker.replication.epoch import ShardEpoch
-from gridlink.broker.replication.sessions import RankSession
+from gridlink.broker.sessions import RankSession
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan import codec, planner, tiles

@@ -9,8 +9,8 @@ from functools import partial
 from typing import NamedTuple, TypeVar
 
 from gridlink.broker.context import ShardEndpoint
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.registry import Ranks, Registry
-from gridlink.broker.replication.epoch import ShardEpoch
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec, offload, planner, repeats, tiles
 from gridlink.plan.meanings import plan_name

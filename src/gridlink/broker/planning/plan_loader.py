@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.plan_job import PlanJob, PlanRequest
 from gridlink.broker.planning.registry import Registry, as_failure
-from gridlink.broker.replication.epoch import ShardEpoch
 from gridlink.plan import codec, offload, tiles
 from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.early_sums import begun_early

@@ -7,10 +7,9 @@ from typing import TypeVar
 
 import msgspec
 
+from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.planning.cell_queries import CellQueryServer
 from gridlink.broker.planning.scatter_gather import Question, ScatterGather
-from gridlink.broker.replication import cuts
-from gridlink.broker.replication.epoch import Handlers, ShardEpoch
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.errors import GridlinkError
 from gridlink.plan import codec
@@ -186,7 +185,7 @@ class Registry:
         if inspect.what == "registrations" and self.whole(inspect.name):
             self.compute(inspect.name, _packed, done, failed)
         elif inspect.what == "lacking":
-            lacking = cuts.lacking(self._state, self._view.cuts(), self._view.readers())
+            lacking = self._state.lacking(self._view.cuts(), self._view.readers())
             done(Body.of(msgspec.msgpack.encode(lacking)))
         elif blob:
             self._epoch.compute(

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 
 from gridlink.broker.context import ShardEndpoint
-from gridlink.broker.replication.epoch import ShardEpoch
+from gridlink.broker.epoch import ShardEpoch
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure

@@ -4,12 +4,12 @@ It stores a new piece and answers the rank itself, which then commits the piece 
 Every other write it puts in order, and passes to the near holder by the log.
 """
 
+from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.exchange.reduction import TimeReducer
-from gridlink.broker.replication.carryover import registration_in
-from gridlink.broker.replication.epoch import Handlers, ShardEpoch
-from gridlink.broker.replication.sessions import RankSession, detached, vanished
-from gridlink.broker.replication.shard_state import RankState
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.sessions import RankSession, detached, vanished
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.carryover import registration_in
+from gridlink.broker.state.rank_state import RankState
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer

@@ -13,16 +13,16 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.exchange.bundle_server import BundleServer
 from gridlink.broker.exchange.flow_control import FlowControl
 from gridlink.broker.exchange.read_server import ReadServer
 from gridlink.broker.exchange.reduction import TimeReducer
 from gridlink.broker.exchange.regrid_worker import RegridWorker
 from gridlink.broker.planning.registry import Registry
-from gridlink.broker.replication.epoch import Handlers, ShardEpoch
-from gridlink.broker.replication.sessions import RankSession, detached
-from gridlink.broker.replication.shard_state import RankState
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.sessions import RankSession, detached
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.rank_state import RankState
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer

@@ -9,12 +9,12 @@ from collections.abc import Callable
 from typing import Any
 
 from gridlink.broker.context import Context
-from gridlink.broker.replication.epoch import Handlers, ShardEpoch, send_blobs
+from gridlink.broker.epoch import Handlers, ShardEpoch, send_blobs
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
-from gridlink.broker.replication.sessions import Sessions, vanished
-from gridlink.broker.replication.shard_state import ShardState, freeze
 from gridlink.broker.replication.state_transfer import Donor, Joiner, begin_epoch
+from gridlink.broker.sessions import Sessions, vanished
+from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body

@@ -8,10 +8,9 @@ import logging
 from collections.abc import Callable
 
 from gridlink.broker.context import Context
-from gridlink.broker.replication import cuts
-from gridlink.broker.replication.epoch import Handlers, send_blobs
-from gridlink.broker.replication.shard_state import ShardState, freeze, thaw
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.epoch import Handlers, send_blobs
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.shard_state import ShardState, freeze, thaw
 from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore, succeeds
 from gridlink.config.cuts import cut_period
 from gridlink.wire import messages as m
@@ -39,7 +38,7 @@ def begin_epoch(
         state.resume(placement.generation, context.view.run.fence, exact)
     state.follow(context.view.run.rewinds)
     state.cut_period = cut_period(context.view.spec)
-    cuts.keep_only(state, context.view.cuts())
+    state.keep_only(context.view.cuts())
     state.stored |= from_disk or placement.durable
     state.epoch = placement.epoch
     return state

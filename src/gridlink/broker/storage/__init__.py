@@ -1,1 +1,1 @@
-"""A shard's bytes, in memory and on disk."""
+"""Keeping a shard's state on disk."""

@@ -4,9 +4,9 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
+from gridlink.broker.disk import Chunk, Disk
+from gridlink.broker.state.blob import Blob, Place
 from gridlink.broker.storage import shard_file
-from gridlink.broker.storage.blob import Blob, Place
-from gridlink.broker.storage.disk import Chunk, Disk
 from gridlink.broker.storage.shard_file import Record
 from gridlink.wire.records import DiskState
 

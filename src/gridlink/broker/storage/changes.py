@@ -10,15 +10,9 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from gridlink.broker.replication.shard_state import (
-    DIGEST,
-    DIGESTS,
-    OutputState,
-    RankState,
-    ShardState,
-    thaw,
-)
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.rank_state import DIGEST, OutputState, RankState
+from gridlink.broker.state.shard_state import DIGESTS, ShardState, thaw
 from gridlink.broker.storage.shard_file import Record
 from gridlink.wire import messages as m
 

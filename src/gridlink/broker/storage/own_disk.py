@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
-from gridlink.broker.storage.disk import Chunk, FolderDisk
+from gridlink.broker.disk import Chunk, FolderDisk
 from gridlink.errors import ConfigError
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, write_whole

@@ -18,8 +18,8 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct, field
 
-from gridlink.broker.storage.blob import Place
-from gridlink.broker.storage.disk import Chunk, Disk
+from gridlink.broker.disk import Chunk, Disk
+from gridlink.broker.state.blob import Place
 from gridlink.errors import ConfigError
 from gridlink.wire.body import Body
 from gridlink.wire.records import DiskState

@@ -9,11 +9,11 @@ import logging
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
-from gridlink.broker.replication.shard_state import ShardState, freeze
+from gridlink.broker.disk import Disk
+from gridlink.broker.state.blob import Blob, MemoryBudget, Place
+from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.batch import FILE_OF_BLOBS, Batch, files_to_empty
-from gridlink.broker.storage.blob import Blob, MemoryBudget, Place
 from gridlink.broker.storage.changes import Changes, replay
-from gridlink.broker.storage.disk import Disk
 from gridlink.broker.storage.shard_file import read_log
 from gridlink.plan import disk_use
 from gridlink.wire.body import Body, Buffer

@@ -12,10 +12,10 @@ from typing import Any
 
 import numpy as np
 
-from gridlink.client.conversions import model_time
 from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.labels import Labels
 from gridlink.client.link import Link, Receipt
+from gridlink.client.model_time import model_time
 from gridlink.client.net.discovery import REPLAY_FROM, find_rank
 from gridlink.client.offline.merges import (
     MergedPlayback,

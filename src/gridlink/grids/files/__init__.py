@@ -11,7 +11,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats
 from gridlink.grids.files import cf, cice, esmf, fms, maps, mpas, oasis, scrip, ugrid
 from gridlink.grids.files.angles import read_angle
-from gridlink.grids.files.assemble import assemble
+from gridlink.grids.files.assemble import G, GridClass, assemble
 from gridlink.grids.files.coordinates import Survey
 from gridlink.grids.files.masks import named_mask
 from gridlink.grids.files.netcdf import File, listing, open_file
@@ -19,7 +19,6 @@ from gridlink.grids.files.options import Format, Options, parse_options
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.files.units import steradians
 from gridlink.grids.files.values import check_place, fitting_dimensions, on_cells
-from gridlink.grids.grid import Grid
 
 __all__ = ["open_outline", "read_grid"]
 
@@ -50,10 +49,10 @@ _READERS: dict[Format, Reader] = {
 _CHOICES = ("grid", "variable", "lon", "lat", "location", "bounds")
 
 
-def read_grid(path: str | os.PathLike[str], **given: object) -> Grid:
+def read_grid(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, object]) -> G:
     """The grid in a file, or a ConfigError that says what is wrong or unclear."""
     with open_outline(path, given) as (file, options, outline):
-        return assemble(file, options, outline, read_angle(file, options, outline))
+        return assemble(cls, file, options, outline, read_angle(file, options, outline))
 
 
 @contextmanager

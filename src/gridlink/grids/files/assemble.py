@@ -1,16 +1,16 @@
 """From what a reader found to a Grid."""
 
-from typing import Any
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.cells import Cells
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline
 from gridlink.grids.files.units import EARTH_RADIUS, all_on_sphere, on_sphere
-from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import MAX_CORNERS
 
 _OTHER_UNITS = (1e6, 1e-4, (np.pi / 180 * EARTH_RADIUS) ** 2)
@@ -19,22 +19,39 @@ _FAR_OFF = 100
 """Values that typically differ from the cells' sizes by this factor are not their areas."""
 
 
-def assemble(file: File, options: Options, outline: Outline, angle: Floats | None) -> Grid:
+class HasCells(Protocol):
+    def cells(self, index: Ints, /) -> Cells: ...
+
+
+G = TypeVar("G", bound=HasCells, covariant=True)
+
+
+class GridClass(Protocol[G]):
+    """`Grid`, whose `from_file` calls the readers. They do not import it in turn."""
+
+    def rectilinear(self, *args: Any, **kwargs: Any) -> G: ...
+
+    def polygons(self, *args: Any, **kwargs: Any) -> G: ...
+
+
+def assemble(
+    cls: GridClass[G], file: File, options: Options, outline: Outline, angle: Floats | None
+) -> G:
     mask = np.ones(outline.size, bool) if outline.mask is None else outline.mask.ravel()
     if not mask.any():
         raise file.error("every cell is masked. Check the mask options, or give mask = false.")
     extras: dict[str, Any] = {"angle": None if angle is None else angle.ravel()}
     if outline.corners is not None:
         lon, lat = (c.reshape(*outline.shape, -1) for c in _corners(file, outline, mask))
-        make, extras["centres"] = Grid.polygons, _centres(outline.centres, mask)
+        make, extras["centres"] = cls.polygons, _centres(outline.centres, mask)
         extras["parallels"] = outline.parallels
     else:
         assert outline.edges is not None and outline.centres is not None
         lon, lat = outline.edges
-        make = Grid.rectilinear  # type: ignore[assignment]
+        make = cls.rectilinear
         extras["centres"] = outline.centres[0][0], outline.centres[1][:, 0].clip(-90, 90)
 
-    def with_area(area: Floats | None) -> Grid:
+    def with_area(area: Floats | None) -> G:
         if options.own_area and area is not None and not ((area > 0) & (area < 13))[mask].all():
             area = None  # writers that do not know the areas leave them zero
         try:
@@ -55,7 +72,7 @@ def assemble(file: File, options: Options, outline: Outline, angle: Floats | Non
     return grid if unit == 1 else with_area(None if unit is None else area * unit)
 
 
-def _true_unit(grid: Grid, area: Floats, cells: Ints) -> float | None:
+def _true_unit(grid: HasCells, area: Floats, cells: Ints) -> float | None:
     """OASIS allows areas in any unit and records none, so the cells' own sizes must say."""
     sample = grid.cells(cells[:: cells.size // 100 + 1])
     ratio = np.median(sample.area() / area[sample.index])

@@ -13,25 +13,24 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
 from gridlink.grids.files import open_outline
 from gridlink.grids.files.angles import read_angle
-from gridlink.grids.files.assemble import assemble
+from gridlink.grids.files.assemble import G, GridClass, assemble
 from gridlink.grids.files.corners import corners_amid, known_points
 from gridlink.grids.files.halo import surrounded
 from gridlink.grids.files.masks import moving_variable
 from gridlink.grids.files.outline import Outline
-from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import tangents, vectors
 
 
-def earlier_grid(path: str | os.PathLike[str], given: Mapping[str, object]) -> Grid:
+def earlier_grid(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, object]) -> G:
     try:
-        return _read(path, given)
+        return _read(cls, path, given)
     except ConfigError as error:
         if not moving_variable(error):
             raise
-        return _read(path, {**given, "mask": moving_variable(error)})
+        return _read(cls, path, {**given, "mask": moving_variable(error)})
 
 
-def _read(path: str | os.PathLike[str], given: Mapping[str, object]) -> Grid:
+def _read(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, object]) -> G:
     with open_outline(path, given) as (file, options, outline):
         outline.parallels = False
         if outline.inferred and outline.centres:
@@ -40,7 +39,7 @@ def _read(path: str | os.PathLike[str], given: Mapping[str, object]) -> Grid:
         angle = (
             _along_rows(outline) if options.angle is True else read_angle(file, options, outline)
         )
-        return assemble(file, options, outline, angle)
+        return assemble(cls, file, options, outline, angle)
 
 
 def _along_rows(outline: Outline) -> Floats | None:

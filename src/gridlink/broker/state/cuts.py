@@ -5,98 +5,68 @@ what the reads after the cut need of the puts before it: lagged pieces and part-
 copy shares its blobs with the feed. It is named for the output's first put at or after the cut.
 """
 
-from collections.abc import Collection, Mapping
-from typing import TYPE_CHECKING
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from gridlink.broker.state.rank_state import Cursor, OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import PENDING
 from gridlink.wire.carryover import UNCHECKED
 from gridlink.wire.messages import ANY
-
-if TYPE_CHECKING:
-    from gridlink.broker.replication.shard_state import (
-        Cursor,
-        OutputState,
-        RankState,
-        Retention,
-        ShardState,
-    )
 
 
 def first_put(coupling: Coupling, cut: int) -> int:
     return cut + -cut % coupling.output.every
 
 
-def keep(state: "ShardState", stream: "OutputState") -> None:
+def keep(
+    couplings: Mapping[str, Coupling], stream: OutputState, period: int, latest_cut: int
+) -> None:
     """The stream's last put was the last before one or more multiples of the cuts' period."""
     last = stream.next - stream.period
-    earliest = last - last % state.cut_period + state.cut_period
+    earliest = last - last % period + period
     for key, feed in stream.feeds.items():
-        coupling = state.couplings[key]
+        coupling = couplings[key]
         copy = _before(feed, coupling, earliest)
         if copy and (copy.reads or copy.unfolded or copy.total):
             feed.cuts[stream.next] = copy
-            latest = first_put(coupling, state.latest_cut)
+            latest = first_put(coupling, latest_cut)
             for stale in sorted(put for put in feed.cuts if put > latest)[:-PENDING]:
                 del feed.cuts[stale]
 
 
-def highest_floor(state: "ShardState", coupling: Coupling, stream: "OutputState") -> int:
+def highest_floor(coupling: Coupling, stream: OutputState, period: int) -> int:
     """What the next cut will need is not released before it has been copied."""
-    period = state.cut_period
     return coupling.first_after(stream.next - stream.next % period + period) if period else ANY
 
 
-def keep_only(state: "ShardState", cuts: Collection[int]) -> None:
-    """These, and the later times that may yet become cuts."""
-    state.latest_cut = max(cuts, default=0)
-    for coupling in state.couplings.values():
-        wanted = {first_put(coupling, cut) for cut in cuts}
-        for rank in state.members.get(coupling.producer, ()):
-            feed = state.feed(coupling, rank)
-            feed.cuts = {t: c for t, c in feed.cuts.items() if t in wanted or t > state.latest_cut}
-
-
-def lacking(state: "ShardState", cuts: Collection[int], consumers: Collection[str]) -> set[int]:
-    """The cuts from which one of these consumers could not go on."""
-    return {
-        cut
-        for coupling in state.couplings.values()
-        if coupling.consumer in consumers
-        for rank in state.members.get(coupling.producer, ())
-        for cut in cuts
-        if at_cut(state.feed(coupling, rank), coupling, cut) is None
-    }
-
-
-def at_cut(feed: "Retention", coupling: Coupling, cut: int) -> "Retention | None":
+def at_cut(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
     """All that the reads after the cut need of the puts before it, if that is to be had."""
     return _before(feed.cuts.get(first_put(coupling, cut), feed), coupling, cut)
 
 
-def _before(feed: "Retention", coupling: Coupling, cut: int) -> "Retention | None":
+def _before(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
     first = coupling.first_after(cut)
     if coupling.window(first)[0] >= cut:
-        return type(feed)(first)
+        return Retention(first)
     if feed.floor > first or _is_folded_past(feed, coupling, cut):
         return None
     return _between(feed, coupling, first, cut)
 
 
-def _is_folded_past(feed: "Retention", coupling: Coupling, cut: int) -> bool:
+def _is_folded_past(feed: Retention, coupling: Coupling, cut: int) -> bool:
     """Whether a total holds puts from both sides of the cut."""
     read = coupling.round_up(cut + coupling.input.lag)
     spans = coupling.window(read)[0] < cut
     return spans and (read in feed.reads or (feed.total is not None and feed.through >= cut))
 
 
-def _between(feed: "Retention", coupling: Coupling, first: int, cut: int) -> "Retention":
+def _between(feed: Retention, coupling: Coupling, first: int, cut: int) -> Retention:
     """The reads from `first` on, with the puts before the cut."""
     start, lag = coupling.window(first)[0], coupling.input.lag
     totalled = feed.total is not None and start <= feed.through < cut
-    return type(feed)(
+    return Retention(
         first,
         reads={t: blob for t, blob in feed.reads.items() if first <= t < cut + lag},
         unfolded={t: blob for t, blob in feed.unfolded.items() if start <= t < cut},
@@ -106,9 +76,7 @@ def _between(feed: "Retention", coupling: Coupling, first: int, cut: int) -> "Re
     )
 
 
-def rewind(
-    couplings: Mapping[str, Coupling], component: str, member: "RankState", cut: int
-) -> None:
+def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState, cut: int) -> None:
     """Forget the rank's puts at the cut and later, and its reads that are to be made again."""
     member.checkpoint, member.marks = min(member.checkpoint, cut), ()
     member.time = member.time and min(member.time, cut)
@@ -123,7 +91,7 @@ def rewind(
             _set_back(cursor, coupling.first_after(cut))
 
 
-def _rewound(feed: "Retention", coupling: Coupling, cut: int) -> "Retention":
+def _rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
     """A consumer that was behind the cut keeps its earlier reads too."""
     first = coupling.first_after(cut)
     if feed.floor <= first and not _is_folded_past(feed, coupling, cut):
@@ -132,12 +100,12 @@ def _rewound(feed: "Retention", coupling: Coupling, cut: int) -> "Retention":
         earlier = {time: blob for time, blob in feed.reads.items() if time < first}
         new = replace(new_part, floor=min(feed.floor, first), reads=earlier | new_part.reads)
     else:  # Its consumer is told that the reads are gone, and is never given a part of a window.
-        new = type(feed)(coupling.first_from(cut))
+        new = Retention(coupling.first_from(cut))
     new.cuts = {put: copy for put, copy in feed.cuts.items() if put <= first_put(coupling, cut)}
     return new
 
 
-def _set_back(cursor: "Cursor", read: int) -> None:
+def _set_back(cursor: Cursor, read: int) -> None:
     if cursor.unread >= read or cursor.reach != ANY:
         cursor.reach = min(cursor.reach, read)
     cursor.kept, cursor.unread = min(cursor.kept, read), min(cursor.unread, read)

@@ -8,11 +8,11 @@ from tempfile import TemporaryDirectory
 
 import msgspec
 
-from gridlink.broker.replication import cuts
-from gridlink.broker.replication.shard_state import RankState, ShardState, freeze
-from gridlink.broker.storage.blob import Blob, MemoryBudget, Place
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.state.blob import Blob, MemoryBudget, Place
+from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.changes import replay
-from gridlink.broker.storage.disk import FolderDisk
 from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
@@ -55,7 +55,7 @@ class StoredRun:
             usable = [log for log in logs if log and log[-1].state.stamp >= placement.floor]
             if usable:
                 state = self._replayed(max(usable, key=lambda log: log[-1].state.stamp))
-                found |= cuts.lacking(state, view.cuts(), view.readers())
+                found |= state.lacking(view.cuts(), view.readers())
             elif placement.complete and placement.floor > (0, 0):
                 found |= set(view.cuts())
         return found

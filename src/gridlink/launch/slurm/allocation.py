@@ -24,17 +24,19 @@ from gridlink.client import admin
 from gridlink.client.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError, Timeout
-from gridlink.launch import local, locks, networks, slurm_node
+from gridlink.launch import local, locks
 from gridlink.launch.broker_config import LOOPBACK
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import Crash, RunFailed, failure
 from gridlink.launch.launcher import Launcher
-from gridlink.launch.layout import Layout, lay_out, shares_a_node
 from gridlink.launch.logs import open_log, tail
 from gridlink.launch.per_machine import parse_share
-from gridlink.launch.redecompose import carry_over, drop_taken
+from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
-from gridlink.launch.slurm_job import Job, unbind
+from gridlink.launch.slurm import networks
+from gridlink.launch.slurm import node as slurm_node
+from gridlink.launch.slurm.job import Job, unbind
+from gridlink.launch.slurm.layout import Layout, lay_out, shares_a_node
 from gridlink.launch.tasks import Task, launcher_task
 from gridlink.wire.folder import Manifest, RunFolder
 

@@ -1,19 +1,13 @@
-"""Dates as model time, and frames as xarray. Neither cftime nor xarray is imported until used."""
+"""Dates and durations as model time. cftime is not imported until it is used."""
 
 import datetime
 import operator
-from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
-from gridlink.config.spec import FieldSpec, RunSpec
+from gridlink.config.spec import RunSpec
 from gridlink.errors import UsageError
-
-if TYPE_CHECKING:
-    import xarray
-
-    from gridlink.client.frame import Frame
 
 _SECOND = np.timedelta64(1, "s")
 
@@ -41,7 +35,7 @@ def model_time(run: RunSpec, t: Any) -> int:
     raise _not_whole(t)
 
 
-def step(run: RunSpec, given: Any) -> int:
+def step_seconds(run: RunSpec, given: Any) -> int:
     """Whole seconds, for an integer, a timedelta or a duration as the run file has them."""
     from gridlink.config.quantities import model_duration
 
@@ -95,28 +89,3 @@ def _not_whole(t: object) -> UsageError:
     return UsageError(
         f"model time is whole seconds, not {t!r}. Give an integer, a timedelta or a date."
     )
-
-
-def to_xarray(frame: "Frame", specs: Mapping[str, FieldSpec] | None) -> "xarray.Dataset":
-    """A frame as a Dataset: NaN where missing, and each field's fraction as a coordinate."""
-    import xarray
-
-    from gridlink.config.levels import attributes, axis_of, dimension_names
-
-    dataset = xarray.Dataset(attrs={"window": list(frame.window)})
-    levels = dimension_names((specs or {}).values())
-    for name in frame:
-        spec, values = (specs or {}).get(name, FieldSpec()), frame[name]
-        dims = _cell_dims(values.ndim - bool(spec.levels))
-        if spec.levels:
-            dims = (levels[axis_of(spec)], *dims)
-        if along := spec.coordinate:
-            dataset.coords[dims[0]] = dims[0], list(along.values), attributes(along)
-        labels = {key: getattr(spec, key) for key in ("units", "standard_name", "long_name")}
-        dataset[name] = dims, values.filled(np.nan), {k: v for k, v in labels.items() if v}
-        dataset.coords[f"{name}_fraction"] = dims, frame.fraction(name)
-    return dataset
-
-
-def _cell_dims(count: int) -> tuple[str, ...]:
-    return {1: ("cell",), 2: ("y", "x")}.get(count) or tuple(f"dim_{n}" for n in range(count))

@@ -21,7 +21,7 @@ import psutil
 from msgspec import Struct
 
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch.slurm_job import Job
+from gridlink.launch.slurm.job import Job
 
 _DIAL_SECONDS = 3.0
 _STREAM_SECONDS = 0.15

@@ -5,127 +5,25 @@ with them, and reach each holder in its own time. Either state alone has all tha
 since a holder keeps a piece until it has folded it.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from gridlink.broker.replication import cuts
-from gridlink.broker.replication.carryover import join_as_heir
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.state import cuts
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.carryover import Carryover
+from gridlink.broker.state.rank_state import DIGEST, Cursor, OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire import messages as m
-from gridlink.wire.carryover import UNCHECKED
 from gridlink.wire.records import DiskState
 
 DIGESTS = 2048
 """How many steps back a replay can be checked, for a producer that takes no checkpoints."""
-DIGEST = 8
 _HALTED = 1 << 32
-
-
-class Retention(Struct):
-    """What one producer rank keeps for one coupling."""
-
-    floor: int
-    """The first read that is still kept."""
-    reads: dict[int, Blob] = {}
-    """By the time of the read: a piece, or the total of a whole window."""
-    unfolded: dict[int, Blob] = {}
-    """By the time of the put."""
-    total: Blob | None = None
-    through: int = 0
-    """The last put in `total`."""
-    grafts: dict[int, Blob] = {}
-    """By the time of the put: rows that an earlier decomposition had folded that far."""
-    cuts: dict[int, "Retention"] = {}
-    """By the first put that each lacks: the feed as it was at a cut."""
-
-    def folded(self, coupling: Coupling, times: list[int], total: Blob) -> int | None:
-        """The total now holds these puts too. Gives its read, if they end that read's window."""
-        for copy in self.cuts.values():
-            if times[-1] in copy.unfolded and times[0] == min(copy.unfolded):
-                copy.folded(coupling, times, total)
-        for time in times:
-            del self.unfolded[time]
-            self.grafts.pop(time, None)
-        self.total, self.through = total, times[-1]
-        read = times[-1] + coupling.input.lag
-        if read % coupling.input.every:
-            return None
-        self.reads[read], self.total = total, None
-        return read
-
-
-class OutputState(Struct):
-    """One output of one rank."""
-
-    period: int
-    next: int = 0
-    digests: bytearray = msgspec.field(default_factory=bytearray)
-    """Of the last steps before `next`."""
-    feeds: dict[str, Retention] = {}
-
-    def compare(self, time: int, digest: bytes) -> m.Outcome:
-        start = len(self.digests) - (self.next - time) // self.period * DIGEST
-        if start < 0 or self.digests[start : start + DIGEST] == UNCHECKED:
-            return "forgotten"
-        return "same" if self.digests[start : start + DIGEST] == digest[:DIGEST] else "differs"
-
-
-class Cursor(Struct):
-    """One input of one rank."""
-
-    every: int
-    kept: int
-    """The latest read asked for. Without checkpoints, those before it may go."""
-    unread: int
-    reach: int
-    """The last read at which a new life may begin; ANY if later reads may have been forgotten."""
-    advance: int = 0
-    """A read that the rank may have made with no further write."""
-
-    def ask(self, time: int) -> None:
-        self.kept, self.unread = max(self.kept, time), max(self.unread, time)
-        self.reach = self.kept + self.every
-
-    def passed(self, unread: int, notes: bool = True) -> None:
-        """The rank has made the reads before `unread`. If it `notes`, it may make that one too."""
-        if notes and unread > self.advance:
-            self.advance = unread
-        if unread > self.unread:
-            self.unread = unread
-            if unread - self.every > self.kept:
-                self.kept = unread - self.every
-            self.reach = self.kept + self.every
-
-    def last_start(self, watched: bool = False) -> int:
-        """The last read at which a new life may begin, if the rank's word is `watched` or not."""
-        past_advance = self.advance + self.every if self.advance and not watched else 0
-        return max(self.reach, self.unread, past_advance)
-
-
-class RankState(Struct):
-    registration: Blob
-    streams: dict[str, OutputState]
-    cursors: dict[str, Cursor]
-    checkpointing: bool
-    life: int = 0
-    generation: int = 0
-    host: str = ""
-    pid: int = 0
-    address: str = ""
-    closed: bool = False
-    has_closed: bool = False
-    recovered: bool = False
-    """Its last calls may have been forgotten."""
-    checkpoint: int = 0
-    time: int | None = None
-    marks: tuple[int, ...] = ()
-    """The checkpoints that this life has taken, and does not know to be complete."""
 
 
 class ShardState(Struct):
@@ -155,7 +53,7 @@ class ShardState(Struct):
         if isinstance(write, m.Join):
             assert blob is not None and spec is not None
             if write.inherits:
-                join_as_heir(self, entry, write, spec, blob)
+                self._join_with_carryover(entry, write, spec, Carryover(blob))
             else:
                 self.join(entry, write, spec, blob)
         elif isinstance(write, m.Call):
@@ -198,6 +96,17 @@ class ShardState(Struct):
         member.life, member.generation, member.closed = entry.attachment[0], self.generation, False
         member.host, member.pid, member.address = join.host, join.pid, join.address
 
+    def _join_with_carryover(
+        self, entry: m.LogEntry, join: m.Join, spec: ComponentSpec, carryover: Carryover
+    ) -> None:
+        """Only for a rank that the shard does not have."""
+        self.join(entry, join, spec, carryover.registration())
+        member = self.members[entry.component][entry.rank]
+        self.checkpoint(member, carryover.position.checkpoint)
+        carryover.restore(member, self.couplings)
+        for cut in self.rewinds[carryover.position.history :]:
+            cuts.rewind(self.couplings, entry.component, member, cut)
+
     def put(self, member: RankState, put: m.Put, piece: Blob) -> m.Outcome:
         """The first saved bytes of a step stand."""
         stream, time = member.streams[put.output], put.time
@@ -222,7 +131,7 @@ class ShardState(Struct):
             elif (window := coupling.read_of(time)) is not None and window >= feed.floor:
                 feed.unfolded[time] = piece
         if self.cut_period and stream.next % self.cut_period < stream.period:
-            cuts.keep(self, stream)
+            cuts.keep(self.couplings, stream, self.cut_period, self.latest_cut)
         return "same"
 
     def checkpoint(self, member: RankState, time: int, complete: int = 0) -> None:
@@ -259,7 +168,7 @@ class ShardState(Struct):
             stream = members[rank].streams[output]
             feed = stream.feeds[key]
             if floor > stream.next:
-                floor = min(floor, cuts.highest_floor(self, coupling, stream))
+                floor = min(floor, cuts.highest_floor(coupling, stream, self.cut_period))
             if floor <= feed.floor:
                 continue
             feed.floor = floor
@@ -316,6 +225,26 @@ class ShardState(Struct):
             self.rewinds, self.stored = (*self.rewinds, cut), True
             for component, _, member in self.everyone():
                 cuts.rewind(self.couplings, component, member, cut)
+
+    def keep_only(self, times: Collection[int]) -> None:
+        """These cuts, and the later times that may yet become cuts."""
+        self.latest_cut = latest = max(times, default=0)
+        for coupling in self.couplings.values():
+            wanted = {cuts.first_put(coupling, cut) for cut in times}
+            for rank in self.members.get(coupling.producer, ()):
+                feed = self.feed(coupling, rank)
+                feed.cuts = {t: copy for t, copy in feed.cuts.items() if t in wanted or t > latest}
+
+    def lacking(self, times: Collection[int], consumers: Collection[str]) -> set[int]:
+        """The cuts from which one of these consumers could not go on."""
+        return {
+            cut
+            for coupling in self.couplings.values()
+            if coupling.consumer in consumers
+            for rank in self.members.get(coupling.producer, ())
+            for cut in times
+            if cuts.at_cut(self.feed(coupling, rank), coupling, cut) is None
+        }
 
     def feed(self, coupling: Coupling, rank: int) -> Retention:
         stream = self.members[coupling.producer][rank].streams[coupling.input.output]

@@ -27,7 +27,7 @@ from gridlink.wire.folder import RunFolder, sync_folder, write_whole
 from gridlink.wire.records import NEVER, ComponentRecord, Placement, RunRecord
 
 if TYPE_CHECKING:
-    from gridlink.launch.stored_run import StoredRun
+    from gridlink.launch.redecompose.stored_run import StoredRun
 
 log = logging.getLogger(__name__)
 
@@ -45,7 +45,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
         new_cells or other_edits(manifest.run, run) or _is_back_before_edit(manifest.run, folder)
     ):
         return
-    from gridlink.launch.stored_run import StoredRun
+    from gridlink.launch.redecompose.stored_run import StoredRun
 
     draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
     reshaped = new_cells or bool(other_edits(manifest.run, run))
@@ -81,7 +81,7 @@ def _is_back_before_edit(stored: RunSpec, folder: RunFolder) -> bool:
     edits = [version.until for read in reads for version in read.versions or ()]
     if not edits or locks.running(folder):
         return False
-    from gridlink.launch.stored_run import StoredRun
+    from gridlink.launch.redecompose.stored_run import StoredRun
 
     view = StoredRun(folder).view
     stopped = all(each.closed_at != NEVER or not each.complete for each in view.placements.values())
@@ -92,7 +92,7 @@ def drop_taken(folder: RunFolder) -> None:
     """After `down`, remove the carryovers whose heirs are all on disk, with sound cells."""
     if not folder.inheritance_dir.exists() or folder.handover_dir.exists() or locks.running(folder):
         return
-    from gridlink.launch.stored_run import StoredRun
+    from gridlink.launch.redecompose.stored_run import StoredRun
 
     view, spent = StoredRun(folder).view, folder.inheritance_dir / ".spent"
     for name, record in view.components.items():
@@ -111,9 +111,9 @@ def prepare(run: RunSpec, stored_run: "StoredRun", draft: RunFolder, new_cells: 
 
     Generations, epochs and lives go on counting, so that old ranks are still turned away.
     """
-    from gridlink.launch.carryover import bequeath
-    from gridlink.launch.positions import reading
-    from gridlink.launch.progress import open_for, progress
+    from gridlink.launch.redecompose.carryover import bequeath
+    from gridlink.launch.redecompose.positions import reading
+    from gridlink.launch.redecompose.progress import open_for, progress
 
     open_for(run, stored_run)
     view, lacking, rewinds = stored_run.view, stored_run.lacking_cuts(), stored_run.view.run.rewinds
@@ -153,7 +153,7 @@ def _record(
     stored_run: "StoredRun", run: RunSpec, name: str, lacking: set[int], whole_from: dict[str, int]
 ) -> ComponentRecord:
     """A consumer that begins to take checkpoints does not cost the run its cuts."""
-    from gridlink.launch.progress import restart_time
+    from gridlink.launch.redecompose.progress import restart_time
 
     view, spec, was = (
         stored_run.view,

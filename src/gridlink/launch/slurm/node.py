@@ -21,7 +21,7 @@ from gridlink.launch.broker_config import (
     split_address,
 )
 from gridlink.launch.broker_process import BrokerProcess
-from gridlink.launch.slurm_job import Job
+from gridlink.launch.slurm.job import Job
 from gridlink.launch.supervisor import TICK, on_stop_signals
 from gridlink.wire.folder import RunFolder
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal
 
-from gridlink.broker.replication.shard_state import RankState
+from gridlink.broker.state.rank_state import RankState
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer

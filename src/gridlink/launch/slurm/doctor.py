@@ -19,8 +19,9 @@ from msgspec import Struct
 from gridlink.client.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import locks, networks
-from gridlink.launch.slurm_job import Job
+from gridlink.launch import locks
+from gridlink.launch.slurm import networks
+from gridlink.launch.slurm.job import Job
 from gridlink.launch.tasks import TaskProcess, end
 from gridlink.wire.folder import Manifest, RunFolder, write_whole
 from gridlink.wire.shared_memory import SharedMemory

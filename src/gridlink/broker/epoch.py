@@ -6,9 +6,9 @@ from math import inf
 from typing import Any, TypeVar
 
 from gridlink.broker.context import Context
-from gridlink.broker.replication.sessions import Sessions
-from gridlink.broker.replication.shard_state import ShardState, freeze
-from gridlink.broker.storage.blob import Blob
+from gridlink.broker.sessions import Sessions
+from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.shard_store import ShardStore, Unreadable
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer

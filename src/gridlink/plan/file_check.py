@@ -18,7 +18,7 @@ _Place = tuple[str, str]
 """A component, and one of its grids."""
 
 
-def review(run: RunSpec) -> Iterator[str]:
+def check_files(run: RunSpec) -> Iterator[str]:
     """Lines for people. Raises ConfigError for what the run would refuse."""
     grids: dict[_Place, Grid] = {}
     for component, spec in run.components.items():

@@ -7,7 +7,7 @@ from gridlink.config.coupling import couplings
 from gridlink.config.cuts import own_program
 from gridlink.config.edits import Progress, is_same_input
 from gridlink.config.spec import RunSpec
-from gridlink.launch.stored_run import StoredRun
+from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, first_put, load
 
 

@@ -11,16 +11,16 @@ from pathlib import Path
 
 import numpy as np
 
-from gridlink.broker.replication import cuts
-from gridlink.broker.replication.shard_state import RankState, Retention
+from gridlink.broker.state import cuts
+from gridlink.broker.state.rank_state import RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
-from gridlink.launch.positions import Reading, position_of, slowest
-from gridlink.launch.progress import next_puts
-from gridlink.launch.stored_run import StoredRun
+from gridlink.launch.redecompose.positions import Reading, position_of, slowest
+from gridlink.launch.redecompose.progress import next_puts
+from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec
+from gridlink.plan.carryover import as_graft, fold_grafting
 from gridlink.plan.footprint import footprint, is_sound
-from gridlink.plan.recut import as_graft, fold_grafting
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.wire.carryover import (
     COMPONENT_FILE,

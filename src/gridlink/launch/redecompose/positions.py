@@ -6,10 +6,10 @@ nothing. A power cut sets cursors back, to reads that were made and have been re
 
 from dataclasses import dataclass
 
-from gridlink.broker.replication.shard_state import RankState
+from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
-from gridlink.launch.stored_run import StoredRun
+from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec
 from gridlink.plan.meanings import plan_name
 from gridlink.plan.schedule import ShardSchedule

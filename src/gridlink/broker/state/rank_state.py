@@ -1,0 +1,117 @@
+"""What a shard knows of one rank. The fields' names are those of the shard's files.
+
+A *member* is a rank, a *stream* is one of its outputs, and a *feed* is what a stream keeps for one
+coupling.
+"""
+
+import msgspec
+from msgspec import Struct
+
+from gridlink.broker.state.blob import Blob
+from gridlink.config.coupling import Coupling
+from gridlink.wire import messages as m
+from gridlink.wire.carryover import UNCHECKED
+
+DIGEST = 8
+"""The bytes that are kept of each step's digest."""
+
+
+class Retention(Struct):
+    """What one producer rank keeps for one coupling."""
+
+    floor: int
+    """The first read that is still kept."""
+    reads: dict[int, Blob] = {}
+    """By the time of the read: a piece, or the total of a whole window."""
+    unfolded: dict[int, Blob] = {}
+    """By the time of the put."""
+    total: Blob | None = None
+    through: int = 0
+    """The last put in `total`."""
+    grafts: dict[int, Blob] = {}
+    """By the time of the put: rows that an earlier decomposition had folded that far."""
+    cuts: dict[int, "Retention"] = {}
+    """By the first put that each lacks: the feed as it was at a cut."""
+
+    def folded(self, coupling: Coupling, times: list[int], total: Blob) -> int | None:
+        """The total now holds these puts too. Gives its read, if they end that read's window."""
+        for copy in self.cuts.values():
+            if times[-1] in copy.unfolded and times[0] == min(copy.unfolded):
+                copy.folded(coupling, times, total)
+        for time in times:
+            del self.unfolded[time]
+            self.grafts.pop(time, None)
+        self.total, self.through = total, times[-1]
+        read = times[-1] + coupling.input.lag
+        if read % coupling.input.every:
+            return None
+        self.reads[read], self.total = total, None
+        return read
+
+
+class OutputState(Struct):
+    """One output of one rank."""
+
+    period: int
+    next: int = 0
+    digests: bytearray = msgspec.field(default_factory=bytearray)
+    """Of the last steps before `next`."""
+    feeds: dict[str, Retention] = {}
+
+    def compare(self, time: int, digest: bytes) -> m.Outcome:
+        start = len(self.digests) - (self.next - time) // self.period * DIGEST
+        if start < 0 or self.digests[start : start + DIGEST] == UNCHECKED:
+            return "forgotten"
+        return "same" if self.digests[start : start + DIGEST] == digest[:DIGEST] else "differs"
+
+
+class Cursor(Struct):
+    """One input of one rank."""
+
+    every: int
+    kept: int
+    """The latest read asked for. Without checkpoints, those before it may go."""
+    unread: int
+    reach: int
+    """The last read at which a new life may begin; ANY if later reads may have been forgotten."""
+    advance: int = 0
+    """A read that the rank may have made with no further write."""
+
+    def ask(self, time: int) -> None:
+        self.kept, self.unread = max(self.kept, time), max(self.unread, time)
+        self.reach = self.kept + self.every
+
+    def passed(self, unread: int, notes: bool = True) -> None:
+        """The rank has made the reads before `unread`. If it `notes`, it may make that one too."""
+        if notes and unread > self.advance:
+            self.advance = unread
+        if unread > self.unread:
+            self.unread = unread
+            if unread - self.every > self.kept:
+                self.kept = unread - self.every
+            self.reach = self.kept + self.every
+
+    def last_start(self, watched: bool = False) -> int:
+        """The last read at which a new life may begin, if the rank's word is `watched` or not."""
+        past_advance = self.advance + self.every if self.advance and not watched else 0
+        return max(self.reach, self.unread, past_advance)
+
+
+class RankState(Struct):
+    registration: Blob
+    streams: dict[str, OutputState]
+    cursors: dict[str, Cursor]
+    checkpointing: bool
+    life: int = 0
+    generation: int = 0
+    host: str = ""
+    pid: int = 0
+    address: str = ""
+    closed: bool = False
+    has_closed: bool = False
+    recovered: bool = False
+    """Its last calls may have been forgotten."""
+    checkpoint: int = 0
+    time: int | None = None
+    marks: tuple[int, ...] = ()
+    """The checkpoints that this life has taken, and does not know to be complete."""
