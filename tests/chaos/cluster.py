@@ -227,13 +227,13 @@ class Cluster:
         folder, deputed, begun = self.folders[0], set(), set()
         view = admin.browse(folder, PATIENCE)
         for key, coupling in view.couplings.items():
-            bodies = admin._inspect(folder, view, coupling.consumer, "intake", key, PATIENCE)
+            bodies = admin._inspect(folder, view, coupling.consumer, "schedule", key, PATIENCE)
             for plan in (
                 plan_loader.load(PlanRequest(coupling, ""), body.data) for body in bodies or ()
             ):
                 if plan.assignments:
                     deputed.add(key)
-                elif plan.intake.begun:
+                elif plan.schedule.begun:
                     begun.add(key)
         return sorted(deputed), sorted(begun)
 

@@ -49,7 +49,7 @@ def _with_running_totals():
     cells = [rows[rank // 2 :: 2, rank % 2 :: 2].ravel() for rank in range(4)]
     coupling, target = couple(fields, delivery="bundled"), globe(4, 2)
     exchange = Exchange(coupling, source, target, cells, dealt(target, 2), load=as_stored)
-    assert loaded(coupling, exchange.intakes["s0"]).begun
+    assert loaded(coupling, exchange.schedules["s0"]).begun
     noise = np.random.default_rng(0).random((3, source.size))
     put = {"f": np.ma.masked_less(noise[0], 0.2), "deep": noise[1:]}
     return exchange, put, exchange.pieces([put])
@@ -59,7 +59,7 @@ def samples():
     warnings.simplefilter("ignore", RuntimeWarning)
     regular, coarse, curved = globe(12, 6, np.arange(72) % 7 > 0), globe(5, 4), tripolar()
     scattered = _sample(regular, coarse, delivery="bundled")
-    assert summed_early(scattered[0].intakes["s0"]).sums
+    assert summed_early(scattered[0].schedules["s0"]).sums
     return [
         _sample(regular, coarse, delivery="direct"),
         _sample(regular, regular, delivery="direct"),
@@ -100,11 +100,11 @@ def _contained(work, make_samples=samples):
     return target
 
 
-def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
+def _read(exchange, schedule, pieces, alone, spoil=lambda block: block):
     """`alone` says that each rank is served by partial bundles, of just the pieces it needs."""
     coupling = exchange.coupling
-    for rank, part in intake.parts.items():
-        tables = [intake.tables[shard] for shard in intake.senders[rank]]
+    for rank, part in schedule.parts.items():
+        tables = [schedule.tables[shard] for shard in schedule.senders[rank]]
         orders = [
             (
                 Packer(coupling, table),
@@ -113,8 +113,8 @@ def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
             for table in tables
         ]
         bundles = [spoil(bundle) for bundle in pack_together(orders)]
-        assembler = FrameAssembler(coupling, rank_schedule(intake, rank), exchange.b.ranks[rank])
-        rows = {"delivery": [spoil(Unpacker(coupling, intake).delivery(rank, bundles))]}
+        assembler = FrameAssembler(coupling, rank_schedule(schedule, rank), exchange.b.ranks[rank])
+        rows = {"delivery": [spoil(Unpacker(coupling, schedule).delivery(rank, bundles))]}
         if part.lanes:
             rows["packets"] = [spoil(Packer(coupling, k).pack(pieces)) for k in part.lanes.values()]
         else:
@@ -127,14 +127,14 @@ def _read(exchange, intake, pieces, alone, spoil=lambda block: block):
 
 def _schedule(dice, exchange, _put, pieces):
     """It is spoilt either as it is stored, or as a broker has rewritten it for its partners."""
-    coupling, intake = exchange.coupling, exchange.intakes["s0"]
+    coupling, schedule = exchange.coupling, exchange.schedules["s0"]
     if dice.random() < 0.7:
-        intake = loaded(coupling, _spoilt(dice, intake))
+        schedule = loaded(coupling, _spoilt(dice, schedule))
     else:
-        intake = loaded(coupling, intake)
-        shard, table = dice.choice(list(intake.tables.items()))
-        intake = replace(intake, tables=intake.tables | {shard: _spoilt(dice, table)})
-    _read(exchange, intake, pieces, dice.random() < 0.5)
+        schedule = loaded(coupling, schedule)
+        shard, table = dice.choice(list(schedule.tables.items()))
+        schedule = replace(schedule, tables=schedule.tables | {shard: _spoilt(dice, table)})
+    _read(exchange, schedule, pieces, dice.random() < 0.5)
 
 
 def _piece(dice, exchange, put, pieces):
@@ -146,8 +146,8 @@ def _piece(dice, exchange, put, pieces):
         total = sometimes(fold(exchange.coupling, None, [sometimes(piece)]))
         pieces = {**pieces, 0: fold(exchange.coupling, total, [sometimes(piece)])}
     pieces = {rank: sometimes(piece) for rank, piece in pieces.items()}
-    intake = loaded(exchange.coupling, exchange.intakes["s0"])
-    _read(exchange, intake, pieces, dice.random() < 0.5, sometimes)
+    schedule = loaded(exchange.coupling, exchange.schedules["s0"])
+    _read(exchange, schedule, pieces, dice.random() < 0.5, sometimes)
 
 
 def _registration(dice, exchange, _put, _pieces):
@@ -162,7 +162,7 @@ def _registration(dice, exchange, _put, _pieces):
     is_sound(producer, [found])
     footprint(ComponentSpec(ranks=1, inputs={"in": coupling.input}), targets)
     query = sometimes(planner.query(coupling, targets, {"s0": found})["s0"])
-    planner.build(coupling, targets, {"s0": sometimes(planner.excerpt(coupling, query, sources))})
+    planner.build(coupling, targets, {"s0": sometimes(planner.answer(coupling, query, sources))})
 
 
 def _with_workers():
@@ -179,14 +179,14 @@ def _with_workers():
     return samples
 
 
-def _deputation(dice, exchange, _put, pieces):
-    """One of a commission, an outline and the intake that is assembled from them is spoilt."""
-    coupling, stage = exchange.coupling, dice.choice(("commission", "outline", "intake"))
-    charges = exchange.intakes["s0"].workers
+def _offloading(dice, exchange, _put, pieces):
+    """One of an assignment, an outline and the schedule that is assembled from them is spoilt."""
+    coupling, stage = exchange.coupling, dice.choice(("assignment", "outline", "schedule"))
+    charges = exchange.schedules["s0"].workers
     victim, theirs, outlines = dice.choice(list(charges)), dict(exchange.workers), []
-    for name, charge in charges.items():
-        cells = charge.commission
-        if (name, stage) == (victim, "commission"):
+    for name, plan in charges.items():
+        cells = plan.assignment
+        if (name, stage) == (victim, "assignment"):
             run = unpack_registrations(np.frombuffer(cells, np.uint8))
             run[rank] = _spoilt(dice, run[rank := dice.choice(list(run))])
             cells = pack_registrations(run)
@@ -195,12 +195,12 @@ def _deputation(dice, exchange, _put, pieces):
             theirs[name] = begun_early(coupling, summed_early(drafted, gain=0))
         outline = offload.outline(coupling, name, cells, theirs[name])
         outlines.append(_spoilt(dice, outline) if (name, stage) == (victim, "outline") else outline)
-    intake = offload.assemble(outlines)
-    intake = _spoilt(dice, intake) if stage == "intake" else intake
-    served = offload.from_workers(intake)
-    for rank in intake.parts:
+    schedule = offload.assemble(outlines)
+    schedule = _spoilt(dice, schedule) if stage == "schedule" else schedule
+    served = offload.from_workers(schedule)
+    for rank in schedule.parts:
         with patch.multiple(exchange, workers=theirs):
-            bundles = exchange.bundles(intake, pieces, None, dice.choice((None, rank)))
+            bundles = exchange.bundles(schedule, pieces, None, dice.choice((None, rank)))
         assembler = FrameAssembler(coupling, rank_schedule(served, rank), exchange.b.ranks[rank])
         assembler.frame(coupling.first, "bundles", [bundles[name] for name in served.senders[rank]])
 
@@ -222,7 +222,7 @@ def lanes(_folder):
 
     def case(dice):
         exchange, put, pieces = dice.choice(direct)
-        rank, table = dice.choice(list(exchange.intakes["s0"].parts[0].lanes.items()))
+        rank, table = dice.choice(list(exchange.schedules["s0"].parts[0].lanes.items()))
         coupling, content = exchange.coupling, encode(table)
         if dice.random() < 0.3:
             try:
@@ -248,6 +248,6 @@ TARGETS = {
     "schedules": _contained(_schedule),
     "pieces": _contained(_piece),
     "registrations": _contained(_registration),
-    "deputies": _contained(_deputation, _with_workers),
+    "workers": _contained(_offloading, _with_workers),
     "lanes": lanes,
 }

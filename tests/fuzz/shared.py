@@ -121,9 +121,9 @@ def boards(_folder):
 def _reads():
     """For each rank that reads a board: what builds its frame, and its bundles."""
     for exchange, put, pieces in samples():
-        intake, coupling = exchange.intakes["s0"], exchange.coupling
-        whole = {} if intake.direct else exchange.bundles(intake, pieces, put)
-        for rank, senders in intake.senders.items() if whole else ():
+        schedule, coupling = exchange.schedules["s0"], exchange.coupling
+        whole = {} if schedule.direct else exchange.bundles(schedule, pieces, put)
+        for rank, senders in schedule.senders.items() if whole else ():
             frame = partial(exchange.assemblers[rank].frame, coupling.first, "bundles")
             yield frame, [whole[sender] for sender in senders]
 

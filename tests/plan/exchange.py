@@ -26,8 +26,8 @@ def carried(struct):
     return decode(encode(struct), type(struct))
 
 
-def loaded(coupling, intake):
-    return begun_early(coupling, summed_early(intake))
+def loaded(coupling, schedule):
+    return begun_early(coupling, summed_early(schedule))
 
 
 def couple(fields=None, reads=None, steps=1, **settings):
@@ -90,18 +90,22 @@ class Exchange:
         assert self.a.sound and self.b.sound
         self.tiles = self.most_sources = 0
         self.workers = {}
-        """The intake of each."""
-        self.intakes = {shard: self._plan(shard) for shard in self.b.shards}
-        self.intakes = {k: v if v.workers else load(coupling, v) for k, v in self.intakes.items()}
+        """The schedule of each."""
+        self.schedules = {shard: self._plan(shard) for shard in self.b.shards}
+        self.schedules = {
+            k: v if v.workers else load(coupling, v) for k, v in self.schedules.items()
+        }
         self.writers = [PieceWriter(coupling.output, each) for each in self.a.ranks.values()]
         self.served = {
-            shard: offload.from_workers(intake) if intake.workers else intake
-            for shard, intake in self.intakes.items()
+            shard: offload.from_workers(schedule) if schedule.workers else schedule
+            for shard, schedule in self.schedules.items()
         }
         self.assemblers = {
-            rank: FrameAssembler(coupling, carried(rank_schedule(intake, rank)), self.b.ranks[rank])
-            for intake in self.served.values()
-            for rank in intake.parts
+            rank: FrameAssembler(
+                coupling, carried(rank_schedule(schedule, rank)), self.b.ranks[rank]
+            )
+            for schedule in self.served.values()
+            for rank in schedule.parts
         }
 
     def _plan(self, shard):
@@ -114,17 +118,17 @@ class Exchange:
         ranks = sum(len(self.a.shards[name]) for name in near)
         others = [f"{name}'" for name in self.a.shards]  # Both sides count their shards from 0.
         eligible = offload.eligible(shard, self.b.shards, others)
-        commissions = offload.commissions(coupling, targets, near, ranks, eligible)
-        if not commissions:
+        assignments = offload.assignments(coupling, targets, near, ranks, eligible)
+        if not assignments:
             return self._draft(coupling, targets, near, ranks)
         outlines = []
-        for name, cells in commissions.items():
+        for name, cells in assignments.items():
             assert name not in self.workers
             run = unpack_registrations(np.frombuffer(cells, np.uint8))
             drafted = self._draft(tiles.bundled(coupling), run, near, 0)
-            intake = summed_early(drafted, gain=0)
-            self.workers[name] = begun_early(coupling, intake)
-            outlines.append(carried(offload.outline(coupling, name, cells, intake)))
+            schedule = summed_early(drafted, gain=0)
+            self.workers[name] = begun_early(coupling, schedule)
+            outlines.append(carried(offload.outline(coupling, name, cells, schedule)))
         return decode(encode(offload.assemble(outlines), compact=True), ShardSchedule)
 
     def _draft(self, coupling, targets, near, ranks):
@@ -139,12 +143,12 @@ class Exchange:
         queries = planner.query(coupling, targets, near)
         if self.everything:
             queries = dict.fromkeys(self.a.shards, planner.Query())
-        excerpts = {
-            name: carried(planner.excerpt(coupling, carried(query), self.a.shards[name]))
+        source_cells = {
+            name: carried(planner.answer(coupling, carried(query), self.a.shards[name]))
             for name, query in queries.items()
         }
-        self.most_sources = max(self.most_sources, sum(len(e.cells) for e in excerpts.values()))
-        return planner.build(coupling, targets, excerpts)
+        self.most_sources = max(self.most_sources, sum(len(e.cells) for e in source_cells.values()))
+        return planner.build(coupling, targets, source_cells)
 
     def piece(self, rank, fields):
         """`fields` cover the whole grid, flat."""
@@ -169,17 +173,17 @@ class Exchange:
         """By `path`: "best" (lanes if any), "bundled" (from the board, and by way of the ranks' own
         rows if there can be any) or "alone" (a delivery of partial bundles)."""
         coupling, pieces, frames = self.coupling, self.pieces(puts), {}
-        for shard, intake in self.intakes.items():
+        for shard, schedule in self.schedules.items():
             served = self.served[shard]
-            whole = None if path == "alone" else self.bundles(intake, pieces, puts[-1])
-            for rank, part in intake.parts.items():
-                if path == "best" and intake.direct:
+            whole = None if path == "alone" else self.bundles(schedule, pieces, puts[-1])
+            for rank, part in schedule.parts.items():
+                if path == "best" and schedule.direct:
                     layout = "packets"
                     rows = [self._packet(k, v, pieces[k], puts[-1]) for k, v in part.lanes.items()]
                 else:
-                    bundles = whole or self.bundles(intake, pieces, None, only=rank)
+                    bundles = whole or self.bundles(schedule, pieces, None, only=rank)
                     layout, rows = "bundles", [bundles[name] for name in served.senders[rank]]
-                    if path == "alone" or intake.direct:
+                    if path == "alone" or schedule.direct:
                         layout, rows = "delivery", [Unpacker(coupling, served).delivery(rank, rows)]
                 frames[rank] = self.assemblers[rank].frame(coupling.first, layout, rows)
         return frames
@@ -192,16 +196,16 @@ class Exchange:
             else packer.pack({rank: piece})
         )
 
-    def bundles(self, intake, pieces, put, only=None):
+    def bundles(self, schedule, pieces, put, only=None):
         """By sender. With `only`, they are made of just the pieces that this rank needs."""
         coupling, found = self.coupling, {}
-        for name, charge in intake.workers.items():
+        for name, charge in schedule.workers.items():
             own, ranks = self.workers[name], [r for r in charge.rows if only in (None, r)]
             theirs, unpacker = self.bundles(own, pieces, put, only), Unpacker(coupling, own)
             sums = {r: unpacker.delivery(r, [theirs[s] for s in own.senders[r]]) for r in ranks}
             if sums:
                 found[name] = Packer(coupling, offload.deliveries_end_to_end(own), True).pack(sums)
-        for name, table in {} if intake.workers else intake.tables.items():
+        for name, table in {} if schedule.workers else schedule.tables.items():
             needs = table.needs.values() if only is None else [table.needs.get(only, ())]
             if not (needed := {k: pieces[k] for own in needs for k in own}):
                 continue

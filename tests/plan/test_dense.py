@@ -29,8 +29,8 @@ def put(seed):
     return fields | {"deep": random.random((5, FINE.size)), "holes": holes}
 
 
-def as_stored(coupling, intake):
-    return intake
+def as_stored(coupling, schedule):
+    return schedule
 
 
 def dense(coupling, **options):
@@ -49,8 +49,8 @@ def test_a_cell_has_the_same_bits_whether_the_broker_or_the_rank_sums_it(setting
     coupling = couple(FIELDS, reads, delivery="bundled", **settings)
     puts = [put(step) for step in range(settings.get("steps", 1))]
     at_broker, at_rank = dense(coupling), dense(coupling, load=as_stored)
-    assert all(intake.sums for intake in at_broker.intakes.values())
-    assert not any(intake.sums for intake in at_rank.intakes.values())
+    assert all(schedule.sums for schedule in at_broker.schedules.values())
+    assert not any(schedule.sums for schedule in at_rank.schedules.values())
     assert bits(at_broker.read(*puts, path=path)) == bits(at_rank.read(*puts, path=path))
 
 
@@ -80,8 +80,8 @@ def test_a_sum_that_a_producer_shard_begins_has_the_same_bits(settings, holes, p
         return Exchange(coupling, FINE, COARSE, sources, dealt(COARSE, 6, 2), (2, 3), **options)
 
     def rows_sent(exchange):
-        tables = [table for each in exchange.intakes.values() for table in each.tables.values()]
-        return sum(len(table.routes[0].recipe) for table in tables)
+        tables = [table for each in exchange.schedules.values() for table in each.tables.values()]
+        return sum(len(table.routes[0].operator) for table in tables)
 
     begun, plain = exchange(), exchange(load=as_stored)
     assert rows_sent(begun) < 0.85 * rows_sent(plain)
@@ -91,10 +91,10 @@ def test_a_sum_that_a_producer_shard_begins_has_the_same_bits(settings, holes, p
 def test_a_rank_is_handed_one_row_for_each_cell_and_may_ask_for_it_again():
     coupling = couple(delivery="bundled")
     exchange = dense(coupling)
-    pieces, intake = exchange.pieces([{"f": np.ones(FINE.size)}]), exchange.intakes["s0"]
-    unpacker, bundles = Unpacker(coupling, intake), exchange.bundles(intake, pieces, None)
-    for rank, part in intake.parts.items():
-        own = [bundles[name] for name in intake.senders[rank]]
+    pieces, schedule = exchange.pieces([{"f": np.ones(FINE.size)}]), exchange.schedules["s0"]
+    unpacker, bundles = Unpacker(coupling, schedule), exchange.bundles(schedule, pieces, None)
+    for rank, part in schedule.parts.items():
+        own = [bundles[name] for name in schedule.senders[rank]]
         assert part.finishes[0].size == COARSE.mask.ravel()[exchange.b.cells[rank]].sum()
         assert unpacker.delivery(rank, own).tobytes() == unpacker.delivery(rank, own).tobytes()
 
@@ -105,8 +105,8 @@ def test_bundles_packed_together_are_those_packed_apart():
     orders = [
         (Packer(coupling, table), {rank: pieces[rank] for rank in ranks})
         for pieces in (exchange.pieces([put(1)]), exchange.pieces([put(2)]))
-        for intake in exchange.intakes.values()
-        for table in intake.tables.values()
+        for schedule in exchange.schedules.values()
+        for table in schedule.tables.values()
         for ranks in (pieces, table.needs[max(table.needs)])
     ]
     apart = [packer.pack(pieces).tobytes() for packer, pieces in orders]

@@ -23,7 +23,7 @@ def get():
     """Gets a frame of fields that equal `value`, with cell 0 masked and cell 1 of "a" invalid."""
     coupling, grid = couple(FIELDS, delivery="direct"), globe(5, 3, CELLS > 0)
     exchange = Exchange(coupling, grid, grid, None, [CELLS])
-    packer = Packer(coupling, exchange.intakes["s0"].parts[0].lanes[0])
+    packer = Packer(coupling, exchange.schedules["s0"].parts[0].lanes[0])
 
     def get(value, out=None):
         flat = np.full(15, float(value))
@@ -139,7 +139,7 @@ def test_the_memory_of_a_dropped_frame_is_used_again(get):
     assert len(addresses) == 2
 
 
-def test_gets_with_out_make_no_new_sheets_and_leave_a_kept_frames_mask_alone(get, monkeypatch):
+def test_gets_with_out_make_no_new_buffers_and_leave_a_kept_frames_mask_alone(get, monkeypatch):
     out = {name: np.zeros_like(field.data) for name, field in get(0).items()}
     frames = [get(1, out), get(2, out)]
     monkeypatch.delattr(FramePool, "_fields_over")
@@ -233,7 +233,7 @@ def test_a_route_that_is_a_whole_piece_is_not_copied():
     coupling, grid = couple(delivery="direct"), globe(5, 3)
     exchange = Exchange(coupling, grid, grid)
     piece = exchange.piece(0, {"f": np.ma.MaskedArray(np.arange(15.0), CELLS.ravel() == 1)})
-    assert Packer(coupling, exchange.intakes["s0"].parts[0].lanes[0]).pack({0: piece}) is piece
+    assert Packer(coupling, exchange.schedules["s0"].parts[0].lanes[0]).pack({0: piece}) is piece
     frame = exchange.assemblers[0].frame(0, "packets", [piece])
     assert frame["f"].tolist() == [0, None, *range(2, 15)]
 

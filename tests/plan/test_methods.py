@@ -125,7 +125,7 @@ def test_fill_gives_bare_cells_the_nearest_source_however_far_and_no_fraction():
     assert integral(fractions, target.area) == pytest.approx(
         integral(1, source.area, sea), rel=1e-13
     )
-    assert not any(intake.uncovered for intake in exchange.intakes.values())
+    assert not any(schedule.uncovered for schedule in exchange.schedules.values())
 
 
 @pytest.mark.parametrize("method", METHODS[:2])

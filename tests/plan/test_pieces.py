@@ -105,4 +105,4 @@ def test_a_total_has_the_same_bytes_however_its_window_is_batched(reduce, weight
         assert fold(coupling, begun, pieces[cut:]).tobytes() == whole.tobytes()
         assert begun.tobytes() == before
     with pytest.raises(ValueError, match="another window"):
-        Packer(coupling, exchange.intakes["s0"].tables["s0"]).pack({0: begun})
+        Packer(coupling, exchange.schedules["s0"].tables["s0"]).pack({0: begun})

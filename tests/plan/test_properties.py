@@ -120,7 +120,7 @@ def test_every_cell_matches_the_dense_reference(case, split):
         np.testing.assert_allclose(values.filled(0), wanted.filled(0), rtol=tolerance)
         np.testing.assert_allclose(fractions, shares, rtol=1e-12)
     bare = target.mask.ravel() & ~overlaps(source, target).any(axis=1)
-    assert sum(intake.uncovered for intake in exchange.intakes.values()) == bare.sum()
+    assert sum(schedule.uncovered for schedule in exchange.schedules.values()) == bare.sum()
 
 
 @settings(deadline=None, max_examples=80)
@@ -157,13 +157,13 @@ def test_the_global_integral_is_conserved(case, split):
 def test_a_rank_needs_exactly_the_producers_under_its_cells(case, split):
     coupling, source, target, _ = case
     exchange, touches = split(coupling, source, target), overlaps(source, target) > 0
-    for intake in exchange.intakes.values():
-        for rank, part in intake.parts.items():
+    for schedule in exchange.schedules.values():
+        for rank, part in schedule.parts.items():
             under = touches[exchange.b.cells[rank]].any(axis=0)
             wanted = [k for k, cells in enumerate(exchange.a.cells) if under[cells].any()]
-            needs = [k for table in intake.tables.values() for k in table.needs.get(rank, [])]
+            needs = [k for table in schedule.tables.values() for k in table.needs.get(rank, [])]
             assert sorted(needs) == wanted
-            assert sorted(part.lanes) == (wanted if intake.direct else [])
+            assert sorted(part.lanes) == (wanted if schedule.direct else [])
 
 
 @settings(deadline=None, max_examples=60)
@@ -173,9 +173,7 @@ def test_a_rank_needs_exactly_the_producers_under_its_cells(case, split):
     st.sampled_from([{}, {"fill": "nearest"}, {"strays": "nearest"}]),
     splits(),
 )
-def test_excerpts_reach_far_enough_for_every_method_on_very_uneven_grids(
-    seed, method, coast, split
-):
+def test_queries_reach_far_enough_for_every_method_on_very_uneven_grids(seed, method, coast, split):
     random = np.random.default_rng(seed)
     source, target = (random_grid(random, random.random() < 0.5) for _ in range(2))
     coupling = couple(reads={"f": ReadField(source="f", method=method)}, **coast)

@@ -72,13 +72,13 @@ def test_halos_masked_cells_and_empty_ranks_own_nothing_and_are_all_filled():
     for rank, own in enumerate(cells):
         assert frames[rank]["f"].tolist() == [cell or None for cell in own]
         assert frames[rank].fraction("f").tolist() == (own > 0).tolist()
-    assert exchange.intakes["s3"].tables["s0"].needs == {3: [0]}
+    assert exchange.schedules["s3"].tables["s0"].needs == {3: [0]}
 
 
 def test_a_wholly_masked_producer_leaves_every_cell_missing():
     exchange = Exchange(couple(), globe(4, 2, np.zeros(8, bool)), globe(3, 3))
     assert exchange.frames({"f": np.ones(8)})[0]["f"].mask.all()
-    assert exchange.intakes["s0"].uncovered == 9
+    assert exchange.schedules["s0"].uncovered == 9
 
 
 def test_registrations_follow_the_rank_s_cells_and_footprints_stay_small():

@@ -21,7 +21,7 @@ FINE, COARSE = globe(16, 8), globe(4, 2)
 
 
 def summary(exchange):
-    return summarize(exchange.coupling, exchange.intakes.values())
+    return summarize(exchange.coupling, exchange.schedules.values())
 
 
 def test_whole_cells_are_finished_at_the_producer_and_coarse_sources_travel_raw():
@@ -58,17 +58,17 @@ def test_a_bundle_has_each_row_once_however_many_ranks_need_it():
 def test_only_ranks_with_few_partners_exchange_directly(producers, consumers, settings, direct):
     cells = dealt(FINE, producers), dealt(FINE, consumers)
     exchange = Exchange(couple(**settings), FINE, FINE, *cells, (4, 4))
-    assert {intake.direct for intake in exchange.intakes.values()} == {direct}
+    assert {schedule.direct for schedule in exchange.schedules.values()} == {direct}
 
 
 def test_a_delivery_is_made_of_whole_bundles_and_partial_ones_together():
     coupling = couple(delivery="bundled")
     exchange = Exchange(coupling, FINE, FINE, dealt(FINE, 4, 1), dealt(FINE, 3), (2, 3))
-    pieces, intake = exchange.pieces([{"f": np.arange(128.0)}]), exchange.intakes["s0"]
-    whole = exchange.bundles(intake, pieces, None)
+    pieces, schedule = exchange.pieces([{"f": np.arange(128.0)}]), exchange.schedules["s0"]
+    whole = exchange.bundles(schedule, pieces, None)
     for rank, cells in enumerate(exchange.b.cells):
-        partial = exchange.bundles(intake, pieces, None, only=rank)
-        delivery = Unpacker(coupling, intake).delivery(rank, [whole["s0"], partial["s1"]])
+        partial = exchange.bundles(schedule, pieces, None, only=rank)
+        delivery = Unpacker(coupling, schedule).delivery(rank, [whole["s0"], partial["s1"]])
         assert (
             exchange.assemblers[rank].frame(0, "delivery", [delivery])["f"].tolist()
             == cells.tolist()
@@ -106,7 +106,7 @@ def damaged(draw, good, within):
 @settings(deadline=None, max_examples=300)
 @given(st.data())
 def test_a_piece_that_is_cut_short_or_wrongly_described_is_refused(data):
-    packer = Packer(SMALL.coupling, SMALL.intakes["s0"].tables["s0"])
+    packer = Packer(SMALL.coupling, SMALL.schedules["s0"].tables["s0"])
     with pytest.raises(ValueError, match="block"):
         packer.pack({0: PIECE[: data.draw(st.integers(0, len(PIECE) - 1))]})
     bad = damaged(data.draw, PIECE, within=32)
@@ -118,14 +118,14 @@ def test_a_piece_that_is_cut_short_or_wrongly_described_is_refused(data):
 @settings(deadline=None, max_examples=500)
 @given(st.data())
 def test_a_damaged_schedule_raises_or_gives_a_frame_but_never_crashes(data):
-    good = encode(SMALL.intakes["s0"])
+    good = encode(SMALL.schedules["s0"])
     try:
-        intake = decode(damaged(data.draw, good, len(good)), ShardSchedule)
+        schedule = decode(damaged(data.draw, good, len(good)), ShardSchedule)
     except ValueError:
         return
     with contextlib.suppress(ValueError, LookupError, TypeError, OverflowError):
-        packet = Packer(SMALL.coupling, intake.parts[0].lanes[0]).pack({0: PIECE})
-        frame = FrameAssembler(SMALL.coupling, rank_schedule(intake, 0), SMALL.b.ranks[0]).frame(
+        packet = Packer(SMALL.coupling, schedule.parts[0].lanes[0]).pack({0: PIECE})
+        frame = FrameAssembler(SMALL.coupling, rank_schedule(schedule, 0), SMALL.b.ranks[0]).frame(
             0, "packets", [packet]
         )
         assert frame["f"].shape == (6,)
@@ -137,6 +137,6 @@ def test_a_schedule_cannot_make_a_rank_set_aside_memory_for_rows_that_nothing_re
         globe(12, 6),
         globe(5, 4),
     )
-    (finish,) = exchange.intakes["s0"].parts[0].finishes
+    (finish,) = exchange.schedules["s0"].parts[0].finishes
     with pytest.raises(ValueError, match="nothing reads"):
-        AssemblyPlan(2**31 - 1, finish.recipe, finish.cover, finish.stages)
+        AssemblyPlan(2**31 - 1, finish.operator, finish.cover, finish.stages)

@@ -17,8 +17,8 @@ from tests.plan.test_properties import cases, splits
 def needs(exchange):
     return {
         (shard, producer): table.needs
-        for shard, intake in exchange.intakes.items()
-        for producer, table in intake.tables.items()
+        for shard, schedule in exchange.schedules.items()
+        for producer, table in schedule.tables.items()
     }
 
 
@@ -32,8 +32,8 @@ def test_tiles_change_neither_the_bits_nor_who_is_needed(case, split, sources):
     for path in ("bundled", "alone"):
         assert bits(tiled.read(*puts, path=path)) == bits(whole.read(*puts))
     assert needs(tiled) == needs(whole)
-    for shard, intake in tiled.intakes.items():
-        assert intake.uncovered == whole.intakes[shard].uncovered
+    for shard, schedule in tiled.schedules.items():
+        assert schedule.uncovered == whole.schedules[shard].uncovered
 
 
 @pytest.mark.parametrize("coast", [{}, {"fill": "nearest"}, {"strays": "nearest"}])
@@ -63,7 +63,7 @@ def test_a_shard_that_can_have_lanes_is_planned_whole(monkeypatch):
     monkeypatch.setattr(tiles, "SOURCES", 100)
     source = globe(100, 60)
     exchange = Exchange(couple(), source, globe(18, 9), dealt(source, 4))
-    assert exchange.tiles == 1 and exchange.intakes["s0"].direct
+    assert exchange.tiles == 1 and exchange.schedules["s0"].direct
 
 
 @pytest.mark.parametrize("shape", [[5], [3], [-1], [1 << 40]])

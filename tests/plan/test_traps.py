@@ -17,7 +17,7 @@ def test_an_uncovered_cell_is_missing_and_counted_never_zero():
     assert frame["f"].tolist() == [280, None, None]
     assert np.isnan(frame["f"].data[1:]).all()
     assert frame.fraction("f").tolist() == [1, 0, 0]
-    assert exchange.intakes["s0"].uncovered == 1
+    assert exchange.schedules["s0"].uncovered == 1
 
 
 @pytest.mark.parametrize(("normalize", "value"), [("covered", 300), ("cell", 150)])

@@ -18,10 +18,10 @@ def dials(ranks, broker_answers):
 
     run = RunSpec(components={"ocean": ComponentSpec(ranks=ranks)})
     directory = SimpleNamespace(manifest=SimpleNamespace(run=run), address="seed{}:1".format)
-    guides = BootstrapConnections(SimpleNamespace(dial=dial), directory, None, PATIENCE)
+    bootstrap = BootstrapConnections(SimpleNamespace(dial=dial), directory, None, PATIENCE)
     for tick in range(1, PATIENCE):
-        if guides.are_too_few(tick, ping=tick % 4 == 0):
-            guides.add()
+        if bootstrap.are_too_few(tick, ping=tick % 4 == 0):
+            bootstrap.add()
             ticks.append(tick)
         if broker_answers:
             lines[0].unanswered = 0

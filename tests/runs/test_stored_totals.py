@@ -46,7 +46,7 @@ def store(archive):
             put(a, range(WINDOW + 5))
             for name in GRIDS:
                 b.get(name, WINDOW)
-            time.sleep(3)  # Folds wait for a lull.
+            time.sleep(3)  # Folds wait until the broker is idle.
         run.down()
         stored.pack(run.dir, archive)
 

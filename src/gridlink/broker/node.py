@@ -288,9 +288,9 @@ class Node:
         self._unsurveyed_ticks = 0
         answer = m.WaitReport(round, self._health(), [], [])
         for replica in self.replicas.values():
-            ranks, holdups = report(replica, self._env.now(), self.view.run.fence)
+            ranks, wait_edges = report(replica, self._env.now(), self.view.run.fence)
             answer.ranks += ranks
-            answer.holdups += holdups
+            answer.wait_edges += wait_edges
         self._context.tell(answer)
 
     def _discount_pause(self) -> None:

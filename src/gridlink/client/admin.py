@@ -162,9 +162,9 @@ def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
     view = browse(folder, timeout)
     report = PlanReport(inputs={}, storage={})
     for key, coupling in view.couplings.items():
-        bodies = _inspect(folder, view, coupling.consumer, "intake", key, timeout)
-        intakes = (codec.decode(body.data, ShardSchedule) for body in bodies or ())
-        report.inputs[key] = summarize(coupling, intakes) if bodies else None
+        bodies = _inspect(folder, view, coupling.consumer, "schedule", key, timeout)
+        schedules = (codec.decode(body.data, ShardSchedule) for body in bodies or ())
+        report.inputs[key] = summarize(coupling, schedules) if bodies else None
     for component, footprints in view.footprints.items():
         fed = [coupling for coupling in view.couplings.values() if coupling.producer == component]
         for shard, footprint in footprints.items():

@@ -17,7 +17,7 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
-from gridlink.regrid.sparse_operator import Pick, Program, Recipe
+from gridlink.regrid.sparse_operator import Pick, Program, SparseOperator
 
 Masks = tuple[bytes, bytes] | None
 """From the kernel: a list of planes and the counts of their masks, unless all were valid."""
@@ -49,7 +49,7 @@ class FieldGroupAssembler:
         self.field_group, self._cells = field_group, cells
         self._finish = finish = schedule.part.finishes[k]
         self._gathering = schedule.gatherings[k] if schedule.gatherings else None
-        self._lanes = [len(lane.routes[k].recipe) for lane in schedule.part.lanes.values()]
+        self._lanes = [len(lane.routes[k].operator) for lane in schedule.part.lanes.values()]
         self.pool = FramePool(field_group.fields, cells, order)
         self.outs = OutPool(field_group.fields, order)
         self.planes: dict[str, slice] = {}
@@ -62,28 +62,28 @@ class FieldGroupAssembler:
         self.summing = None
         if finish.stages is not None:
             picks = [Pick(k, 8, width) for k, width in enumerate(field_group.widths)]
-            self.summing = finish.recipe.compile(
+            self.summing = finish.operator.compile(
                 [len(finish.stages.sources)], picks, field_group.arithmetic
             )
 
     def _compile(self, layout: Layout) -> Program:
         """What is first done to rows that come in this layout."""
-        field_group, recipe, widths, begun = (
+        field_group, operator, widths, begun = (
             self.field_group,
-            self._finish.recipe,
+            self._finish.operator,
             self.field_group.widths,
             None,
         )
         if self.summing is not None or field_group.budget:
             widths = [8] * len(widths)
         if self.summing is not None:
-            recipe = Recipe.moving(np.arange(self._finish.size))
+            operator = SparseOperator.moving(np.arange(self._finish.size))
         sizes = self._lanes if layout == "packets" else [self._finish.size]
         if layout == "bundles":
             assert self._gathering is not None
-            sizes, (recipe, begun) = self._gathering.sizes, self._gathering.through(recipe)
+            sizes, (operator, begun) = self._gathering.sizes, self._gathering.through(operator)
         picks = [p._replace(width_out=w) for p, w in zip(field_group.passing, widths, strict=True)]
-        return recipe.compile(sizes, picks, field_group.arithmetic, begun=begun)
+        return operator.compile(sizes, picks, field_group.arithmetic, begun=begun)
 
     def totals(self, layout: Layout, inbox: list[Buffer]) -> Floats:
         """For a budget: each plane's sum."""
@@ -104,15 +104,15 @@ class FieldGroupAssembler:
             rows = blocks.read(_apply.combine(program, inbox))
             entries = self._finish.stages.apply(rows, self.field_group.arithmetic.extreme)
             program, inbox = self.summing, [blocks.write(entries)]
-        if out and (sheet := self.outs.find(out) or self.outs.make(out)):
-            fields.update(sheet.fields)
-            return _apply.finish(program, inbox, sheet.memory, sheet.flags, conversion)
-        sheet = self.pool.take()
+        if out and (buffer := self.outs.find(out) or self.outs.make(out)):
+            fields.update(buffer.fields)
+            return _apply.finish(program, inbox, buffer.memory, buffer.flags, conversion)
+        buffer = self.pool.take()
         given = [out[name] for name in self.planes if name in out] if out else []
         in_place = len(given) == len(self.planes) and all(array.flags.carray for array in given)
-        memory = given if in_place else sheet.memory
-        masks = _apply.finish(program, inbox, memory, sheet.flags, conversion)
-        fields.update(sheet.fields)
+        memory = given if in_place else buffer.memory
+        masks = _apply.finish(program, inbox, memory, buffer.flags, conversion)
+        fields.update(buffer.fields)
         for name in self.planes if given else ():
             if name in out:
                 fields[name] = handed_over(fields[name], out[name], copy=not in_place)
@@ -176,11 +176,11 @@ class FrameAssembler:
     def frame(self, t: int, layout: Layout, rows: list[Buffer], out: Out | None = None) -> Frame:
         """`rows` are in the order of the rank's senders or lanes. `out` has passed `check`."""
         plain = self._plain
-        if plain and (sheet := plain.pool.take() if out is None else plain.outs.find(out)):
+        if plain and (buffer := plain.pool.take() if out is None else plain.outs.find(out)):
             last, program = t - self._lag, plain.programs[layout]
-            masks = _apply.finish(program, rows, sheet.memory, sheet.flags, plain.conversion)
+            masks = _apply.finish(program, rows, buffer.memory, buffer.flags, plain.conversion)
             fraction = partial(plain.fraction, masks)
-            return Frame(t, (last - self._span, last), sheet.fields, fraction, None, self._specs)
+            return Frame(t, (last - self._span, last), buffer.fields, fraction, None, self._specs)
         count = len(self._field_groups)
         parts = [blocks.split(each, count) for each in rows]
         return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)], out)

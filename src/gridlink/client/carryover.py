@@ -34,7 +34,7 @@ _Sources = list[tuple[KeptStream, Cut]]
 _SHORT = len(UNCHECKED)
 
 
-class _Forebear(NamedTuple):
+class _OldRank(NamedTuple):
     streams: dict[str, KeptStream]
     grids: dict[str, LocalCells]
 
@@ -52,18 +52,18 @@ def inherit(
     owners = {output.grid: carried.owners_of(output.grid) for output in outputs.values()}
 
     @cache
-    def forebear(rank: int) -> _Forebear:
+    def old_rank(rank: int) -> _OldRank:
         old = load(place / str(rank), RankCarryover)
         grids = codec.decode(old.registration, Registration).grids
         if _progress(old) != _progress(carried) or not _are_its_cells(rank, grids, owners):
             raise unreadable(place / str(rank), "it is another rank's, or from another job")
-        return _Forebear(old.streams, grids)
+        return _OldRank(old.streams, grids)
 
     def cut_stream(name: str, output: OutputSpec) -> KeptStream:
         index = registration.grids[output.grid].piece_index
         sources, digests = [], None
         for owner in np.unique(owners[output.grid][index]).tolist():
-            old = forebear(owner)
+            old = old_rank(owner)
             old_index = old.grids[output.grid].piece_index
             _, *rows = np.intersect1d(old_index, index, assume_unique=True, return_indices=True)
             sources.append((old.streams[name], Cut(*rows)))
@@ -82,7 +82,7 @@ def inherit(
 
     for grid, share in registration.grids.items():
         if grid in carried.digests:
-            _check_grid(carried, grid, share, forebear)
+            _check_grid(carried, grid, share, old_rank)
     streams = {
         name: cut_stream(name, output)
         if carried.has_output(component, name, output)
@@ -125,7 +125,7 @@ def _are_its_cells(rank: int, grids: Mapping[str, LocalCells], owners: Mapping[s
 
 
 def _check_grid(
-    carried: ComponentCarryover, grid: str, share: LocalCells, forebear: Callable[[int], _Forebear]
+    carried: ComponentCarryover, grid: str, share: LocalCells, old_rank: Callable[[int], _OldRank]
 ) -> None:
     changed = ConfigError(
         f"{grid_label(grid)} or its mask differs from the one that the run had before its "
@@ -142,7 +142,7 @@ def _check_grid(
         )
     if share.partial:  # Its digest is of the shape alone.
         for rank in np.unique(owners[owners >= 0]).tolist():
-            own, old = cells.take(owners == rank), forebear(rank).grids[grid].cells
+            own, old = cells.take(owners == rank), old_rank(rank).grids[grid].cells
             if codec.encode(own) != codec.encode(old.take(np.searchsorted(old.index, own.index))):
                 raise changed
 

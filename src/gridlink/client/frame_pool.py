@@ -49,7 +49,7 @@ def handed_over(field: Field, array: NDArray[Any], copy: bool) -> Field:
     return _masked(values.view(_Bare), missing)
 
 
-class Sheet:
+class FrameBuffer:
     """One field group's fields for one frame. Their values lie end to end through `memory`."""
 
     __slots__ = ("fields", "flags", "made", "memory")
@@ -67,7 +67,7 @@ class Sheet:
 
 
 class _Run(NamedTuple):
-    """Neighbouring fields of one dtype and shape, and where they lie in a sheet."""
+    """Neighbouring fields of one dtype and shape, and where they lie in a buffer."""
 
     names: list[str]
     shape: tuple[int, ...]
@@ -77,13 +77,13 @@ class _Run(NamedTuple):
 
 
 class FramePool:
-    """Hands out sheets. `fields` are in the order of their planes, and `order` is the frame's."""
+    """Hands out buffers. `fields` are in the order of their planes, and `order` is the frame's."""
 
     def __init__(
         self, fields: Mapping[str, FieldSpec], cells: tuple[int, ...], order: Iterable[str]
     ) -> None:
         self._no_fields: dict[str, Any] = {name: None for name in order if name in fields}
-        self._spares: list[Sheet] = []
+        self._spares: list[FrameBuffer] = []
         self._runs: list[_Run] = []
         values = flags = 0
         for (dtype, _), alike in groupby(fields.items(), lambda f: (f[1].dtype, f[1].levels)):
@@ -95,24 +95,24 @@ class FramePool:
             flags += math.prod(shape)
         self._sizes = values, flags
 
-    def take(self) -> Sheet:
-        """A sheet that nobody else can see, with arrays that are as good as new."""
-        for sheet in self._spares:
-            found = fingerprint(sheet.fields)
-            if found and found == sheet.made:
-                return sheet
-            if found and sheet.clear():
+    def take(self) -> FrameBuffer:
+        """A buffer that nobody else can see, with arrays that are as good as new."""
+        for buffer in self._spares:
+            found = fingerprint(buffer.fields)
+            if found and found == buffer.made:
+                return buffer
+            if found and buffer.clear():
                 break
         else:
-            sheet = self._new_sheet()
-            self._spares = [*self._spares[1 - _SPARES :], sheet]
-        sheet.fields = self._fields_over(sheet.memory[0])
-        sheet.made = fingerprint(sheet.fields)
-        return sheet
+            buffer = self._new_buffer()
+            self._spares = [*self._spares[1 - _SPARES :], buffer]
+        buffer.fields = self._fields_over(buffer.memory[0])
+        buffer.made = fingerprint(buffer.fields)
+        return buffer
 
-    def _new_sheet(self) -> Sheet:
+    def _new_buffer(self) -> FrameBuffer:
         memory = np.empty(sum(self._sizes), BYTE)
-        return Sheet([memory], memory[self._sizes[0] :])
+        return FrameBuffer([memory], memory[self._sizes[0] :])
 
     def _fields_over(self, memory: Buffer) -> dict[str, Field]:
         fields = self._no_fields.copy()
@@ -126,50 +126,50 @@ class FramePool:
 
 
 class OutPool:
-    """Sheets whose values are the caller's own arrays. A model gives the same ones at each step.
+    """Buffers whose values are the caller's own arrays. A model gives the same ones at each step.
 
-    A sheet's fingerprint takes in those arrays too, so one that is found needs no other check.
+    A buffer's fingerprint takes in those arrays too, so one that is found needs no other check.
     """
 
     def __init__(self, names: Iterable[str], order: Iterable[str]) -> None:
         self._names = list(names)
         self._no_fields: dict[str, Any] = {name: None for name in order if name in self._names}
-        self._spares: list[Sheet] = []
+        self._spares: list[FrameBuffer] = []
 
-    def find(self, out: Mapping[str, Any]) -> Sheet | None:
-        for sheet in self._spares:
-            if all(map(is_, map(out.get, self._names), sheet.memory)) and _is_as_new(sheet):
-                return sheet
+    def find(self, out: Mapping[str, Any]) -> FrameBuffer | None:
+        for buffer in self._spares:
+            if all(map(is_, map(out.get, self._names), buffer.memory)) and _is_as_new(buffer):
+                return buffer
         return None
 
-    def make(self, out: Mapping[str, Any]) -> Sheet | None:
+    def make(self, out: Mapping[str, Any]) -> FrameBuffer | None:
         """For an `out` that has been checked. None unless the kernel can fill it all in place."""
         arrays = [*map(out.get, self._names)]
         if not all(map(_is_plain, arrays)):
             return None
-        sheet = self._sheet_over(arrays)
+        buffer = self._buffer_over(arrays)
         if not any(map(_is_mapped, arrays)):
-            self._spares = [*filter(_may_serve, self._spares[1 - _SPARES :]), sheet]
-            sheet.made = fingerprint(sheet.fields)
-        return sheet
+            self._spares = [*filter(_may_serve, self._spares[1 - _SPARES :]), buffer]
+            buffer.made = fingerprint(buffer.fields)
+        return buffer
 
-    def _sheet_over(self, arrays: list[Any]) -> Sheet:
-        sheet, at = Sheet(arrays, np.empty(sum(array.size for array in arrays), BYTE)), 0
-        sheet.fields = self._no_fields.copy()
+    def _buffer_over(self, arrays: list[Any]) -> FrameBuffer:
+        buffer, at = FrameBuffer(arrays, np.empty(sum(array.size for array in arrays), BYTE)), 0
+        buffer.fields = self._no_fields.copy()
         for name, array in zip(self._names, arrays, strict=True):
-            missing: Any = np.ndarray(array.shape, bool, sheet.flags, at)
-            sheet.fields[name] = _masked(array.view(_Bare), missing)
+            missing: Any = np.ndarray(array.shape, bool, buffer.flags, at)
+            buffer.fields[name] = _masked(array.view(_Bare), missing)
             at += array.size
-        return sheet
+        return buffer
 
 
-def _is_as_new(sheet: Sheet) -> bool:
-    return 0 != fingerprint(sheet.fields) == sheet.made
+def _is_as_new(buffer: FrameBuffer) -> bool:
+    return 0 != fingerprint(buffer.fields) == buffer.made
 
 
-def _may_serve(sheet: Sheet) -> bool:
+def _may_serve(buffer: FrameBuffer) -> bool:
     """It is in use, or as new."""
-    return fingerprint(sheet.fields) in (0, sheet.made)
+    return fingerprint(buffer.fields) in (0, buffer.made)
 
 
 def _is_plain(array: Any) -> bool:
@@ -177,7 +177,7 @@ def _is_plain(array: Any) -> bool:
 
 
 def _is_mapped(owner: Any) -> bool:
-    """Its owner could not close such memory while a spare sheet referred to it."""
+    """Its owner could not close such memory while a spare buffer referred to it."""
     while isinstance(owner, np.ndarray | memoryview):
         owner = owner.obj if isinstance(owner, memoryview) else owner.base
     return isinstance(owner, mmap)

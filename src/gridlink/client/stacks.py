@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.client.frame_pool import FramePool, Sheet
+from gridlink.client.frame_pool import FrameBuffer, FramePool
 from gridlink.config.spec import FieldSpec
 
 
@@ -26,7 +26,7 @@ def arithmetic() -> Callable[..., Any]:
 
 
 class StackedPool(FramePool):
-    """Its stacks are those of the sheet that was last taken. Keeping one keeps that from reuse."""
+    """Its stacks are those of the buffer that was last taken. Keeping one keeps that from reuse."""
 
     def __init__(
         self, fields: Mapping[str, FieldSpec], cells: tuple[int, ...], order: Iterable[str]
@@ -38,7 +38,7 @@ class StackedPool(FramePool):
             for row, name in enumerate(run.names)
         }
 
-    def take(self) -> Sheet:
+    def take(self) -> FrameBuffer:
         self._last = super().take()
         return self._last
 

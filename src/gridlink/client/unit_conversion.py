@@ -37,7 +37,7 @@ class ConvertingAssembler(FrameAssembler):
             each.pool = pool = StackedPool(each.field_group.fields, self._cells, self._reads)
             self.pools.append(pool)
             each.conversion = self._conversion(each)
-            bare = (np.diff(finish.recipe.starts) == 0).reshape(self._cells)
+            bare = (np.diff(finish.operator.starts) == 0).reshape(self._cells)
             bare &= share.cells.mask[share.places]
             for name in each.field_group.fields if bare.any() else ():
                 if isinstance(number := self._reads[name].fill, float):

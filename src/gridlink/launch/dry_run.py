@@ -63,7 +63,7 @@ def forecast(run: RunSpec, count: int) -> PlanReport:
             )
     return PlanReport(
         inputs={
-            key: summarize(coupling, _intakes(coupling, components))
+            key: summarize(coupling, _schedules(coupling, components))
             if {coupling.producer, coupling.consumer} <= components.keys()
             else None
             for key, coupling in inputs.items()
@@ -77,7 +77,7 @@ def _unnamed_grids(spec: ComponentSpec) -> list[str]:
     return sorted(used - {*spec.grids, SCALARS})
 
 
-def _intakes(coupling: Coupling, components: Mapping[str, _Component]) -> Iterator[ShardSchedule]:
+def _schedules(coupling: Coupling, components: Mapping[str, _Component]) -> Iterator[ShardSchedule]:
     producer, consumer = components[coupling.producer], components[coupling.consumer]
     for shard, targets in consumer.shards.items():
         near = {
@@ -85,8 +85,8 @@ def _intakes(coupling: Coupling, components: Mapping[str, _Component]) -> Iterat
             for name, theirs in producer.footprints.items()
             if may_need(coupling, theirs, consumer.footprints[shard])
         }
-        excerpts = {
-            name: planner.excerpt(coupling, query, producer.shards[name])
+        source_cells = {
+            name: planner.answer(coupling, query, producer.shards[name])
             for name, query in planner.query(coupling, targets, near).items()
         }
-        yield planner.build(coupling, targets, excerpts)
+        yield planner.build(coupling, targets, source_cells)

@@ -24,7 +24,7 @@ OUT_OF_TIME = 75
 """The exit status of a run that stopped for the next job: EX_TEMPFAIL."""
 RESTARTS = 5
 TICK = 0.1
-INQUEST = 3.0
+CAUSE_PATIENCE = 3.0
 """Seconds to wait, after an error about a peer, for that peer's own exit."""
 
 
@@ -223,7 +223,7 @@ class _Supervisor:
                 self._launcher.check_first_start(crash)
             group = self._restart_group(crash.task)
             if reason := self._tries.why_not(crash, group):
-                raise self._inquest(crash, reason)
+                raise self._find_cause(crash, reason)
             restarting |= dict.fromkeys(group)
             what = "it" if len(group) == 1 else f"all of {crash.task.component}"
             tries = self._tries.counts[crash.task]
@@ -273,8 +273,8 @@ class _Supervisor:
             return [other for other in self._tasks if other.component == task.component]
         return [] if spec.outputs else [task]
 
-    def _inquest(self, fatal: Crash, reason: str) -> Exception:
-        deadline = time.monotonic() + INQUEST
+    def _find_cause(self, fatal: Crash, reason: str) -> Exception:
+        deadline = time.monotonic() + CAUSE_PATIENCE
         while (cause := root_cause(fatal, self._crashes)).complaint:
             if not self._lives or time.monotonic() > deadline:
                 return failure(cause, f"It was waiting for another: {cause.complaint}\n")

@@ -9,31 +9,31 @@ from msgspec import structs
 
 from gridlink.grids.arrays import Bools, Floats, starts_of
 from gridlink.plan.schedule import AssemblyPlan, ShardSchedule
-from gridlink.regrid.sparse_operator import Recipe
+from gridlink.regrid.sparse_operator import SparseOperator
 
 _GAIN = 2
 """How many times shorter a delivery must become."""
 
 
-def summed_early(intake: ShardSchedule, gain: int = _GAIN) -> ShardSchedule:
+def summed_early(schedule: ShardSchedule, gain: int = _GAIN) -> ShardSchedule:
     """The schedule as a near holder serves it. Its ranks' frames keep their bits."""
-    if intake.direct:
-        return intake
-    parts, sums = {}, dict(intake.sums)
-    for rank, part in intake.parts.items():
+    if schedule.direct:
+        return schedule
+    parts, sums = {}, dict(schedule.sums)
+    for rank, part in schedule.parts.items():
         finishes = list(part.finishes)
         for k, finish in enumerate(finishes):
-            filled = np.diff(finish.recipe.starts) > 0
+            filled = np.diff(finish.operator.starts) > 0
             if finish.stages is None and filled.any() and gain * filled.sum() <= finish.size:
-                sums[rank, k] = finish.recipe.take(np.flatnonzero(filled))
+                sums[rank, k] = finish.operator.take(np.flatnonzero(filled))
                 finishes[k] = placing(filled, finish.cover)
         parts[rank] = structs.replace(part, finishes=finishes)
-    return structs.replace(intake, parts=parts, sums=sums)
+    return structs.replace(schedule, parts=parts, sums=sums)
 
 
 def placing(filled: Bools, cover: Floats) -> AssemblyPlan:
     """For an inbox that has one finished row for each filled position."""
     count = int(filled.sum())
     starts = starts_of(filled.astype(np.int64)).astype(np.int32)
-    recipe = Recipe(starts, np.arange(count, dtype=np.int32), np.ones(count), filled)
-    return AssemblyPlan(count, recipe, cover)
+    operator = SparseOperator(starts, np.arange(count, dtype=np.int32), np.ones(count), filled)
+    return AssemblyPlan(count, operator, cover)

@@ -33,7 +33,7 @@ class Query(Struct, frozen=True, eq=False):
     """Whether a rectilinear grid's edges are wanted. Merged cells have those of the first shard."""
 
 
-class Excerpt(Struct, frozen=True, eq=False):
+class SourceCells(Struct, frozen=True, eq=False):
     """Owned, unmasked cells of one producer shard, and where each lies in a piece."""
 
     cells: Cells
@@ -123,13 +123,13 @@ class CellIndex:
         self._rank, self._row = rank[order], row[order].astype(np.int32)
         self._lookups: dict[int, cover.Lookup] = {}
 
-    def excerpt(self, query: Query) -> Excerpt:
+    def answer(self, query: Query) -> SourceCells:
         kept = np.flatnonzero(self._wanted(query))
         cells = self._cells.take(kept)
         if cells.rectilinear and not query.edges:
             lon, lat = cells.lon[:1], cells.lat[:1]
             cells = structs.replace(cells, lon=lon, lat=lat, lon_centres=None, lat_centres=None)
-        return Excerpt(cells, self._rank[kept], self._row[kept], self._sizes, self._fault)
+        return SourceCells(cells, self._rank[kept], self._row[kept], self._sizes, self._fault)
 
     def _wanted(self, query: Query) -> Bools:
         cells, rows = self._cells, query.rows
@@ -142,9 +142,9 @@ class CellIndex:
         return self._lookups[rows].touching(expand(query.cover, rows))
 
 
-def excerpt(coupling: Coupling, query: Query, ranks: Mapping[int, Registration]) -> Excerpt:
+def answer(coupling: Coupling, query: Query, ranks: Mapping[int, Registration]) -> SourceCells:
     """A producer shard's answer, if it has just one to give."""
-    return CellIndex(coupling.output.grid, ranks).excerpt(query)
+    return CellIndex(coupling.output.grid, ranks).answer(query)
 
 
 def merge_owned(parts: list[Cells], rank: Index, grid: str) -> tuple[Cells, Ints, str]:

@@ -9,7 +9,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import FieldSpec, InputSpec, ReadField
 from gridlink.grids.arrays import Floats
 from gridlink.grids.cells import Cells
-from gridlink.plan.cell_query import Excerpt, target_shares
+from gridlink.plan.cell_query import SourceCells, target_shares
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
 from gridlink.plan.sources import Sources
@@ -34,14 +34,14 @@ def plain(coupling: Coupling) -> Coupling:
 
 
 def coverage(
-    coupling: Coupling, targets: Mapping[int, Registration], excerpts: Mapping[str, Excerpt]
+    coupling: Coupling, targets: Mapping[int, Registration], source_cells: Mapping[str, SourceCells]
 ) -> dict[int, Floats]:
     """For each rank and position, of a `plain` coupling."""
     shares = target_shares(coupling, targets)
     target = Cells.merge([share.cells for share in shares.values()])
     cover = np.zeros(len(target))
-    if excerpts:
-        source, share = Sources(coupling, excerpts).cells, shares[min(shares)]
+    if source_cells:
+        source, share = Sources(coupling, source_cells).cells, shares[min(shares)]
         cover = weighting(coupling, field_groups(coupling)[0], source, target, share).cover
     return {
         rank: cover[np.searchsorted(target.index, share.cells.index)[share.places.ravel()]]

@@ -14,35 +14,35 @@ from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, starts_of
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Route, ShardSchedule
-from gridlink.regrid.sparse_operator import Recipe
+from gridlink.regrid.sparse_operator import SparseOperator
 
 _WORTH = 0.85
 """The largest share of a field group's rows that may be left."""
 
 
-def begun_early(coupling: Coupling, intake: ShardSchedule) -> ShardSchedule:
+def begun_early(coupling: Coupling, schedule: ShardSchedule) -> ShardSchedule:
     """For a schedule that `summed_early` has made. A running total needs all of a float64."""
     for k, field_group in enumerate(field_groups(coupling)):
         wide = all(pick.width_out == 8 for pick in field_group.packing)
-        summed = any((rank, k) in intake.sums for rank in intake.parts)
+        summed = any((rank, k) in schedule.sums for rank in schedule.parts)
         if wide and summed and not field_group.arithmetic.extreme:
-            intake = _begin(intake, k, field_group.arithmetic.steps)
-    return intake
+            schedule = _begin(schedule, k, field_group.arithmetic.steps)
+    return schedule
 
 
 class _Rows:
     """The rows of one field group of all the tables, end to end."""
 
-    def __init__(self, intake: ShardSchedule, k: int) -> None:
-        self.routes = [table.routes[k] for table in intake.tables.values()]
-        sizes = np.array([len(route.recipe) for route in self.routes])
+    def __init__(self, schedule: ShardSchedule, k: int) -> None:
+        self.routes = [table.routes[k] for table in schedule.tables.values()]
+        sizes = np.array([len(route.operator) for route in self.routes])
         self.starts = starts_of(sizes)
         self.table = np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)
-        self.raw = np.concatenate([route.recipe.moved for route in self.routes])
-        placed = list(zip(intake.tables.values(), self.starts.tolist(), strict=False))
+        self.raw = np.concatenate([route.operator.moved for route in self.routes])
+        placed = list(zip(schedule.tables.values(), self.starts.tolist(), strict=False))
         self.inboxes = {
             rank: np.concatenate([t.rows[rank][k] + at for t, at in placed if rank in t.needs])
-            for rank, senders in intake.senders.items()
+            for rank, senders in schedule.senders.items()
             if senders
         }
 
@@ -50,7 +50,7 @@ class _Rows:
 class _Beginnings(NamedTuple):
     """Of one rank's sums."""
 
-    sums: Recipe
+    sums: SparseOperator
     """Its sources are among the `_Rows`."""
     early: Bools
     """For each term, whether a producer shard adds it."""
@@ -58,7 +58,7 @@ class _Beginnings(NamedTuple):
     """For each sum, how many of its terms that is: none, or at least two."""
 
     @classmethod
-    def of(cls, sums: Recipe, rows: _Rows) -> "_Beginnings":
+    def of(cls, sums: SparseOperator, rows: _Rows) -> "_Beginnings":
         firsts, counts = sums.starts[:-1], np.diff(sums.starts)
         table = rows.table[sums.sources]
         apart = ~rows.raw[sums.sources] | (table != np.repeat(table[firsts], counts))
@@ -68,13 +68,13 @@ class _Beginnings(NamedTuple):
         lengths[lengths < 2] = 0
         return cls(sums, early & np.repeat(lengths > 0, counts), lengths)
 
-    def totals(self) -> Recipe:
+    def totals(self) -> SparseOperator:
         """A row for each sum that is begun."""
         starts = starts_of(self.lengths[self.lengths > 0]).astype(np.int32)
         sources, weights = self.sums.sources[self.early], self.sums.weights[self.early]
-        return Recipe(starts, sources, weights, np.zeros(len(starts) - 1, bool))
+        return SparseOperator(starts, sources, weights, np.zeros(len(starts) - 1, bool))
 
-    def rest(self, first_total: int) -> Recipe:
+    def rest(self, first_total: int) -> SparseOperator:
         """The sums that go on from the totals, which are rows from `first_total` on."""
         sums, begun = self.sums, self.lengths > 0
         sources, weights, left = sums.sources.copy(), sums.weights.copy(), ~self.early
@@ -82,7 +82,7 @@ class _Beginnings(NamedTuple):
         sources[firsts] = first_total + np.arange(len(firsts))
         weights[firsts], left[firsts] = 1, True
         starts = starts_of(left.astype(np.int64))[sums.starts].astype(np.int32)
-        return Recipe(starts, sources[left], weights[left], sums.moved)
+        return SparseOperator(starts, sources[left], weights[left], sums.moved)
 
     def counted(self, steps: int) -> Floats:
         """What the kernel would have counted by the end of each total, all being valid; or NaN."""
@@ -92,21 +92,21 @@ class _Beginnings(NamedTuple):
         return counted
 
 
-def _begin(intake: ShardSchedule, k: int, steps: int) -> ShardSchedule:
-    rows = _Rows(intake, k)
+def _begin(schedule: ShardSchedule, k: int, steps: int) -> ShardSchedule:
+    rows = _Rows(schedule, k)
     kept = np.zeros(len(rows.raw), bool)
     found: dict[int, _Beginnings] = {}
     for rank, inbox in rows.inboxes.items():
-        if sums := intake.sums.get((rank, k)):
+        if sums := schedule.sums.get((rank, k)):
             found[rank] = own = _Beginnings.of(sums.reading(inbox[sums.sources]), rows)
             inbox = own.sums.sources[~own.early]
         kept[inbox] = True
     firsts = starts_of(np.array([np.count_nonzero(own.lengths) for own in found.values()]))
     if kept.sum() + firsts[-1] > _WORTH * len(kept):
-        return intake
+        return schedule
 
     # The totals are numbered after the old rows, and each table gets its own after those it keeps.
-    totals = Recipe.chained([own.totals() for own in found.values()])
+    totals = SparseOperator.chained([own.totals() for own in found.values()])
     table = np.append(rows.table, rows.table[totals.sources[totals.starts[:-1]]])
     order = np.flatnonzero(np.append(kept, np.ones(len(totals), bool)))
     order = order[np.argsort(table[order], kind="stable")]
@@ -115,7 +115,7 @@ def _begin(intake: ShardSchedule, k: int, steps: int) -> ShardSchedule:
     bounds = np.searchsorted(table[order], np.arange(len(rows.routes) + 1))
 
     inboxes = {rank: place[inbox] for rank, inbox in rows.inboxes.items()}
-    all_sums, begun = dict(intake.sums), dict(intake.begun)
+    all_sums, begun = dict(schedule.sums), dict(schedule.begun)
     for (rank, own), first in zip(found.items(), firsts.tolist(), strict=False):
         rest = own.rest(len(kept) + first)
         sources = place[rest.sources]
@@ -126,7 +126,7 @@ def _begin(intake: ShardSchedule, k: int, steps: int) -> ShardSchedule:
     cuts = {r: np.searchsorted(table[order[inbox]], edges).tolist() for r, inbox in inboxes.items()}
 
     tables = {}
-    for at, (shard, old) in enumerate(intake.tables.items()):
+    for at, (shard, old) in enumerate(schedule.tables.items()):
         chosen, routes, own_rows = order[bounds[at] : bounds[at + 1]], list(old.routes), {}
         own_totals = totals.take(chosen[chosen >= len(kept)] - len(kept))
         routes[k] = _route(
@@ -139,11 +139,11 @@ def _begin(intake: ShardSchedule, k: int, steps: int) -> ShardSchedule:
             inbox = inboxes[rank][cuts[rank][at] : cuts[rank][at + 1]]
             own_rows[rank][k] = (inbox - bounds[at]).astype(np.int32)
         tables[shard] = structs.replace(old, routes=routes, rows=own_rows)
-    return structs.replace(intake, tables=tables, sums=all_sums, begun=begun)
+    return structs.replace(schedule, tables=tables, sums=all_sums, begun=begun)
 
 
-def _route(old: Route, kept: Ints, totals: Recipe) -> Route:
+def _route(old: Route, kept: Ints, totals: SparseOperator) -> Route:
     """These rows of the old route, and then totals of its raw rows."""
-    totals = totals.reading(old.recipe.sources[old.recipe.starts[totals.sources]])
-    recipe = old.recipe.take(kept).followed_by(totals)
-    return Route(old.producers, old.sizes, recipe, np.arange(len(recipe)) >= len(kept))
+    totals = totals.reading(old.operator.sources[old.operator.starts[totals.sources]])
+    operator = old.operator.take(kept).followed_by(totals)
+    return Route(old.producers, old.sizes, operator, np.arange(len(operator)) >= len(kept))

@@ -1,5 +1,5 @@
 """An input's fields, sorted into *field groups*: those that share one set of weights and one
-recipe.
+operator.
 
 Most inputs have one field group. Each field group is planned on its own, and is one block of every
 packet.

@@ -1,7 +1,7 @@
 """Shares out the work of a shard that reads much of a large grid onto a far coarser one.
 
 Many of its cells span several senders, so their sources and weights would all come to its one
-broker. Instead it *commissions* some of the producer's shards, each with a run of its cells. Such a
+broker. Instead it *assigns* runs of its cells to some of the producer's shards, one each. Such a
 *regrid worker* plans the run, and pulls and sums it, as if it were a consumer shard. Each cell is
 still summed in one place and in one order.
 """
@@ -19,7 +19,7 @@ from gridlink.plan.footprint import Footprint
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.registration_set import pack_registrations
 from gridlink.plan.schedule import AssemblyPlan, Part, Route, SendTable, ShardSchedule, WorkerPlan
-from gridlink.regrid.sparse_operator import Recipe
+from gridlink.regrid.sparse_operator import SparseOperator
 
 SOURCES = 60_000
 """About how many source cells lie under one regrid worker's run, if there are enough."""
@@ -30,12 +30,12 @@ COARSER = 8
 
 
 def eligible(shard: str, consumers: Collection[str], producers: Collection[str]) -> list[str]:
-    """The shards that this one may commission. None reads this input on behalf of two."""
+    """The shards that this one may assign cells to. None reads this input on behalf of two."""
     others = sorted(set(producers) - set(consumers))
     return others[sorted(consumers).index(shard) :: len(consumers)]
 
 
-def commissions(
+def assignments(
     coupling: Coupling,
     targets: tiles.Tile,
     producers: Mapping[str, Footprint],
@@ -63,31 +63,33 @@ def commissions(
 
 
 def outline(
-    coupling: Coupling, worker: str, commission: bytes, intake: ShardSchedule
+    coupling: Coupling, worker: str, assignment: bytes, schedule: ShardSchedule
 ) -> ShardSchedule:
     """What the consumer shard must know of a worker's schedule, whose sums are all made early."""
     rows = {
         rank: [finish.size for finish in part.finishes]
-        for rank, part in intake.parts.items()
-        if intake.senders[rank]
+        for rank, part in schedule.parts.items()
+        if schedule.senders[rank]
     }
-    size = value_bytes(coupling, intake.tables.values())
+    size = value_bytes(coupling, schedule.tables.values())
     return ShardSchedule(
         False,
-        {shard: SendTable(table.needs, [], {}) for shard, table in intake.tables.items()},
-        intake.parts,
-        intake.uncovered,
-        intake.border,
-        workers={worker: WorkerPlan(commission, rows, len(intake.tables), size)} if rows else {},
+        {shard: SendTable(table.needs, [], {}) for shard, table in schedule.tables.items()},
+        schedule.parts,
+        schedule.uncovered,
+        schedule.border,
+        workers={worker: WorkerPlan(assignment, rows, len(schedule.tables), size)} if rows else {},
     )
 
 
-def deliveries_end_to_end(intake: ShardSchedule) -> SendTable:
+def deliveries_end_to_end(schedule: ShardSchedule) -> SendTable:
     """How a regrid worker makes its bundle, from the deliveries of the ranks that it serves."""
-    ranks = [rank for rank, senders in intake.senders.items() if senders]
-    sizes = zip(*([finish.size for finish in intake.parts[r].finishes] for r in ranks), strict=True)
+    ranks = [rank for rank, senders in schedule.senders.items() if senders]
+    sizes = zip(
+        *([finish.size for finish in schedule.parts[r].finishes] for r in ranks), strict=True
+    )
     return SendTable(
-        {}, [Route(ranks, [*own], Recipe.moving(np.arange(sum(own)))) for own in sizes], {}
+        {}, [Route(ranks, [*own], SparseOperator.moving(np.arange(sum(own)))) for own in sizes], {}
     )
 
 
@@ -110,24 +112,24 @@ def assemble(outlines: Sequence[ShardSchedule]) -> ShardSchedule:
         {rank: Part({}, [*map(_chained, zip(*own, strict=True))]) for rank, own in runs.items()},
         sum(each.uncovered for each in outlines),
         sum(each.border for each in outlines),
-        workers={name: charge for each in outlines for name, charge in each.workers.items()},
+        workers={name: plan for each in outlines for name, plan in each.workers.items()},
     )
 
 
 def _chained(finishes: Sequence[AssemblyPlan]) -> AssemblyPlan:
-    filled = np.concatenate([np.diff(finish.recipe.starts) > 0 for finish in finishes])
+    filled = np.concatenate([np.diff(finish.operator.starts) > 0 for finish in finishes])
     return placing(filled, np.concatenate([finish.cover for finish in finishes]))
 
 
-def from_workers(intake: ShardSchedule) -> ShardSchedule:
+def from_workers(schedule: ShardSchedule) -> ShardSchedule:
     """The schedule as a near holder serves it: with the regrid workers for senders."""
-    for charge in intake.workers.values():
-        for rank, sizes in charge.rows.items():
-            pairs = zip(sizes, intake.parts[rank].finishes, strict=True)
+    for plan in schedule.workers.values():
+        for rank, sizes in plan.rows.items():
+            pairs = zip(sizes, schedule.parts[rank].finishes, strict=True)
             if not all(0 <= size <= len(finish.cover) for size, finish in pairs):
                 raise ValueError("a regrid worker has more rows than the rank has cells")
-    tables = {name: _table(charge.rows) for name, charge in intake.workers.items()}
-    return structs.replace(intake, tables=tables, workers={})
+    tables = {name: _table(plan.rows) for name, plan in schedule.workers.items()}
+    return structs.replace(schedule, tables=tables, workers={})
 
 
 def _table(counts: dict[int, list[int]]) -> SendTable:
@@ -138,5 +140,5 @@ def _table(counts: dict[int, list[int]]) -> SendTable:
         rank: [np.arange(*span, dtype=np.int32) for span in zip(end - size, end, strict=True)]
         for rank, size, end in zip(counts, sizes, ends, strict=True)
     }
-    routes = [Route([], [], Recipe.moving(np.arange(count))) for count in ends[-1]]
+    routes = [Route([], [], SparseOperator.moving(np.arange(count))) for count in ends[-1]]
     return SendTable({rank: [] for rank in counts}, routes, rows)

@@ -12,7 +12,7 @@ from gridlink.plan.schedule import Gathering, RankSchedule, SendTable, ShardSche
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.preparation import Preparation
-from gridlink.regrid.sparse_operator import Program, Recipe
+from gridlink.regrid.sparse_operator import Program, SparseOperator
 
 _Call = tuple[Program, list[Buffer]]
 _Prepared = dict[tuple[Preparation, int], Buffer]
@@ -24,9 +24,11 @@ class Packer:
         """With `of_rows`, each source is not a piece but rows: one block for each field group."""
         self._routes = list(zip(field_groups(coupling), table.routes, strict=True))
         self._of_rows = of_rows
-        self.bytes_read = sum(s.row_bytes * len(route.recipe.sources) for s, route in self._routes)
+        self.bytes_read = sum(
+            s.row_bytes * len(route.operator.sources) for s, route in self._routes
+        )
         self.capacity = sum(
-            blocks.size_of([pick.width_out for pick in field_group.packing], len(route.recipe), 8)
+            blocks.size_of([pick.width_out for pick in field_group.packing], len(route.operator), 8)
             for field_group, route in self._routes
         )
         self.reads_one_piece = all(
@@ -38,7 +40,7 @@ class Packer:
     @cached_property
     def programs(self) -> list[Program]:
         return [
-            route.recipe.compile(
+            route.operator.compile(
                 route.sizes,
                 field_group.passing if self._of_rows else field_group.packing,
                 field_group.arithmetic,
@@ -100,21 +102,21 @@ def _joined(made: list[Buffer]) -> Buffer:
     return made[0] if len(made) == 1 else blocks.join(made)
 
 
-def rank_schedule(intake: ShardSchedule, rank: int) -> RankSchedule:
-    part = intake.parts[rank]
-    field_groups = range(0 if intake.direct else len(part.finishes))
-    return RankSchedule(part, [_gathering(intake, rank, k) for k in field_groups])
+def rank_schedule(schedule: ShardSchedule, rank: int) -> RankSchedule:
+    part = schedule.parts[rank]
+    field_groups = range(0 if schedule.direct else len(part.finishes))
+    return RankSchedule(part, [_gathering(schedule, rank, k) for k in field_groups])
 
 
-def _gathering(intake: ShardSchedule, rank: int, k: int) -> Gathering:
+def _gathering(schedule: ShardSchedule, rank: int, k: int) -> Gathering:
     sizes: list[int] = []
     rows = [np.zeros(0, np.int32)]
-    for table in (intake.tables[shard] for shard in intake.senders[rank]):
+    for table in (schedule.tables[shard] for shard in schedule.senders[rank]):
         rows.append(sum(sizes) + table.rows[rank][k])
-        sizes.append(len(table.routes[k].recipe))
-    sums, begun = intake.sums.get((rank, k)), intake.begun.get((rank, k))
+        sizes.append(len(table.routes[k].operator))
+    sums, begun = schedule.sums.get((rank, k)), schedule.begun.get((rank, k))
     found = Gathering(sizes, np.concatenate(rows), sums, begun)
-    if intake.parts[rank].finishes[k].size > len(found.rows if sums is None else sums):
+    if schedule.parts[rank].finishes[k].size > len(found.rows if sums is None else sums):
         raise ValueError("an inbox has rows that no bundle brings")
     return found
 
@@ -122,8 +124,8 @@ def _gathering(intake: ShardSchedule, rank: int, k: int) -> Gathering:
 class Unpacker:
     """Makes a rank's delivery, for one that cannot read the bundles themselves."""
 
-    def __init__(self, coupling: Coupling, intake: ShardSchedule) -> None:
-        self._field_groups, self._intake = field_groups(coupling), intake
+    def __init__(self, coupling: Coupling, schedule: ShardSchedule) -> None:
+        self._field_groups, self._schedule = field_groups(coupling), schedule
         self._programs: dict[int, list[Program]] = {}
 
     def delivery(self, rank: int, bundles: list[Buffer]) -> Buffer:
@@ -135,7 +137,9 @@ class Unpacker:
         return _joined(_apply.combine_each(calls))
 
     def _compile(self, rank: int, k: int) -> Program:
-        field_group, found = self._field_groups[k], _gathering(self._intake, rank, k)
-        size = self._intake.parts[rank].finishes[k].size
-        recipe, begun = found.through(Recipe.moving(np.arange(size)))
-        return recipe.compile(found.sizes, field_group.passing, field_group.arithmetic, begun=begun)
+        field_group, found = self._field_groups[k], _gathering(self._schedule, rank, k)
+        size = self._schedule.parts[rank].finishes[k].size
+        operator, begun = found.through(SparseOperator.moving(np.arange(size)))
+        return operator.compile(
+            found.sizes, field_group.passing, field_group.arithmetic, begun=begun
+        )

@@ -52,4 +52,4 @@ def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
 
 def value_bytes(coupling: Coupling, tables: Iterable[SendTable]) -> int:
     widths = [field_group.row_bytes for field_group in field_groups(coupling)]
-    return sum(len(table.routes[k].recipe) * w for table in tables for k, w in enumerate(widths))
+    return sum(len(table.routes[k].operator) * w for table in tables for k, w in enumerate(widths))

@@ -18,7 +18,7 @@ from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.derivation import derive
 from gridlink.regrid.preparation import fold_planes, valid_together
-from gridlink.regrid.sparse_operator import Arithmetic, Pick, Recipe
+from gridlink.regrid.sparse_operator import Arithmetic, Pick, SparseOperator
 
 
 def field_shape(field: FieldSpec, cells: tuple[int, ...]) -> tuple[int, ...]:
@@ -46,7 +46,7 @@ class PieceWriter:
         self._names = piece_order(output)
         self._specs = [output.fields[name] for name in self._names]
         self._values_of = itemgetter(*self._names, self._names[0])  # Always a tuple.
-        self._program = Recipe.moving(np.flatnonzero(share.owned)).compile(
+        self._program = SparseOperator.moving(np.flatnonzero(share.owned)).compile(
             [share.places.size], [Pick(k, w, w) for k, w in enumerate(widths)], Arithmetic()
         )
         checked = any(spec.valid for spec in self._specs)

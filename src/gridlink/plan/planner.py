@@ -1,4 +1,4 @@
-"""Planning, as one task for each coupling and consumer shard: `query`, `excerpt`, then `build`."""
+"""Planning, as one task for each coupling and consumer shard: `query`, `answer`, then `build`."""
 
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints, distinct, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.plan import path_choice
-from gridlink.plan.cell_query import BUDGET_RANK, Excerpt, Query, excerpt, query, target_shares
+from gridlink.plan.cell_query import BUDGET_RANK, Query, SourceCells, answer, query, target_shares
 from gridlink.plan.field_groups import FieldGroup, field_groups
 from gridlink.plan.meanings import refuse_doubts
 from gridlink.plan.registration import LocalCells, Registration
@@ -21,9 +21,9 @@ from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
 from gridlink.plan.weighting import Weighting, areas, budget_areas, weighting
 from gridlink.regrid.rows import Rows
-from gridlink.regrid.sparse_operator import Recipe
+from gridlink.regrid.sparse_operator import SparseOperator
 
-__all__ = ["Excerpt", "Query", "build", "excerpt", "query"]
+__all__ = ["Query", "SourceCells", "answer", "build", "query"]
 
 
 class _Demand(NamedTuple):
@@ -37,15 +37,15 @@ class _Demand(NamedTuple):
 def build(
     coupling: Coupling,
     targets: Mapping[int, Registration],
-    excerpts: Mapping[str, Excerpt],
+    source_cells: Mapping[str, SourceCells],
     cores: float = np.inf,
 ) -> ShardSchedule:
     shares = target_shares(coupling, targets)
     target = Cells.merge([share.cells for share in shares.values()])
-    if not excerpts:
+    if not source_cells:
         parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
         return ShardSchedule(False, {}, parts, int(target.mask.sum()))
-    sources = Sources(coupling, excerpts)
+    sources = Sources(coupling, source_cells)
     demands = _demands(coupling, sources, target, shares)
 
     direct = path_choice.may_be_direct(coupling)
@@ -181,8 +181,10 @@ def _empty_part(coupling: Coupling, share: LocalCells) -> Part:
     finishes = []
     for field_group in field_groups(coupling):
         count = 0 if field_group.budget else share.places.size
-        recipe = structs.replace(
-            Recipe.moving([]), starts=np.zeros(count + 1, np.int32), moved=np.zeros(count, bool)
+        operator = structs.replace(
+            SparseOperator.moving([]),
+            starts=np.zeros(count + 1, np.int32),
+            moved=np.zeros(count, bool),
         )
-        finishes.append(AssemblyPlan(0, recipe, np.zeros(count)))
+        finishes.append(AssemblyPlan(0, operator, np.zeros(count)))
     return Part({}, finishes, budget_areas(coupling, share))

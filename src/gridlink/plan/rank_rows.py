@@ -12,7 +12,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Bools, Ints, distinct, starts_of
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Route, SendTable
-from gridlink.regrid.sparse_operator import Recipe
+from gridlink.regrid.sparse_operator import SparseOperator
 
 GAIN = 2
 """How many times fewer values the broker must have to read."""
@@ -41,8 +41,8 @@ def split(
     halves = [_split_field_group(ranks, sizes, of_field_group) for of_field_group in routes]
     before = after = 0
     for field_group, whole, (own, _) in zip(field_groups(coupling), routes, halves, strict=True):
-        before += field_group.row_bytes * sum(len(route.recipe.sources) for route in whole)
-        after += field_group.row_bytes * sum(len(route.recipe) for route in own)
+        before += field_group.row_bytes * sum(len(route.operator.sources) for route in whole)
+        after += field_group.row_bytes * sum(len(route.operator) for route in own)
     if not ranks or before < GAIN * after or before - after < LEAST_BYTES * len(ranks):
         return {}, [None] * len(tables)
     by_rank = {
@@ -55,15 +55,15 @@ class _Located:
     """A route's entries, by the place of their rank in the shard and their row in its piece."""
 
     def __init__(self, ranks: list[int], route: Route) -> None:
-        self.route, recipe = route, route.recipe
+        self.route, operator = route, route.operator
         starts = starts_of(np.array(route.sizes, np.int64))
-        piece = np.searchsorted(starts, recipe.sources, "right") - 1
+        piece = np.searchsorted(starts, operator.sources, "right") - 1
         self.owner: Ints = np.searchsorted(ranks, route.producers)[piece].astype(np.int64)
-        self.recipe = recipe.reading(recipe.sources - starts[piece])
-        counts = np.diff(recipe.starts)
-        self.first: Ints = self.owner[np.minimum(recipe.starts[:-1], len(piece) - 1)]
+        self.operator = operator.reading(operator.sources - starts[piece])
+        counts = np.diff(operator.starts)
+        self.first: Ints = self.owner[np.minimum(operator.starts[:-1], len(piece) - 1)]
         strangers = np.append(0, np.cumsum(self.owner != np.repeat(self.first, counts)))
-        self.own: Bools = (np.diff(strangers[recipe.starts]) == 0) & (counts > 0)
+        self.own: Bools = (np.diff(strangers[operator.starts]) == 0) & (counts > 0)
         """For each row: can one rank make it? A running total's count could not be passed on."""
         if route.unfinished is not None:
             self.own &= ~route.unfinished
@@ -78,33 +78,33 @@ def _split_field_group(
     others."""
     located = [_Located(ranks, route) for route in routes]
     # Where among its rank's rows each finished row will be, and each cell that the broker needs.
-    places = [np.zeros(len(each.recipe), np.int64) for each in located]
+    places = [np.zeros(len(each.operator), np.int64) for each in located]
     cells = [np.zeros(len(each.owner), np.int64) for each in located]
     own = []
     for k, rank in enumerate(ranks):
-        recipes, count = [], 0
+        operators, count = [], 0
         for each, place in zip(located, places, strict=True):
             rows = np.flatnonzero(each.own & (each.first == k))
             place[rows], count = count + np.arange(len(rows)), count + len(rows)
-            recipes.append(each.recipe.take(rows))
+            operators.append(each.operator.take(rows))
         entries = [each.shared & (each.owner == k) for each in located]
-        wanted = [each.recipe.sources[its] for each, its in zip(located, entries, strict=True)]
+        wanted = [each.operator.sources[its] for each, its in zip(located, entries, strict=True)]
         raw = distinct(np.concatenate(wanted).astype(np.int64))
         for cell, its, sources in zip(cells, entries, wanted, strict=True):
             cell[its] = count + np.searchsorted(raw, sources)
-        recipe = Recipe.chained([*recipes, Recipe.moving(raw)])
-        own.append(Route([rank], [sizes[rank]], recipe))
+        operator = SparseOperator.chained([*operators, SparseOperator.moving(raw)])
+        own.append(Route([rank], [sizes[rank]], operator))
 
     rest = []
     for each, place, cell in zip(located, places, cells, strict=True):
         route = each.route
         used = np.searchsorted(ranks, route.producers).astype(np.int64)
-        lengths = [len(own[k].recipe) for k in used]
+        lengths = [len(own[k].operator) for k in used]
         starts = np.zeros(len(ranks), np.int64)
         starts[used] = starts_of(np.array(lengths, np.int64))[:-1]
-        moves = Recipe.moving((starts[each.first] + place)[each.own])
-        sums = each.recipe.reading(starts[each.owner] + cell).take(np.flatnonzero(~each.own))
+        moves = SparseOperator.moving((starts[each.first] + place)[each.own])
+        sums = each.operator.reading(starts[each.owner] + cell).take(np.flatnonzero(~each.own))
         order = np.argsort(np.argsort(~each.own, kind="stable"))
-        recipe = moves.followed_by(sums).take(order)
-        rest.append(Route(route.producers, lengths, recipe, route.unfinished))
+        operator = moves.followed_by(sums).take(order)
+        rest.append(Route(route.producers, lengths, operator, route.unfinished))
     return own, rest

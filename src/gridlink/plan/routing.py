@@ -18,7 +18,7 @@ from gridlink.plan.field_groups import FieldGroup
 from gridlink.plan.schedule import AssemblyPlan, Route
 from gridlink.plan.sources import Sources
 from gridlink.plan.weighting import Weighting
-from gridlink.regrid.sparse_operator import Recipe
+from gridlink.regrid.sparse_operator import SparseOperator
 from gridlink.regrid.stages import Signed, Stages, Stencil, Turns
 
 
@@ -60,7 +60,7 @@ class Router:
         ):
             moved[alone] = weights[rows.starts[alone]] == 1
         numbers = sources.number(rows.sources).astype(np.int32)
-        self._recipe = Recipe(rows.starts.astype(np.int32), numbers, weights, moved)
+        self._operator = SparseOperator(rows.starts.astype(np.int32), numbers, weights, moved)
 
         # The first and last piece of each cell. Shards are ranges of pieces, so these decide both.
         self._low, self._high = np.zeros((2, len(rows)), np.int64)
@@ -70,7 +70,9 @@ class Router:
 
     def cells_used(self, cells: Ints) -> Ints:
         """The numbers of the sources of these cells."""
-        return self._distinct(self._recipe.sources[self._recipe.entries(cells)].astype(np.int64))
+        return self._distinct(
+            self._operator.sources[self._operator.entries(cells)].astype(np.int64)
+        )
 
     def choose(self, cells: Ints, sender_of_piece: Ints) -> tuple[Bools, int]:
         """Which of these distinct cells their senders finish, and the number of border cells."""
@@ -90,15 +92,15 @@ class Router:
         """For a rank with these cells at its positions, of which these come finished."""
         if self._staged:
             return self._staged_inbox(cells)
-        own = self._recipe.take(cells[~finished])
+        own = self._operator.take(cells[~finished])
         raw = self._raw_keys(own.sources.astype(np.int64))
         done = self._low[cells[finished]] * self._span + len(self._sources) + cells[finished]
         keys = distinct(np.append(raw, done))
         both = own.reading(np.searchsorted(keys, raw))
         if len(done):
-            both = both.followed_by(Recipe.moving(np.searchsorted(keys, done)))
+            both = both.followed_by(SparseOperator.moving(np.searchsorted(keys, done)))
             both = both.take(_interleaved(finished))
-        pieces = self._pieces_of(self._recipe.sources[self._recipe.entries(cells)])
+        pieces = self._pieces_of(self._operator.sources[self._operator.entries(cells)])
         return Inbox(keys, pieces, AssemblyPlan(len(keys), both, self._cover[cells]))
 
     def route(self, keys: Ints) -> Route:
@@ -106,8 +108,8 @@ class Router:
         sources = self._sources
         item = keys % self._span
         finished = item >= len(sources)
-        done = self._recipe.take(item[finished] - len(sources))
-        both = Recipe.moving(item[~finished]).followed_by(done)
+        done = self._operator.take(item[finished] - len(sources))
+        both = SparseOperator.moving(item[~finished]).followed_by(done)
         pieces = sources.piece[both.sources]
         own = slice(pieces.min(), pieces.max() + 1) if len(pieces) else slice(0, 0)
         rows = sources.row[both.sources] - sources.starts[own.start]
@@ -133,7 +135,7 @@ class Router:
         return np.flatnonzero(seen)
 
     def _staged_inbox(self, cells: Ints) -> Inbox:
-        own, entries = self._recipe.take(cells), self._recipe.entries(cells)
+        own, entries = self._operator.take(cells), self._operator.entries(cells)
         numbers, stencil, turns = self.cells_used(cells), None, None
         if self._rows.offsets is not None:
             numbers, stencil = self._stencil(numbers, self._rows.offsets[entries])
@@ -142,7 +144,7 @@ class Router:
             source = _axes(self._sources.cells, self._sources.place[numbers])
             target = np.repeat(_axes(self._target, cells), self.counts[cells], axis=0)
             turns = Turns.between(source, target, rows)
-        recipe = own.reading(np.arange(len(rows)))
+        operator = own.reading(np.arange(len(rows)))
         ratios = None if self._area_ratios is None else self._area_ratios[entries]
         signed = None
         if self._signed:
@@ -151,7 +153,7 @@ class Router:
                 starts, own.weights, field_group.arithmetic.by_cell, field_group.weighted
             )
         stages = Stages(rows, stencil, turns, ratios, signed)
-        finish = AssemblyPlan(len(numbers), recipe, self._cover[cells], stages)
+        finish = AssemblyPlan(len(numbers), operator, self._cover[cells], stages)
         return Inbox(self._raw_keys(numbers), self._pieces_of(numbers), finish)
 
     def _stencil(self, used: Ints, offsets: Floats) -> tuple[Ints, Stencil]:

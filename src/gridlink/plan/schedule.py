@@ -13,7 +13,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats, starts_of
-from gridlink.regrid.sparse_operator import Index, Recipe
+from gridlink.regrid.sparse_operator import Index, SparseOperator
 from gridlink.regrid.stages import Stages
 
 
@@ -23,22 +23,22 @@ class Route(Struct, frozen=True, eq=False, omit_defaults=True):
     producers: list[int]
     sizes: list[int]
     """The rows of each one's piece."""
-    recipe: Recipe
+    operator: SparseOperator = field(name="recipe")
     unfinished: Bools | None = None
     """For each row: is it a running total? Only `beginning` sets it, on loading."""
 
     def take(self, rows: NDArray[Any]) -> "Route":
         """The route of just these rows, which reads only the pieces that they need."""
-        recipe = self.recipe.take(rows)
+        operator = self.operator.take(rows)
         sizes = np.array(self.sizes, np.int64)
         starts = starts_of(sizes)
-        piece = np.searchsorted(starts, recipe.sources, "right") - 1
+        piece = np.searchsorted(starts, operator.sources, "right") - 1
         used = np.bincount(piece, minlength=len(sizes)) > 0
         skipped = np.cumsum(sizes * ~used)
         return Route(
             [self.producers[k] for k in np.flatnonzero(used)],
             sizes[used].tolist(),
-            recipe.reading(recipe.sources - skipped[piece]),
+            operator.reading(operator.sources - skipped[piece]),
             None if self.unfinished is None else self.unfinished[rows],
         )
 
@@ -59,7 +59,7 @@ class AssemblyPlan(Struct, frozen=True, eq=False):
 
     size: int
     """The rows of the inbox."""
-    recipe: Recipe
+    operator: SparseOperator = field(name="recipe")
     """One row for each of the rank's positions."""
     cover: Floats
     """For each position, its fraction when every source is valid."""
@@ -91,26 +91,27 @@ class Gathering(Struct, frozen=True, eq=False):
     """The rows of each bundle."""
     rows: Index
     """Of the bundles, laid end to end."""
-    sums: Recipe | None
+    sums: SparseOperator | None
     """If the inbox is not those rows but sums of them, as `ShardSchedule.sums` has it."""
     begun: Floats | None
 
-    def through(self, recipe: Recipe) -> tuple[Recipe, Floats | None]:
-        """A recipe that reads the inbox, made to read the bundles; and which of its sums are begun.
+    def through(self, operator: SparseOperator) -> tuple[SparseOperator, Floats | None]:
+        """An operator that reads the inbox, made to read the bundles; and which of its sums are
+        begun.
 
         An inbox of sums is read only by moving each of its rows once, in order.
         """
         begun = None
         if self.sums is not None:
-            filled = np.diff(recipe.starts) > 0
+            filled = np.diff(operator.starts) > 0
             starts = self.sums.starts[starts_of(filled.astype(np.int64))]
             moved = np.zeros(len(filled), bool)
             moved[filled] = self.sums.moved
-            recipe = Recipe(starts, self.sums.sources, self.sums.weights, moved)
+            operator = SparseOperator(starts, self.sums.sources, self.sums.weights, moved)
             if self.begun is not None:
                 begun = np.full(len(filled), np.nan)
                 begun[filled] = self.begun
-        return recipe.reading(self.rows[recipe.sources]), begun
+        return operator.reading(self.rows[operator.sources]), begun
 
 
 class RankSchedule(Struct, frozen=True, eq=False):
@@ -124,7 +125,7 @@ class RankSchedule(Struct, frozen=True, eq=False):
 class WorkerPlan(Struct, frozen=True, eq=False):
     """What one regrid worker does for a consumer shard."""
 
-    commission: bytes
+    assignment: bytes = field(name="commission")
     """The ranks' registrations, with only the regrid worker's run of their cells."""
     rows: dict[int, list[int]]
     """For each consumer rank that needs anything, the finished rows of each field group."""
@@ -144,11 +145,12 @@ class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True
     """Unmasked target cells that no source covers and nothing fills: missing at every step."""
     border: int = 0
     """Source cells that travel because a target cell spans several senders."""
-    sums: dict[tuple[int, int], Recipe] = {}
+    sums: dict[tuple[int, int], SparseOperator] = {}
     """By rank and field group: what the broker makes of an inbox. Only `broker_sums` sets it, on
     loading."""
     begun: dict[tuple[int, int], Floats] = {}
-    """For sums that go on from running totals, as `Recipe.compile` takes it. From `beginning`."""
+    """For sums that go on from running totals, as `SparseOperator.compile` takes it. From
+    `beginning`."""
     workers: dict[str, WorkerPlan] = field(default_factory=dict, name="deputies")
     """If there are any, all rows come from them, in this order, and `tables` have only needs."""
 

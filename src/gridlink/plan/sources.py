@@ -1,4 +1,4 @@
-"""The excerpts of all producer shards, as one set of cells."""
+"""All producer shards' answers to a query, as one set of cells."""
 
 from collections.abc import Mapping
 
@@ -7,7 +7,7 @@ import numpy as np
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints, starts_of
-from gridlink.plan.cell_query import Excerpt, merge_owned
+from gridlink.plan.cell_query import SourceCells, merge_owned
 
 
 class Sources:
@@ -16,9 +16,9 @@ class Sources:
     That is the order in which they travel, so that neighbours in a piece are copied together.
     """
 
-    def __init__(self, coupling: Coupling, excerpts: Mapping[str, Excerpt]) -> None:
-        self.shards = sorted(excerpts)
-        parts = [excerpts[shard] for shard in self.shards]
+    def __init__(self, coupling: Coupling, source_cells: Mapping[str, SourceCells]) -> None:
+        self.shards = sorted(source_cells)
+        parts = [source_cells[shard] for shard in self.shards]
         rank = np.concatenate([part.rank for part in parts])
         self.cells, kept, fault = merge_owned([p.cells for p in parts], rank, coupling.output.grid)
         if fault := next((part.fault for part in parts if part.fault), fault):

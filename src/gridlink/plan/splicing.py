@@ -9,7 +9,7 @@ import numpy as np
 
 from gridlink.grids.arrays import Ints, spread, starts_of
 from gridlink.plan.schedule import AssemblyPlan, Part, Route, SendTable, ShardSchedule
-from gridlink.regrid.sparse_operator import Recipe
+from gridlink.regrid.sparse_operator import SparseOperator
 
 
 def splice(tiles: Sequence[ShardSchedule]) -> ShardSchedule:
@@ -43,17 +43,19 @@ def _sizes(tile: ShardSchedule, shards: list[str], rank: int, field_group: int) 
 def _finish(finishes: Sequence[AssemblyPlan], sizes: Ints) -> AssemblyPlan:
     """`sizes` is by tile and shard. The whole inbox is in order of shard, and then of tile."""
     firsts = starts_of(sizes.T.ravel())[:-1].reshape(sizes.T.shape).T
-    recipes = []
+    operators = []
     for finish, counts, first in zip(finishes, sizes, firsts, strict=True):
         shard, step = spread(counts)
-        recipes.append(finish.recipe.reading((first[shard] + step)[finish.recipe.sources]))
+        operators.append(finish.operator.reading((first[shard] + step)[finish.operator.sources]))
     cover = np.concatenate([finish.cover for finish in finishes])
-    return AssemblyPlan(int(sizes.sum()), Recipe.chained(recipes), cover)
+    return AssemblyPlan(int(sizes.sum()), SparseOperator.chained(operators), cover)
 
 
 def _table(tables: Sequence[SendTable]) -> SendTable:
     field_groups = range(len(tables[0].routes))
-    firsts = [starts_of(np.array([len(t.routes[k].recipe) for t in tables])) for k in field_groups]
+    firsts = [
+        starts_of(np.array([len(t.routes[k].operator) for t in tables])) for k in field_groups
+    ]
     whole = SendTable({}, [_route([table.routes[k] for table in tables]) for k in field_groups], {})
     for rank in sorted({rank for table in tables for rank in table.needs}):
         own = {at: table for at, table in enumerate(tables) if rank in table.needs}
@@ -70,10 +72,10 @@ def _route(routes: Sequence[Route]) -> Route:
     producers = sorted(size_of)
     sizes = [size_of[producer] for producer in producers]
     starts = starts_of(np.array(sizes, np.int64))
-    recipes = []
+    operators = []
     for route in routes:
-        own, sources = starts_of(np.array(route.sizes, np.int64))[:-1], route.recipe.sources
+        own, sources = starts_of(np.array(route.sizes, np.int64))[:-1], route.operator.sources
         shifts = starts[np.searchsorted(producers, route.producers)] - own
         piece = np.searchsorted(own, sources, "right") - 1
-        recipes.append(route.recipe.reading(sources + shifts[piece]))
-    return Route(producers, sizes, Recipe.chained(recipes))
+        operators.append(route.operator.reading(sources + shifts[piece]))
+    return Route(producers, sizes, SparseOperator.chained(operators))

@@ -37,26 +37,28 @@ class Summary(Struct, frozen=True):
     bundled: int
 
 
-def summarize(coupling: Coupling, intakes: Iterable[ShardSchedule]) -> Summary:
+def summarize(coupling: Coupling, schedules: Iterable[ShardSchedule]) -> Summary:
     """Sums the schedules of a coupling's consumer shards, one at a time."""
     totals = [0] * len(Summary.__struct_fields__)
-    for intake in intakes:
+    for schedule in schedules:
         pairs = sum(
-            len(ranks) for table in intake.tables.values() for ranks in table.needs.values()
+            len(ranks) for table in schedule.tables.values() for ranks in table.needs.values()
         )
-        charges = intake.workers.values()
-        intake = from_workers(intake) if charges else begun_early(coupling, summed_early(intake))
-        sent = list(intake.tables.values())
-        if intake.direct:
-            sent = [lane for part in intake.parts.values() for lane in part.lanes.values()]
+        charges = schedule.workers.values()
+        schedule = (
+            from_workers(schedule) if charges else begun_early(coupling, summed_early(schedule))
+        )
+        sent = list(schedule.tables.values())
+        if schedule.direct:
+            sent = [lane for part in schedule.parts.values() for lane in part.lanes.values()]
         own = (
             pairs,
             len(sent) + sum(charge.bundles for charge in charges),
             value_bytes(coupling, sent) + sum(charge.size for charge in charges),
-            intake.border,
-            intake.uncovered,
-            intake.direct,
-            not intake.direct,
+            schedule.border,
+            schedule.uncovered,
+            schedule.direct,
+            not schedule.direct,
         )
         totals = [total + figure for total, figure in zip(totals, own, strict=True)]
     return Summary(*totals)

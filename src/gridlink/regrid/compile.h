@@ -1,4 +1,4 @@
-/* Turns a recipe into a program: checks it, and finds the quickest way to move its rows. */
+/* Turns an operator into a program: checks it, and finds the quickest way to move its rows. */
 #include "program.h"
 
 enum { CACHE = 256 << 10 }; /* about what a process can count on keeping there */

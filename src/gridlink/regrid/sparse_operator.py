@@ -12,7 +12,7 @@ from gridlink.regrid import _apply
 
 Index = NDArray[np.int32]
 Program = object
-"""A compiled recipe, which only the kernel can look into."""
+"""A compiled operator, which only the kernel can look into."""
 
 
 class Arithmetic(NamedTuple):
@@ -32,7 +32,7 @@ class Pick(NamedTuple):
     width_out: int
 
 
-class Recipe(Struct, frozen=True, eq=False):
+class SparseOperator(Struct, frozen=True, eq=False):
     """Row i is made of the entries from starts[i] to starts[i + 1]; with none, it is missing."""
 
     starts: Index
@@ -46,12 +46,12 @@ class Recipe(Struct, frozen=True, eq=False):
         """`starts` may come off the wire, and says how much memory the next step takes."""
         starts = self.starts
         if starts.shape != (len(self.moved) + 1,) or starts[0] or starts[-1] != len(self.sources):
-            raise ValueError("a recipe's arrays do not match")
+            raise ValueError("an operator's arrays do not match")
         if (starts[1:] < starts[:-1]).any():
-            raise ValueError("a recipe has a row of negative length")
+            raise ValueError("an operator has a row of negative length")
 
     @classmethod
-    def moving(cls, sources: ArrayLike) -> "Recipe":
+    def moving(cls, sources: ArrayLike) -> "SparseOperator":
         index = np.asarray(sources, np.int32)
         count = len(index)
         return cls(
@@ -59,13 +59,13 @@ class Recipe(Struct, frozen=True, eq=False):
         )
 
     @classmethod
-    def chained(cls, recipes: Sequence["Recipe"]) -> "Recipe":
-        starts = starts_of(np.concatenate([np.diff(recipe.starts) for recipe in recipes]))
+    def chained(cls, operators: Sequence["SparseOperator"]) -> "SparseOperator":
+        starts = starts_of(np.concatenate([np.diff(operator.starts) for operator in operators]))
         return cls(
             starts.astype(np.int32),
-            np.concatenate([recipe.sources for recipe in recipes]),
-            np.concatenate([recipe.weights for recipe in recipes]),
-            np.concatenate([recipe.moved for recipe in recipes]),
+            np.concatenate([operator.sources for operator in operators]),
+            np.concatenate([operator.weights for operator in operators]),
+            np.concatenate([operator.moved for operator in operators]),
         )
 
     def __len__(self) -> int:
@@ -77,16 +77,18 @@ class Recipe(Struct, frozen=True, eq=False):
         row, step = spread(self.starts[rows + 1] - first)
         return np.asarray(first[row] + step)
 
-    def take(self, rows: NDArray[Any]) -> "Recipe":
+    def take(self, rows: NDArray[Any]) -> "SparseOperator":
         entries = self.entries(rows)
         starts = starts_of(self.starts[rows + 1] - self.starts[rows]).astype(np.int32)
-        return Recipe(starts, self.sources[entries], self.weights[entries], self.moved[rows])
+        return SparseOperator(
+            starts, self.sources[entries], self.weights[entries], self.moved[rows]
+        )
 
-    def reading(self, sources: NDArray[Any]) -> "Recipe":
-        return Recipe(self.starts, sources.astype(np.int32), self.weights, self.moved)
+    def reading(self, sources: NDArray[Any]) -> "SparseOperator":
+        return SparseOperator(self.starts, sources.astype(np.int32), self.weights, self.moved)
 
-    def followed_by(self, other: "Recipe") -> "Recipe":
-        return Recipe.chained([self, other])
+    def followed_by(self, other: "SparseOperator") -> "SparseOperator":
+        return SparseOperator.chained([self, other])
 
     def compile(
         self,

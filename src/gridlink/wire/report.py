@@ -34,7 +34,7 @@ class Wait(Struct, array_like=True):
     seconds: float
     shards: list[str] = []
     """The shards that have not answered for it."""
-    sounding: bool = False
+    asks_oldest_read: bool = False
     """It only asks those shards what they keep, and so waits for no rank."""
 
 
@@ -105,13 +105,11 @@ class Health(Struct, array_like=True):
     votes: bool | None = None
 
 
-def merge_holdups(holdups: list[WaitEdge]) -> list[WaitEdge]:
+def merge_wait_edges(wait_edges: list[WaitEdge]) -> list[WaitEdge]:
     """At a start, every shard waits for every absent rank. That must be looked into only once."""
     alike: dict[tuple[object, ...], WaitEdge] = {}
-    for holdup in holdups:
-        first = alike.setdefault(
-            (holdup.coupling, holdup.call, holdup.time, *holdup.blockers), holdup
-        )
-        if first is not holdup:
-            first.waiters += holdup.waiters
+    for edge in wait_edges:
+        first = alike.setdefault((edge.coupling, edge.call, edge.time, *edge.blockers), edge)
+        if first is not edge:
+            first.waiters += edge.waiters
     return list(alike.values())

@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from gridlink.apps.monitor.overview import by_component, holdups, total_timing
+from gridlink.apps.monitor.overview import by_component, delaying_causes, total_timing
 from gridlink.apps.polling import IN_BACKGROUND, interval
 from gridlink.client import admin
 from gridlink.config.spec import Duration, RunSpec
@@ -40,7 +40,7 @@ class Sample(Struct):
 def sample_of(run: RunSpec, status: Status, at: float) -> Sample:
     ranks = by_component(status)
     readings = {c.name: Reading(c.time, total_timing(ranks[c.name])) for c in status.components}
-    return Sample(at, readings, next((cause.text for cause in holdups(run, status)), ""))
+    return Sample(at, readings, next((cause.text for cause in delaying_causes(run, status)), ""))
 
 
 def record(folder: RunFolder, enough: threading.Event) -> None:

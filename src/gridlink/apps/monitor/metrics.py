@@ -9,7 +9,7 @@ from prometheus_client import CollectorRegistry
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from gridlink.apps.monitor.overview import by_component, holdups, overview, total_timing
+from gridlink.apps.monitor.overview import by_component, delaying_causes, overview, total_timing
 from gridlink.apps.monitor.screen import live_status
 from gridlink.config.spec import RunSpec
 from gridlink.errors import RunStopped, Timeout
@@ -90,7 +90,7 @@ def families(run: RunSpec, status: Status | None) -> Iterator[Metric]:
         rows: Rows = (([i.consumer, i.input], getattr(i, attribute)) for i in status.inputs)
         yield family(name, meaning, ["component", "input"], rows)
     held: Counter[tuple[str, str]] = Counter()
-    for cause in holdups(run, status):
+    for cause in delaying_causes(run, status):
         held[cause.component, cause.kind] += sum(cause.waiters.values())
     for component in status.components:
         held.update({(component.name, kind): 0 for kind in get_args(CauseKind)})

@@ -84,7 +84,9 @@ def overview(run: RunSpec, status: Status) -> Overview:
     )
     return Overview(
         run=status.run,
-        findings=_findings(status, holdups(run, status, models=False), len(placed) - two_copies),
+        findings=_findings(
+            status, delaying_causes(run, status, models=False), len(placed) - two_copies
+        ),
         components=[
             _progress(run, each, ranks[each.name], status.inputs) for each in status.components
         ],
@@ -112,7 +114,7 @@ def slow_machine(broker: BrokerStatus) -> str:
     return f"{where} had a slow {broker.was_slow} for a while"
 
 
-def holdups(run: RunSpec, status: Status, models: bool = True) -> list[Cause]:
+def delaying_causes(run: RunSpec, status: Status, models: bool = True) -> list[Cause]:
     """The causes of waits, but for pure consumers' waits for a model that goes at its usual pace.
 
     An archiver spends all day in a get, and that is no news. Unless `models` is set, nor is

@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridlink.apps.monitor.overview import Finding, Overview, holdups, overview
+from gridlink.apps.monitor.overview import Finding, Overview, delaying_causes, overview
 from gridlink.apps.monitor.report import latest_status
 from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.apps.viewer.events import changes, closed
@@ -134,7 +134,7 @@ def _with_unreachable(status: Status, earlier: Status | None) -> Status:
 
 
 def _sighting(run: RunSpec, status: Status) -> Sighting:
-    causes = [cause for cause in holdups(run, status) if cause.kind != "computing"]
+    causes = [cause for cause in delaying_causes(run, status) if cause.kind != "computing"]
     held = {name for cause in causes for name in cause.waiters}
     held |= {r.component for r in status.ranks if r.state != "absent" and not r.holders}
     standstill = None

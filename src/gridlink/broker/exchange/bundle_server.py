@@ -96,10 +96,10 @@ class BundleServer:
             for name in [name for name in senders if name[1] is peer]:
                 senders.pop(name).end()
 
-    def holdups(self) -> Iterator[WaitEdge]:
+    def wait_edges(self) -> Iterator[WaitEdge]:
         for served in self._served.values():
             for pull in served.awkward:
-                yield from pull.sender.holdups(pull)
+                yield from pull.sender.wait_edges(pull)
 
     def _install(self, peer: Peer, install: m.InstallSendTable, body: Body) -> None:
         key, epoch = install.coupling, self._epoch

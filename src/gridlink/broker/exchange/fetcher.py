@@ -36,30 +36,30 @@ class Fetcher:
         self,
         epoch: ShardEpoch,
         coupling: Coupling,
-        intake: ShardSchedule,
+        schedule: ShardSchedule,
         tables: dict[str, Body],
         assignments: dict[str, Body],
         answered: Callable[[PendingRead, m.Bundle | m.Refusal], None],
     ) -> None:
         """A sender is a producer shard, which is sent its table, or else a regrid worker."""
-        self._epoch, self._intake, self._answered = epoch, intake, answered
+        self._epoch, self._schedule, self._answered = epoch, schedule, answered
         self._tables, self._assignments = tables, assignments
         self._origin = epoch.shard, epoch.number, coupling.key
         self._kind = m.PullSums if assignments else m.Pull
         self._endpoints: dict[str, tuple[Peer, int]] = {}
-        self._unpacker = Unpacker(coupling, intake)
-        self.groups = sorted(set(intake.senders.values()))
+        self._unpacker = Unpacker(coupling, schedule)
+        self.groups = sorted(set(schedule.senders.values()))
         """Each is the senders that some ranks need."""
-        self.group_of = {rank: self.groups.index(own) for rank, own in intake.senders.items()}
+        self.group_of = {rank: self.groups.index(own) for rank, own in schedule.senders.items()}
         self.groups_of = {
             sender: [k for k, group in enumerate(self.groups) if sender in group]
-            for sender in intake.tables
+            for sender in schedule.tables
         }
         self.reads: dict[int, PendingRead] = {}
 
     def renew(self) -> None:
         """A sender at a new place, or on a new connection, knows of no earlier pull."""
-        for sender in self._intake.tables:
+        for sender in self._schedule.tables:
             endpoint = self._epoch.context.endpoint(sender, "near")
             if endpoint is None or endpoint == self._endpoints.get(sender):
                 continue
@@ -67,7 +67,7 @@ class Fetcher:
             if self._assignments:
                 peer.send(m.AssignCells(sender, epoch, *self._origin), self._assignments[sender])
             else:
-                install = m.InstallSendTable(sender, epoch, *self._origin, self._intake.direct)
+                install = m.InstallSendTable(sender, epoch, *self._origin, self._schedule.direct)
                 peer.send(install, self._tables[sender])
             unanswered = [read for read in self.reads.values() if sender not in read.whole]
             self._pull([sender], [read.time for read in unanswered])
@@ -78,7 +78,7 @@ class Fetcher:
         lacking = [len(group) for group in self.groups]
         for time in times:
             self.reads[time] = PendingRead(time, lacking.copy())
-        self._pull(self._intake.tables, times)
+        self._pull(self._schedule.tables, times)
 
     def pull_again(self, read: PendingRead, ranks: Iterable[int]) -> None:
         """What was refused to these ranks may be there now."""
@@ -96,7 +96,7 @@ class Fetcher:
         self._pull(fresh, [read.time], urgent=True)
 
     def lacking(self, read: PendingRead, rank: int) -> list[str]:
-        return [each for each in self._intake.senders[rank] if read.bundle(each, rank) is None]
+        return [each for each in self._schedule.senders[rank] if read.bundle(each, rank) is None]
 
     def is_complete(self, read: PendingRead, rank: int) -> bool:
         whole = not read.lacking[self.group_of[rank]]
@@ -104,7 +104,7 @@ class Fetcher:
 
     def delivery(self, read: PendingRead, rank: int) -> Buffer:
         """A rank's own rows, once it lacks nothing."""
-        found = (read.bundle(sender, rank) for sender in self._intake.senders[rank])
+        found = (read.bundle(sender, rank) for sender in self._schedule.senders[rank])
         return self._unpacker.delivery(rank, [bundle for bundle in found if bundle is not None])
 
     def receive(self, answer: m.Bundle | m.Refusal, body: Body | None) -> None:

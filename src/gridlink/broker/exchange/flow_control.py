@@ -137,7 +137,7 @@ class FlowControl:
         limit = self._limit(session.rank, stream)[0]
         return max(stream.next, min(limit, stream.next + _AHEAD * stream.period))
 
-    def holdups(self, session: RankSession) -> Iterator[tuple[WaitEdge, list[str]]]:
+    def wait_edges(self, session: RankSession) -> Iterator[tuple[WaitEdge, list[str]]]:
         """Whom a held put waits for, and the consumer shards that have not been heard."""
         assert session.waiting
         name, time = session.waiting.name, session.waiting.time

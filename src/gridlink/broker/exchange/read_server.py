@@ -42,7 +42,7 @@ class ReadServer:
         self.oldest_reads = OldestReadQueries(self.cursors)
         self._coverage = CoverageJob(epoch, registry, coupling)
         self.fetcher: Fetcher | None = None
-        self._intake: ShardSchedule | None = None
+        self._schedule: ShardSchedule | None = None
         self._board: Board | None = None
         self._numbers: dict[str, int] = {}
         """Each sender's, on the board."""
@@ -174,18 +174,18 @@ class ReadServer:
 
     def _begin(self, loaded: Loaded) -> None:
         epoch, coupling, spec = self._epoch, self.coupling, self.coupling.input
-        self._intake = intake = loaded.intake
+        self._schedule = schedule = loaded.schedule
         self.fetcher = fetcher = Fetcher(
-            epoch, coupling, intake, loaded.tables, loaded.assignments, self._answered
+            epoch, coupling, schedule, loaded.tables, loaded.assignments, self._answered
         )
         self.cursors.follow(loaded.followed)
-        size = max(1, value_bytes(coupling, intake.tables.values()))
+        size = max(1, value_bytes(coupling, schedule.tables.values()))
         self._window = max(2, min(WINDOW, epoch.context.memory.budget // 8 // size))
         slack = spec.max_behind - spec.lag // spec.every
         self._stride = max(1, min(slack // 2, self._window // 3))
         self._slack = max(1, min(slack, self._window) - 1) * spec.every
-        if not intake.direct:
-            self._numbers = {sender: k for k, sender in enumerate(intake.tables)}
+        if not schedule.direct:
+            self._numbers = {sender: k for k, sender in enumerate(schedule.tables)}
             shape = self._window, len(fetcher.groups), len(self._numbers)
             with suppress(MemoryError):
                 self._board = Board(epoch.env.inbox, spec.every, *shape)
@@ -196,8 +196,8 @@ class ReadServer:
 
     def _advance(self) -> None:
         """Report the cursors, and move the window to the slowest rank."""
-        fetcher, intake, board, every = self.fetcher, self._intake, self._board, self._every
-        if fetcher is None or intake is None:
+        fetcher, schedule, board, every = self.fetcher, self._schedule, self._board, self._every
+        if fetcher is None or schedule is None:
             return
         cursors, members, position = self.cursors, self.cursors.members, self._position
         unread = cursors.unread()
@@ -206,7 +206,9 @@ class ReadServer:
             if position.get(rank) == time:
                 position[rank] = max(time, segment.noted(cursors.word))
         # A rank with no sources, as over land, may run far ahead. That concerns no other rank.
-        readers = [r for r, senders in intake.senders.items() if senders and not members[r].closed]
+        readers = [
+            r for r, senders in schedule.senders.items() if senders and not members[r].closed
+        ]
         self._reported = {rank: unread[rank] for rank in readers}
         needed = {position[rank] for rank in readers}
         first = min(needed, default=0)
@@ -269,20 +271,20 @@ class ReadServer:
 
     def _deliver(self, read: PendingRead) -> None:
         """To the ranks that have asked for it, and lack nothing."""
-        fetcher, intake, board = self.fetcher, self._intake, self._board
-        assert fetcher is not None and intake is not None
+        fetcher, schedule, board = self.fetcher, self._schedule, self._board
+        assert fetcher is not None and schedule is not None
         for rank, (session, get) in list(self._asking.items()):
             if not session.waits_on(get.ticket):
                 del self._asking[rank]
             elif get.time == read.time and fetcher.is_complete(read, rank):
                 del self._asking[rank]
                 if get.schedule:
-                    schedule = Body.of(codec.encode(rank_schedule(intake, rank)))
-                    session.peer.send(m.Schedule(get.ticket, get.input), schedule)
-                addresses = {each: read.addresses[each] for each in intake.parts[rank].lanes}
+                    body = Body.of(codec.encode(rank_schedule(schedule, rank)))
+                    session.peer.send(m.Schedule(get.ticket, get.input), body)
+                addresses = {each: read.addresses[each] for each in schedule.parts[rank].lanes}
                 delivery, posted = m.Delivery(get.ticket, addresses), False
                 if board is not None and session.segment is not None:
-                    group, senders = fetcher.group_of[rank], intake.senders[rank]
+                    group, senders = fetcher.group_of[rank], schedule.senders[rank]
                     delivery.board = board.place(group, [self._numbers[each] for each in senders])
                     posted = get.board and board.is_ready(read.time, group)
                 session.reply(delivery, None if posted else Body(fetcher.delivery(read, rank)))

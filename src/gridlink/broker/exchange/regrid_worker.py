@@ -40,7 +40,7 @@ class RegridWorker:
         self._key, self._reader, self._cells = key, reader, cells
         self._loader: PlanLoader | None = None
         """None until this shard knows the coupling, which may be a new guest's."""
-        self._intake: ShardSchedule | None = None
+        self._schedule: ShardSchedule | None = None
         self._packer: Packer | None = None
         self._ranks: list[int] = []
         self.fetcher: Fetcher | None = None
@@ -77,17 +77,17 @@ class RegridWorker:
         if self._loader is None:
             request = PlanRequest(coupling, self._reader, self._cells)
             self._loader = PlanLoader(epoch, self._registry, request, self._begin, self._fail_all)
-        if self._intake is None or self.fetcher is None:
+        if self._schedule is None or self.fetcher is None:
             return self._loader.review()
         if self._planners:
             cells = self._cells.data.tobytes()
-            outline = offload.outline(coupling, epoch.shard, cells, self._intake)
+            outline = offload.outline(coupling, epoch.shard, cells, self._schedule)
             self._advise(None, Body.of(codec.encode(outline)))
         self.fetcher.renew()
 
-    def holdups(self) -> Iterator[WaitEdge]:
+    def wait_edges(self) -> Iterator[WaitEdge]:
         """Once there is a plan, the producers' shards say who is awaited."""
-        for time, wish in () if self._intake else self._wishes.items():
+        for time, wish in () if self._schedule else self._wishes.items():
             if wish.urgent:
                 yield WaitEdge(self._key, "get", time, self._all_ranks(), [])
 
@@ -101,10 +101,10 @@ class RegridWorker:
 
     def _begin(self, loaded: Loaded) -> None:
         coupling = self._epoch.state.couplings[self._key]
-        self._intake = intake = loaded.intake
-        self._ranks = [rank for rank, senders in intake.senders.items() if senders]
-        self._packer = Packer(coupling, offload.deliveries_end_to_end(intake), of_rows=True)
-        self.fetcher = Fetcher(self._epoch, coupling, intake, loaded.tables, {}, self._answered)
+        self._schedule = schedule = loaded.schedule
+        self._ranks = [rank for rank, senders in schedule.senders.items() if senders]
+        self._packer = Packer(coupling, offload.deliveries_end_to_end(schedule), of_rows=True)
+        self.fetcher = Fetcher(self._epoch, coupling, schedule, loaded.tables, {}, self._answered)
         self.review()
         self._fetch(self.fetcher, list(self._wishes))
 

@@ -244,7 +244,7 @@ class RouteSender:
             self._finish(pull)
         return None
 
-    def holdups(self, pull: Pull) -> Iterator[WaitEdge]:
+    def wait_edges(self, pull: Pull) -> Iterator[WaitEdge]:
         ready = {rank for rank in self._producers if self._served.has(rank, pull.time)}
         for needed, ranks in self._alike.items():
             waiters = ranks if pull.unserved is None else ranks & pull.unserved

@@ -4,7 +4,7 @@ from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession
-from gridlink.wire.report import RankReport, Wait, WaitEdge, merge_holdups
+from gridlink.wire.report import RankReport, Wait, WaitEdge, merge_wait_edges
 
 _IDLE = 1.0
 """Seconds without a call, after which a rank's process is looked at."""
@@ -14,9 +14,9 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
     """A broker that no longer holds the shard still tells which ranks are connected to it."""
     role, state, sessions = replica.role, replica.state, replica.sessions.by_rank
     near = role if isinstance(role, NearHolder) else None
-    holdups: list[WaitEdge] = list(near.bundles.holdups()) if near else []
+    wait_edges: list[WaitEdge] = list(near.bundles.wait_edges()) if near else []
     for worker in near.workers.values() if near else ():
-        holdups += worker.holdups()
+        wait_edges += worker.wait_edges()
     members = {(c, r): member for c, r, member in state.everyone()} if state else {}
     readers = near.readers.values() if near else ()
     unread = {reader.coupling.key: reader.cursors.unread() for reader in readers}
@@ -46,16 +46,16 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
             found.away = 0.0 if session.ended is None else max(now - session.ended, 1e-9)
             found.parting, found.timing = session.parting, session.timing
             found.speed = session.speed
-            found.wait = _wait(replica, session, now, holdups)
+            found.wait = _wait(replica, session, now, wait_edges)
             stopped = not found.wait and found.idle > _IDLE and session.peer.is_stopped()
             found.reason = "stopped by a signal or a debugger" if stopped else session.reason
         if member or found.away == 0:
             ranks.append(found)
-    return ranks, merge_holdups(holdups)
+    return ranks, merge_wait_edges(wait_edges)
 
 
 def _wait(
-    replica: Replica, session: RankSession, now: float, holdups: list[WaitEdge]
+    replica: Replica, session: RankSession, now: float, wait_edges: list[WaitEdge]
 ) -> Wait | None:
     waiting, role = session.waiting, replica.role
     if waiting is None:
@@ -64,13 +64,13 @@ def _wait(
     if not isinstance(role, NearHolder):
         return wait
     if waiting.call == "put":
-        for holdup, unheard in role.flow.holdups(session):
-            holdups.append(holdup)
+        for edge, unheard in role.flow.wait_edges(session):
+            wait_edges.append(edge)
             wait.shards += unheard
         return wait
     reader = role.readers[f"{session.component}.{waiting.name}"]
     wait.shards, planned = reader.awaited(session)
-    wait.sounding = planned and reader.oldest_reads.missing(session.rank) is not None
+    wait.asks_oldest_read = planned and reader.oldest_reads.missing(session.rank) is not None
     if not planned:
-        holdups.append(WaitEdge(reader.coupling.key, "get", waiting.time, [session.rank], []))
+        wait_edges.append(WaitEdge(reader.coupling.key, "get", waiting.time, [session.rank], []))
     return wait

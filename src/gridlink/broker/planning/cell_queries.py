@@ -54,5 +54,5 @@ class CellQueryServer:
 
 
 def _answer(cell_index: CellIndex, query: Body) -> Body:
-    excerpt = cell_index.excerpt(codec.decode(query.data, Query))
-    return Body.of(codec.encode(excerpt, compact=excerpt.cells.rectilinear))
+    found = cell_index.answer(codec.decode(query.data, Query))
+    return Body.of(codec.encode(found, compact=found.cells.rectilinear))

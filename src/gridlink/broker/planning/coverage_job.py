@@ -88,8 +88,10 @@ class CoverageJob:
             )
 
         def cover(answers: dict[str, Buffer]) -> None:
-            excerpts = ((s, codec.decode(answer, planner.Excerpt)) for s, answer in answers.items())
-            self._work(lambda: coverage(coupling, tile, dict(excerpts)), covered)
+            source_cells = (
+                (s, codec.decode(answer, planner.SourceCells)) for s, answer in answers.items()
+            )
+            self._work(lambda: coverage(coupling, tile, dict(source_cells)), covered)
 
         def covered(shares: dict[int, Floats]) -> None:
             for rank, share in shares.items():

@@ -52,7 +52,7 @@ class PlanJob:
         self._failed = failed
         self._tiles: list[tiles.Tile] = []
         self._planned: list[ShardSchedule] = []
-        self._intake: Body | None = None
+        self._schedule: Body | None = None
         self._sent: ShardEndpoint | None = None
         self._producers = producers = epoch.view.producers_for(coupling, request.reader)
         if cells := request.assignment:
@@ -70,7 +70,7 @@ class PlanJob:
         def divide(targets: Ranks) -> Callable[[], None]:
             if near := repeats.may_hold_originals(coupling, request.reader, consumers):
                 return partial(self._ask_for_cells, targets, dict.fromkeys(near))
-            if assignments := offload.commissions(coupling, targets, producers, ranks, workers):
+            if assignments := offload.assignments(coupling, targets, producers, ranks, workers):
                 return partial(self._offload, assignments)
             return partial(self._begin, tiles.cut(coupling, targets, producers, ranks))
 
@@ -83,11 +83,14 @@ class PlanJob:
 
     def review(self) -> None:
         epoch = self._epoch
-        if self._intake and (endpoint := epoch.context.endpoint(epoch.shard, "far")) != self._sent:
+        if (
+            self._schedule
+            and (endpoint := epoch.context.endpoint(epoch.shard, "far")) != self._sent
+        ):
             self._sent = endpoint
             if endpoint:
                 endpoint[0].send(
-                    m.StoreSchedule(epoch.shard, epoch.number, self._request.name), self._intake
+                    m.StoreSchedule(epoch.shard, epoch.number, self._request.name), self._schedule
                 )
 
     def _ask_for_cells(self, targets: Ranks, shards: dict[str, None]) -> None:
@@ -135,13 +138,15 @@ class PlanJob:
         tile, cores = self._tiles[len(self._planned)], self._epoch.context.cores
 
         def build() -> ShardSchedule:
-            excerpts = {s: codec.decode(answer, planner.Excerpt) for s, answer in answers.items()}
-            return planner.build(self._coupling, tile, excerpts, cores)
+            source_cells = {
+                s: codec.decode(answer, planner.SourceCells) for s, answer in answers.items()
+            }
+            return planner.build(self._coupling, tile, source_cells, cores)
 
         self._work(build, self._tile_built)
 
-    def _tile_built(self, intake: ShardSchedule) -> None:
-        self._planned.append(intake)
+    def _tile_built(self, schedule: ShardSchedule) -> None:
+        self._planned.append(schedule)
         if len(self._planned) < len(self._tiles):
             self._work(self._queries, self._scatter)
         else:
@@ -153,8 +158,8 @@ class PlanJob:
             return Body.of(codec.encode(self._planned[0]))
         return Body.of(codec.encode(splice(self._planned), compact=True))
 
-    def _built(self, intake: Body) -> None:
-        self._intake, self._tiles, self._planned = intake, [], []
+    def _built(self, schedule: Body) -> None:
+        self._schedule, self._tiles, self._planned = schedule, [], []
         self.review()
 
     def _work(self, job: Callable[[], T], done: Callable[[T], None]) -> None:

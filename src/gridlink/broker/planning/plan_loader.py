@@ -15,7 +15,7 @@ from gridlink.wire.report import Failure
 
 
 class Loaded(NamedTuple):
-    intake: ShardSchedule
+    schedule: ShardSchedule
     """Its tables are of the shards that send bundles here."""
     followed: dict[str, SendTable]
     """Of the shards whose ranks are needed. They are the same unless there are regrid workers."""
@@ -25,17 +25,17 @@ class Loaded(NamedTuple):
 
 
 def load(request: PlanRequest, stored: Buffer) -> Loaded:
-    intake = codec.decode(stored, ShardSchedule)
-    if intake.workers:
-        assignments = {name: Body.of(each.commission) for name, each in intake.workers.items()}
-        return Loaded(offload.from_workers(intake), intake.tables, {}, assignments)
-    intake = summed_early(intake, gain=0) if request.assignment else summed_early(intake)
-    intake = begun_early(request.coupling, intake)
-    tables = intake.tables
+    schedule = codec.decode(stored, ShardSchedule)
+    if schedule.workers:
+        assignments = {name: Body.of(each.assignment) for name, each in schedule.workers.items()}
+        return Loaded(offload.from_workers(schedule), schedule.tables, {}, assignments)
+    schedule = summed_early(schedule, gain=0) if request.assignment else summed_early(schedule)
+    schedule = begun_early(request.coupling, schedule)
+    tables = schedule.tables
     routes = (route for table in tables.values() for route in table.routes)
-    large = sum(len(route.recipe.sources) for route in routes) > 2 * tiles.SOURCES
+    large = sum(len(route.operator.sources) for route in routes) > 2 * tiles.SOURCES
     encoded = {shard: Body.of(codec.encode(table, large)) for shard, table in tables.items()}
-    return Loaded(intake, tables, encoded, {})
+    return Loaded(schedule, tables, encoded, {})
 
 
 class PlanLoader:
@@ -67,7 +67,7 @@ class PlanLoader:
         epoch, coupling = self._epoch, self._coupling
         if self._loading or self.given_up or not epoch.view.sealed(coupling):
             return
-        if blob := epoch.state.intakes.get(self._request.name):
+        if blob := epoch.state.schedules.get(self._request.name):
             self._loading = True
             epoch.compute(
                 "plan",

@@ -179,7 +179,7 @@ class Registry:
             peer.send(m.Failed(inspect.ticket, failure))
 
         coupling = self._state.couplings.get(inspect.name)
-        blob = self._state.intakes.get(plan_name(coupling)) if coupling else None
+        blob = self._state.schedules.get(plan_name(coupling)) if coupling else None
         if inspect.what == "piece":
             blob = self._state.piece_named(inspect.name)
         if inspect.what == "registrations" and self.whole(inspect.name):

@@ -170,7 +170,7 @@ class FarHolder:
     def _store_schedule(self, _: Peer, schedule: m.StoreSchedule, body: Body) -> None:
         """The first schedule stands, so a run keeps its weights."""
         state = self._state
-        if state.wired(schedule.coupling) and schedule.coupling not in state.intakes:
+        if state.wired(schedule.coupling) and schedule.coupling not in state.schedules:
             self._order(schedule, body=body, sync=self._durable)
 
     def _release(self, peer: Peer, release: m.Release, _: None) -> None:

@@ -36,7 +36,7 @@ class ShardState(Struct):
     recovered: bool = False
     couplings: dict[str, Coupling] = {}
     members: dict[str, dict[int, RankState]] = {}
-    intakes: dict[str, Blob] = {}
+    schedules: dict[str, Blob] = msgspec.field(default_factory=dict, name="intakes")
     cut_period: int = 0
     latest_cut: int = 0
     rewinds: tuple[int, ...] = ()
@@ -74,7 +74,7 @@ class ShardState(Struct):
             self.wire(write)
         else:
             assert blob is not None
-            self.intakes[write.coupling] = blob
+            self.schedules[write.coupling] = blob
         self.number = entry.number
         return outcome
 
@@ -188,13 +188,13 @@ class ShardState(Struct):
                     found.setdefault(key, {})[rank] = feed.floor
         return found
 
-    def wired(self, intake: str) -> bool:
+    def wired(self, schedule: str) -> bool:
         """A schedule is named for its coupling, and after a slash for whatever sets it apart."""
-        return intake.partition("/")[0] in self.couplings
+        return schedule.partition("/")[0] in self.couplings
 
     def wire(self, wire: m.SetCouplings) -> None:
         self.couplings = wire.couplings
-        self.intakes = {name: blob for name, blob in self.intakes.items() if self.wired(name)}
+        self.schedules = {name: blob for name, blob in self.schedules.items() if self.wired(name)}
         for guest in wire.departed:
             self.members.pop(guest, None)
         unput = {(component, rank, output): time for component, rank, output, time in wire.unput}

@@ -69,7 +69,7 @@ class Changes:
                 for key, feed in stream.feeds.items():
                     if pieces := feed.unfolded if state.couplings[key].reduced else feed.reads:
                         self._sizes[component, rank, name] = next(iter(pieces.values())).size
-        return replace(state, members=members, couplings={}, intakes={})
+        return replace(state, members=members, couplings={}, schedules={})
 
 
 def _mark(member: RankState) -> list[_StreamMark]:
@@ -104,7 +104,7 @@ def replay(records: Sequence[Record], find: Callable[[bytes, int], Blob]) -> Sha
                     _prepend(old.streams[name], stream)
             state.members.setdefault(component, {})[rank] = member
         state = replace(
-            changes, members=state.members, couplings=state.couplings, intakes=state.intakes
+            changes, members=state.members, couplings=state.couplings, schedules=state.schedules
         )
     for _, _, member in state.everyone():
         for stream in member.streams.values():

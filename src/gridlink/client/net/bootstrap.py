@@ -52,7 +52,7 @@ class BootstrapConnections:
         )
 
     def locate(self, shard: str) -> None:
-        """Later guides are asked too."""
+        """Later brokers are asked too."""
         self._shard = shard
         for connection in self._connections:
             connection.send(m.Locate(shard))

@@ -11,7 +11,7 @@ from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.wire import messages as m
-from gridlink.wire.report import Pace, RankReport, merge_holdups
+from gridlink.wire.report import Pace, RankReport, merge_wait_edges
 from gridlink.wire.status import Cause, Status
 
 _REST = 0.25
@@ -132,7 +132,7 @@ class WaitCollector:
         self._note_unserved()
         findings = Findings(
             _merged(report for answer in answers.values() for report in answer.ranks),
-            merge_holdups([holdup for answer in answers.values() for holdup in answer.holdups]),
+            merge_wait_edges([edge for answer in answers.values() for edge in answer.wait_edges]),
             {shard: (ticks - since) * TICK for shard, since in self._unserved_since.items()},
         )
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)

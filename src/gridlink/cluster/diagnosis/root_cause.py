@@ -39,7 +39,7 @@ class Findings:
     """All that one survey shows."""
 
     ranks: dict[Rank, RankReport]
-    holdups: list[WaitEdge]
+    wait_edges: list[WaitEdge]
     unserved: dict[str, float]
     """For how long each shard has been without two working holders."""
 

@@ -46,9 +46,9 @@ class WaitForGraph:
         self._roots: dict[object, Root] = {}
         self._unregistered: dict[str, list[Rank]] = {}
         self.memory = Memory({self._call(key) for key in self._waits})
-        for holdup in sorted(findings.holdups, key=lambda h: h.coupling):  # for a steady text
-            if coupling := view.couplings.get(holdup.coupling):
-                self._link(coupling, holdup)
+        for edge in sorted(findings.wait_edges, key=lambda h: h.coupling):  # for a steady text
+            if coupling := view.couplings.get(edge.coupling):
+                self._link(coupling, edge)
         for key, wait in self._waits.items():
             self._link_shards(key, wait)
 
@@ -85,37 +85,37 @@ class WaitForGraph:
     def _call(self, key: Rank) -> Call:
         return *key, self._ranks[key].life, self._waits[key].ticket
 
-    def _link(self, coupling: Coupling, holdup: WaitEdge) -> None:
-        puts = holdup.call == "put"
+    def _link(self, coupling: Coupling, edge: WaitEdge) -> None:
+        puts = edge.call == "put"
         component = coupling.producer if puts else coupling.consumer
-        call = holdup.call, coupling.input.output if puts else coupling.name, holdup.time
+        call = edge.call, coupling.input.output if puts else coupling.name, edge.time
         waiters = [
             (component, rank)
-            for rank in holdup.waiters
+            for rank in edge.waiters
             if (wait := self._waits.get((component, rank)))
             and (wait.call, wait.name, wait.time) == call
-            and not wait.sounding
+            and not wait.asks_oldest_read
         ]
         if not waiters:
             return
         seconds = max(self._waits[waiter].seconds for waiter in waiters)
-        time = holdup.time if puts else coupling.window(holdup.time)[1]
+        time = edge.time if puts else coupling.window(edge.time)[1]
         needs: list[object] = [
             key
             if key in self._waits and not (puts and coupling.name in self._ranks[key].unplanned)
             else self._root(key, coupling, puts, time, seconds)
-            for key in self._blockers(coupling, holdup, time)
+            for key in self._blockers(coupling, edge, time)
         ]
-        if not needs and not holdup.blockers:
+        if not needs and not edge.blockers:
             needs = [
                 self._shard_root(shard, name, time)
                 for name in (coupling.producer, coupling.consumer)
                 for shard in self._view.components[name].shards
                 if shard in self._unserved
             ]
-        if not needs and not holdup.blockers:
+        if not needs and not edge.blockers:
             state = f"is still being given its schedule for {coupling.name!r}"
-            planning = Root("computing", coupling.consumer, 0, holdup.time, state)
+            planning = Root("computing", coupling.consumer, 0, edge.time, state)
             needs = [self._roots.setdefault(coupling.key, planning)]
         if needs:
             group = object()
@@ -123,22 +123,22 @@ class WaitForGraph:
             for waiter in waiters:
                 self._needs[waiter].append(group)
 
-    def _blockers(self, coupling: Coupling, holdup: WaitEdge, time: int) -> list[Rank]:
+    def _blockers(self, coupling: Coupling, edge: WaitEdge, time: int) -> list[Rank]:
         producer, consumer = coupling.producer, coupling.consumer
-        if not holdup.blockers:
+        if not edge.blockers:
             unplanned = self._missing(producer) + self._missing(consumer)
-            return unplanned + (self._absconded(coupling) if holdup.call == "put" else [])
-        if holdup.call == "get":
+            return unplanned + (self._absconded(coupling) if edge.call == "put" else [])
+        if edge.call == "get":
             output = coupling.input.output
             return [
                 (producer, rank)
-                for rank in holdup.blockers
+                for rank in edge.blockers
                 if not (report := self._ranks.get((producer, rank)))
                 or report.outputs.get(output, 0) <= time
             ]
         behind = [
             (consumer, rank)
-            for rank in holdup.blockers
+            for rank in edge.blockers
             if not (report := self._ranks.get((consumer, rank)))
             or coupling.held_from(report.inputs.get(coupling.name, 0)) <= time
         ]

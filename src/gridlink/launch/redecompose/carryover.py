@@ -64,7 +64,7 @@ def bequeath(
     if not everyone:
         for name in spec.outputs:
             start = next_puts(stored_run, component)[name][-1]
-            _frontier(stored_run, component, name, [start, *_nexts(members, name)])
+            _commit_watermark(stored_run, component, name, [start, *_nexts(members, name)])
     if standing is not None:
         place.mkdir()
         for file in earlier.iterdir():
@@ -86,7 +86,9 @@ def _write(
     standing.history = view.run.history
     standing.cursors |= {name: each.common for name, each in inputs.items() if each.common}
     wanted = {
-        name: KeptStream(_frontier(stored_run, component, name, _nexts(members, name)), b"", {})
+        name: KeptStream(
+            _commit_watermark(stored_run, component, name, _nexts(members, name)), b"", {}
+        )
         for name in view.specs[component].outputs
     }
     for coupling in _fed(stored_run, component):
@@ -170,7 +172,7 @@ def _nexts(members: dict[int, RankState], output: str) -> list[int]:
     return [member.streams[output].next for member in members.values()]
 
 
-def _frontier(stored_run: StoredRun, component: str, output: str, nexts: list[int]) -> int:
+def _commit_watermark(stored_run: StoredRun, component: str, output: str, nexts: list[int]) -> int:
     is_read = any(coupling.input.output == output for coupling in _fed(stored_run, component))
     if (
         min(nexts) < max(nexts)

@@ -96,7 +96,7 @@ def _needs(stored_run: StoredRun, coupling: Coupling) -> dict[int, set[int]]:
     """For each consumer rank that has a plan, the producer ranks that it needs."""
     needs: dict[int, set[int]] = {}
     for state in stored_run.states.values():
-        if blob := state.intakes.get(plan_name(coupling)):
+        if blob := state.schedules.get(plan_name(coupling)):
             needs |= {rank: set() for rank in state.members.get(coupling.consumer, ())}
             for table in codec.decode(stored_run.read(blob), ShardSchedule).tables.values():
                 for rank, producers in table.needs.items():

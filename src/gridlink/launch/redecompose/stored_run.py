@@ -40,8 +40,8 @@ class StoredRun:
         self.ballot = records.get(LEADER)
         self.view = ClusterMetadata(folder.manifest().run)
         self.view.apply(records)
-        rosters = (value for key, value in records.items() if key.startswith("ranks/"))
-        lives = (max(msgspec.msgpack.decode(value, type=Ranks).lives) for value in rosters)
+        components = (value for key, value in records.items() if key.startswith("ranks/"))
+        lives = (max(msgspec.msgpack.decode(value, type=Ranks).lives) for value in components)
         self.last_life = max(lives, default=0)
         self.states: dict[str, ShardState] = {}
         self._copies: dict[bytes, list[tuple[FolderDisk, str, Place]]] = {}

@@ -105,7 +105,7 @@ class WaitReport(Message):
     round: int
     health: Health
     ranks: list[RankReport]
-    holdups: list[WaitEdge]
+    wait_edges: list[WaitEdge]
 
 
 class Diagnosis(Struct, array_like=True):

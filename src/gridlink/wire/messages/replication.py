@@ -17,7 +17,7 @@ class SetCouplings(Message):
 
 
 class StoreSchedule(ToShard):
-    """The body is the shard's intake for this coupling, or as a worker for `COUPLING/DIGEST`."""
+    """The body is the shard's schedule for this coupling, or as a worker for `COUPLING/DIGEST`."""
 
     coupling: str
 

@@ -2,7 +2,7 @@
 
 Never write the archive anew to make its test pass. It was made by
 
-    python -m tests.runs.test_deputies tests/runs/deputies.tar.gz
+    python -m tests.runs.test_regrid_workers tests/runs/deputies.tar.gz
 """
 
 import os

@@ -32,12 +32,12 @@ def test_workers_change_neither_the_bits_nor_who_is_needed(case, split, tile, ru
         patch.multiple(tiles, SOURCES=tile, MOST_LANES=0),
         patch.multiple(offload, SOURCES=run, FEWEST=1, COARSER=0),
     ):
-        deputed = split(coupling, source, target)
+        offloaded = split(coupling, source, target)
     for path in ("bundled", "alone"):
-        assert bits(deputed.read(*puts, path=path)) == bits(whole.read(*puts))
-    assert needs(deputed) == needs(whole)
-    for shard, intake in deputed.intakes.items():
-        assert intake.uncovered == whole.intakes[shard].uncovered
+        assert bits(offloaded.read(*puts, path=path)) == bits(whole.read(*puts))
+    assert needs(offloaded) == needs(whole)
+    for shard, schedule in offloaded.schedules.items():
+        assert schedule.uncovered == whole.schedules[shard].uncovered
 
 
 @pytest.mark.parametrize("more", [{}, {"fill": "nearest"}, {"reduce": "mean", "steps": 2}])
@@ -60,9 +60,9 @@ def test_workers_serve_several_methods_and_ranks_between_scattered_polygons(more
     monkeypatch.setattr(tiles, "SOURCES", 10)
     monkeypatch.setattr(offload, "SOURCES", 10)
     monkeypatch.setattr(offload, "COARSER", 1)
-    deputed = Exchange(coupling, source, target, dealt(source, 9, 1), dealt(target, 3, 2), (1, 3))
-    assert len(deputed.workers) == 9
-    assert bits(deputed.read(*puts)) == bits(whole)
+    offloaded = Exchange(coupling, source, target, dealt(source, 9, 1), dealt(target, 3, 2), (1, 3))
+    assert len(offloaded.workers) == 9
+    assert bits(offloaded.read(*puts)) == bits(whole)
 
 
 def viewer(scale, **settings):
@@ -75,13 +75,15 @@ def viewer(scale, **settings):
 
 def test_no_broker_has_more_of_a_viewers_sources_when_the_grid_grows(small):
     for exchange in map(viewer, (1, 2)):
-        coupling, (intake,) = exchange.coupling, exchange.intakes.values()
-        here = offload.from_workers(intake)
+        coupling, (schedule,) = exchange.coupling, exchange.schedules.values()
+        here = offload.from_workers(schedule)
         assert value_bytes(coupling, here.tables.values()) == 8 * 48 * 24
-        assert len(codec.encode(intake, compact=True)) < 16 * 48 * 24 + 1_500 * len(intake.workers)
-        assert max(charge.size for charge in intake.workers.values()) < 8 * 6_000
+        assert len(codec.encode(schedule, compact=True)) < 16 * 48 * 24 + 1_500 * len(
+            schedule.workers
+        )
+        assert max(charge.size for charge in schedule.workers.values()) < 8 * 6_000
         assert exchange.most_sources < 15_000
-        assert summarize(coupling, [intake]).bytes == 8 * (exchange.a.size + 48 * 24)
+        assert summarize(coupling, [schedule]).bytes == 8 * (exchange.a.size + 48 * 24)
 
 
 @pytest.mark.parametrize("settings", [{"budget": True}, {"strays": "nearest"}])

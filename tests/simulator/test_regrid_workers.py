@@ -13,7 +13,7 @@ from tests.simulator.scripting import ARCHIVE, after, expect, holding, play
 from tests.simulator.test_large_runs import listen, texts
 from tests.simulator.world import World
 
-DEPUTIES = {"b3", "b4"}
+WORKERS = {"b3", "b4"}
 
 
 def viewed(ranks=1, guest=None, **settings):
@@ -38,7 +38,7 @@ def test_the_reader_has_its_rows_from_workers_alone(ranks, settings):
         bundles = listen(world, m.Bundle)
         world.start()
         world.finish()
-        assert {bundle.origin for bundle in bundles if bundle.shard == "b5"} == DEPUTIES
+        assert {bundle.origin for bundle in bundles if bundle.shard == "b5"} == WORKERS
 
     World(viewed(ranks, **settings), seed=0).play(script)
 
