@@ -1,27 +1,60 @@
-"""Runs many seeds: `python -m tests.simulator --seeds 1000 --jobs 8`."""
+"""Runs many seeds, and prints those that fail: `python -m tests.simulator --seeds 1000 --jobs 8`"""
 
 import argparse
 import logging
+import signal
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from multiprocessing import Pool
+from math import inf
 
 from tests.simulator import nemesis, sickness, variety
 from tests.simulator.clock import Breach
 
+KINDS = {
+    "harsh": "10 to 30 faults, close together",
+    "varied": "the models do rarer things too",
+    "dense": "more ranks, with cells dealt in turn",
+    "sick": "slow links, stuck disks and so on",
+}
+MIX = [(), (), (), *[("varied",)] * 4, ("sick",), ("sick",), ("varied", "dense")]
+"""By a seed's last digit."""
+CPU_SECONDS = 600
+"""For one seed, which usually takes one."""
 
-def outcome(simulate, seed):
-    """The seed, what went wrong if anything did, and counts of what happened."""
+
+def kinds_of(options, seed):
+    mixed = MIX[seed % len(MIX)] if options.mixed else ()
+    return [kind for kind in KINDS if getattr(options, kind) or kind in mixed]
+
+
+def simulate(kinds, seed, trace=None):
+    source = sickness if "sick" in kinds else variety if "varied" in kinds else nemesis
+    return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
+
+
+def _spinning(*_):
+    raise Breach("spin", f"no end after {CPU_SECONDS} s of processor time")
+
+
+def outcome(options, until, seed):
+    """What went wrong, if anything did, and counts of what happened."""
+    if time.monotonic() > until:
+        return "", Counter()
+    kinds = kinds_of(options, seed)
+    signal.signal(signal.SIGPROF, _spinning)
+    signal.setitimer(signal.ITIMER_PROF, CPU_SECONDS)
     try:
-        world = simulate(seed)
+        world = simulate(kinds, seed)
     except Breach as breach:
-        return seed, str(breach), Counter()
-    counts = Counter(world.faults)
+        again = " --".join([f"--first {seed}", *kinds])
+        return f"{again}: {' '.join(str(breach).split()):.400}", Counter(seeds=1, failed=1)
+    counts = Counter(world.faults, seeds=1)
     counts["seeds past the promise"] = world.beyond
     counts["simulated seconds"] = round(world.clock.now)
-    return seed, "", counts
+    return "", counts
 
 
 def main():
@@ -29,31 +62,32 @@ def main():
     parser.add_argument("--seeds", type=int, default=1, help="how many")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--minutes", type=float, default=inf, help="begin no seed after so long")
     parser.add_argument("--trace", action="store_true", help="print all of the first seed")
-    parser.add_argument("--harsh", action="store_true", help="10 to 30 faults, close together")
-    parser.add_argument("--varied", action="store_true", help="the models do rarer things too")
-    parser.add_argument("--dense", action="store_true", help="more ranks, with cells dealt in turn")
-    parser.add_argument("--sick", action="store_true", help="slow links, stuck disks and so on")
+    parser.add_argument("--counts", action="store_true", help="print how often each fault struck")
+    parser.add_argument("--mixed", action="store_true", help="plain, varied, sick or dense by seed")
+    for kind, meaning in KINDS.items():
+        parser.add_argument(f"--{kind}", action="store_true", help=meaning)
     options = parser.parse_args()
-    settings = {"harsh": options.harsh, "dense": options.dense}
-    source = sickness if options.sick else variety if options.varied else nemesis
-    simulate = partial(source.simulate, **settings)
     if options.trace:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="LOG %(message)s")
-        simulate(options.first, print)
+        simulate(kinds_of(options, options.first), options.first, print)
         return 0
     logging.disable()
-    began, failed, totals = time.monotonic(), 0, Counter()
-    with Pool(options.jobs) as pool:
-        seeds = range(options.first, options.first + options.seeds)
-        for seed, breach, counts in pool.imap_unordered(partial(outcome, simulate), seeds):
+    began, totals = time.monotonic(), Counter()
+    seeds = range(options.first, options.first + options.seeds)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        for failure, counts in pool.map(
+            partial(outcome, options, began + 60 * options.minutes), seeds
+        ):
             totals += counts
-            if breach:
-                failed += 1
-                print(f"seed {seed}: {breach[:400]}", flush=True)
-    print(", ".join(f"{name}: {count}" for name, count in totals.most_common()))
-    print(f"{failed} of {options.seeds} seeds failed, in {time.monotonic() - began:.0f} s")
-    return int(failed > 0)
+            if failure:
+                print(failure, flush=True)
+    if options.counts:
+        print(", ".join(f"{name}: {count}" for name, count in totals.most_common()))
+    took = time.monotonic() - began
+    print(f"{totals['failed']} of {totals['seeds']} seeds failed, in {took:.0f} s")
+    return int(totals["failed"] > 0)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
-"""Shared memory without the kernel: the production words and layouts, on an array."""
+"""Shared memory without the kernel: the production words and layouts, in one process."""
 
-import numpy as np
+import mmap
 
 from gridlink.wire.shared_memory import SharedMemory, Words
 
@@ -10,7 +10,7 @@ _CAPACITY = 8 << 20
 class Memory(SharedMemory):
     def __init__(self):
         self.file = self
-        self._bytes = np.zeros(_CAPACITY, np.uint8).data
+        self._bytes = memoryview(mmap.mmap(-1, _CAPACITY, mmap.MAP_PRIVATE))
         self.sleepers = {}
         """Threads, by the offset of the word that they wait on."""
 
