@@ -4,6 +4,7 @@ It prints, as JSON, when the machine was named and left, and what the steps and 
 """
 
 import argparse
+import itertools
 import json
 import sys
 import threading
@@ -167,6 +168,28 @@ def everyone(machines):
     return {"moves": machines.epochs() - epochs, "slow": machines.slow(), "puts": puts}
 
 
+def blinks(machines):
+    """During a long step, the links between holders lose all for 0.3 s in every 1.3."""
+    placements = admin.browse(machines.folder, 10).placements.values()
+    pairs = {tuple(int(holder.name[1:]) for holder in each.holders) for each in placements}
+    paths = [*pairs, *(pair[::-1] for pair in pairs)]
+    names = itertools.product(("ocean", "air"), range(MACHINES // 2 * RANKS))
+    ranks = [psutil.Process(int(machines.steps(*name)[-1][3])) for name in names]
+    for rank in ranks:
+        rank.suspend()
+    for _ in range(9):
+        machines.network.cut(paths)
+        time.sleep(0.3)
+        machines.network.heal(paths)
+        time.sleep(1)
+    steps = len(machines.steps("air", 0))
+    for rank in ranks:
+        rank.resume()
+    wait_until(lambda: len(machines.steps("air", 0)) > steps + 4)
+    logs = [log.read_text() for log in machines.run.path.glob("m*/logs/m?.log")]
+    return {"logs": len(logs), "broken": sum(log.count("cannot go on") for log in logs)}
+
+
 def destroyed(machines):
     """The last machine, which runs air ranks. The time is that of their first new steps."""
     ranks = range(MACHINES // 2 * RANKS)
@@ -182,7 +205,7 @@ def destroyed(machines):
 
 
 def main():
-    stories = {story.__name__: story for story in (network, processor, everyone, destroyed)}
+    stories = {each.__name__: each for each in (network, processor, everyone, blinks, destroyed)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("story", choices=stories)
     parser.add_argument("folder", type=Path)

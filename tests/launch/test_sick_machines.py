@@ -36,6 +36,10 @@ def test_nothing_moves_when_every_link_is_slow(tmp_path):
     assert (seen["moves"], seen["slow"]) == (0, {})
 
 
+def test_a_few_lost_packets_on_an_idle_link_end_no_epoch(tmp_path):
+    assert story("blinks", tmp_path) == {"logs": 6, "broken": 0}
+
+
 def test_a_spare_does_not_wait_for_a_machine_whose_kernel_is_silent(tmp_path):
     """The run's `timeouts.lost` is so long that a spare which waited would fail the story."""
     assert story("destroyed", tmp_path)["stepping"]

@@ -1,14 +1,17 @@
 """What all parts of one broker share."""
 
 import gc
+import logging
 from typing import Literal
 
 from gridlink.broker.net.tunnel import Tunnels
 from gridlink.broker.state.blob import MemoryBudget
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.env import Env, Peer, Timer
-from gridlink.wire.messages import Message
+from gridlink.wire.messages import EpochFailed, Message
 from gridlink.wire.records import Holder
+
+log = logging.getLogger(__name__)
 
 ShardEndpoint = tuple[Peer, int]
 """A connection to a shard's holder, and the epoch. What was said on one holds until it changes."""
@@ -43,8 +46,22 @@ class Context:
         holder = getattr(placement, end)
         return self.tunnels.choose(holder, self.peer(holder)), placement.epoch
 
+    def closed(self, peer: Peer) -> None:
+        """If a broker's heartbeats have timed out, its other connection would wait in vain."""
+        if peer.silent_for:
+            for (life, control), each in self._peers.items():
+                if control and each is peer and (other := self._peers.get((life, False))):
+                    other.silent_for = peer.silent_for
+                    other.close()
+        self.tunnels.closed(peer)
+
     def forget_closed(self) -> None:
         self._peers = {key: peer for key, peer in self._peers.items() if not peer.closed}
+
+    def end_epoch(self, failed: EpochFailed) -> None:
+        if self.standing.get(topic := f"epoch/{failed.shard}") != failed:
+            log.info("epoch %d of %s ends here: %s", failed.epoch, failed.shard, failed.cause)
+        self.tell(failed, topic)
 
     def tell(self, message: Message, topic: str = "") -> None:
         """Tell the coordinator. The last message on a topic is told to its successors too."""

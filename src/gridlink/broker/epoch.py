@@ -19,6 +19,9 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Handlers = dict[type, Callable[[Peer, Any, Any], None]]
+LOG_PATIENCE = 10
+"""Seconds. An epoch ends with its log's connection, so that must outlast a congested link.
+Heartbeats watch the same two machines."""
 ALONE, SHARED = 16 << 20, 1 << 20
 """The most bytes that a turn computes on: where the broker has one core, and several."""
 
@@ -66,9 +69,9 @@ class ShardEpoch:
         ]
         return timer
 
-    def broken(self, damaged: bool = False) -> None:
-        broken = m.EpochFailed(self.shard, self.number, self.context.me.life if damaged else 0)
-        self.context.tell(broken, f"epoch/{self.shard}")
+    def broken(self, cause: str, damaged: bool = False) -> None:
+        life = self.context.me.life if damaged else 0
+        self.context.end_epoch(m.EpochFailed(self.shard, self.number, life, cause))
 
     def apply(self, entry: m.LogEntry, blob: Blob | None) -> m.Outcome:
         self.store.changes.note(entry)
@@ -98,7 +101,7 @@ class ShardEpoch:
         def repaired(error: Unreadable, data: Buffer | None) -> None:
             blamed = self.context.me.life in self.placement.damaged
             if data is None and not blamed and self._names(error.digest):
-                return self.broken(damaged=True)
+                return self.broken("bytes on its disk are damaged", damaged=True)
             if data is None:
                 return failed(error)
             for blob in blobs:

@@ -120,7 +120,7 @@ class Node:
             self._obey(message, body)
 
     def closed(self, peer: Peer) -> None:
-        self._context.tunnels.closed(peer)
+        self._context.closed(peer)
         self._watchers.pop(peer, None)
         self._glances.pop(peer, None)
         self._stir()

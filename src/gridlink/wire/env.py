@@ -29,7 +29,10 @@ class Peer(Protocol):
     def close(self) -> None: ...
 
     def probe_rarely(self, seconds: int) -> None:
-        """While nothing is sent, check only so often that the other machine is there."""
+        """While nothing is sent, check only so often that the other machine is there.
+
+        The connection then outlasts a silence that is longer by as much.
+        """
 
     def is_stopped(self) -> bool:
         """Whether it is a process of this host that a signal or a debugger has stopped."""

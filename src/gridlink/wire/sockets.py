@@ -7,7 +7,8 @@ from contextlib import suppress
 SILENCE = 4
 """Seconds after which the kernel gives up on a machine that answers nothing.
 
-A frozen process counts only once more is sent to it than its kernel will take in.
+On an idle connection one lost probe is enough. A frozen process counts only once more is sent to
+it than its kernel will take in.
 """
 
 
@@ -42,8 +43,10 @@ def accept(listener: socket.socket, watchful: bool = True) -> socket.socket:
 
 
 def probe_rarely(sock: socket.socket, seconds: int) -> None:
+    """Linux counts its timeout from the last packet heard, so that must leave room for probes."""
     idle = min(max(seconds, SILENCE - 1), 32767)  # Linux refuses more.
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, (idle + SILENCE) * 1000)
 
 
 def address_of(sock: socket.socket) -> str:

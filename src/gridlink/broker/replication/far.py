@@ -4,7 +4,7 @@ It stores a new piece and answers the rank itself, which then commits the piece 
 Every other write it puts in order, and passes to the near holder by the log.
 """
 
-from gridlink.broker.epoch import Handlers, ShardEpoch
+from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.reduction import TimeReducer
 from gridlink.broker.sessions import RankSession, detached, vanished
 from gridlink.broker.state.blob import Blob
@@ -24,6 +24,7 @@ class FarHolder:
         self._sessions, self._memory = epoch.sessions.by_peer, epoch.context.memory
         self._durable = epoch.placement.durable
         self._near = epoch.context.peer(epoch.partner)
+        self._near.probe_rarely(LOG_PATIENCE)
         self._reducer = TimeReducer(epoch, None)
         self.pinned: dict[tuple[str, int, str], tuple[int, Body]] = {}
         """For each output of each rank, the last piece that was answered directly. Should the rank
@@ -64,7 +65,8 @@ class FarHolder:
 
     def closed(self, peer: Peer) -> None:
         if peer is self._near:
-            self.epoch.broken()
+            how = "timed out" if peer.silent_for else "was closed"
+            self.epoch.broken(f"its connection to {self.epoch.partner.name} {how}")
 
     def attached(self, session: RankSession, attach: m.Attach) -> None:
         """An earlier attachment that did not commit its last put never will, or will not say so."""

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from gridlink.broker.epoch import Handlers, ShardEpoch
+from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.bundle_server import BundleServer
 from gridlink.broker.exchange.flow_control import FlowControl
 from gridlink.broker.exchange.read_server import ReadServer
@@ -56,6 +56,7 @@ class NearHolder:
         """Answers in order, each with the write that this disk and the far one must have."""
         self._synced_here = self._synced_there = 0
         self._lines_changed = False
+        self._log: Peer | None = None
         self.handlers: Handlers = {
             m.Committed: self._committed,
             m.LogEntry: self._entry,
@@ -153,7 +154,7 @@ class NearHolder:
                 taken = True
         except (OSError, ValueError, LookupError):
             log.exception("%s rank %d has committed nonsense", session.component, session.rank)
-            self.epoch.broken(damaged=True)
+            self.epoch.broken("a rank's segment is damaged", damaged=True)
         if memory.used > memory.budget:
             segment.throttle(True)
         return taken
@@ -178,9 +179,12 @@ class NearHolder:
         self.flow.saved(rank, put, stream)
         self._reducer.notice(rank, stream)
 
-    def _entry(self, _: Peer, entry: m.LogEntry, body: Body | None) -> None:
+    def _entry(self, peer: Peer, entry: m.LogEntry, body: Body | None) -> None:
+        if peer is not self._log:
+            self._log = peer
+            peer.probe_rarely(LOG_PATIENCE)
         if entry.number != self._state.number + 1:
-            return self.epoch.broken()
+            return self.epoch.broken(f"its log skips from {self._state.number} to {entry.number}")
         rank = entry.component, entry.rank
         for each in [rank] if entry.component else self._open:
             if each in self._open:

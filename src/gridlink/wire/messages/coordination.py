@@ -77,6 +77,7 @@ class EpochFailed(Message):
     epoch: int
     damaged: int = 0
     """The life of a holder whose copy has rotted, if that is why."""
+    cause: str = ""
 
 
 class Suspect(Message):
