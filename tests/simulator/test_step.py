@@ -173,7 +173,7 @@ def far_is_seeded_from_near_while_it_has_a_piece_that_is_not_committed(world):
         expect(lambda: answers)
         ocean.pause()
         far, world.rotted = world.brokers[far_holder(world)], True
-        far.later(0, lambda: far.node.replicas[HOME].role.epoch.broken(damaged=True))
+        far.later(0, lambda: far.node.replicas[HOME].role.epoch.broken("rot", damaged=True))
         expect(lambda: world.placements()[HOME].epoch > before.epoch and world.whole())
         now = world.placements()[HOME]
         assert (now.source, now.far) == (before.near, before.far)
