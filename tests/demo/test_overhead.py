@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -13,7 +14,8 @@ from gridlink.apps import demo
 from gridlink.apps.demo.allreduce import Allreduce
 from gridlink.apps.demo.ledger import Ledger
 from gridlink.apps.demo.overhead import Overhead
-from gridlink.apps.demo.scenario import MODELS, Scenario
+from gridlink.apps.demo.scenario import MODELS, WORKSTATION, Scenario
+from gridlink.apps.demo.summary import Summary
 from tests.harness import PATIENCE
 
 
@@ -64,3 +66,11 @@ def test_the_models_import_only_the_public_api_so_that_they_can_drive_any_releas
                 named = [node.module.split(".")[-1], *(each.name for each in node.names)]
                 unread |= {each for each in named if (folder / f"{each}.py").exists()} - read
     assert {"model", "ledger", "world"} < read
+
+
+def test_a_large_overhead_on_one_host_comes_with_its_reasons():
+    numbers = {field.name: 1.0 for field in msgspec.structs.fields(Summary)}
+    summary = Summary(**numbers | {"scenario": WORKSTATION, "checkpoint_ms": 24})
+    assert "Why" not in summary.text()
+    summary.overhead_percent = 30
+    assert "disk: 24 ms a step" in summary.text() and "--step-seconds 2" in summary.text()

@@ -1,5 +1,6 @@
 """A finished run's figures and verdict, from the ledger."""
 
+import os
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -9,13 +10,14 @@ from msgspec import Struct
 from gridlink.apps.demo.archive_check import check_archive
 from gridlink.apps.demo.ledger import UNREAD, Ledger, Records
 from gridlink.apps.demo.overhead import Overhead
-from gridlink.apps.demo.scenario import DAY, MODELS, STEP, Scenario
+from gridlink.apps.demo.scenario import DAY, HALVARD, MODELS, STEP, Scenario
 from gridlink.apps.demo.synthetic import Floats
 from gridlink.apps.demo.wiring import BUDGETS, FEEDS
 from gridlink.apps.demo.world import World
 from gridlink.errors import GridlinkError
 
 _CONSERVATION = 1e-12
+_LARGE_PERCENT = 5
 
 
 class Summary(Struct, kw_only=True):
@@ -37,6 +39,8 @@ class Summary(Struct, kw_only=True):
     exchange_ms: list[float]
     """Of each step after the first."""
     daily_mean_step_ms: float | None
+    checkpoint_ms: float = 0
+    """What the exchanges with a checkpoint took beyond the usual one, spread over all steps."""
     setup_seconds: float
     rank_private_mb: float
     rank_growth_mb: float
@@ -52,6 +56,7 @@ class Summary(Struct, kw_only=True):
             "Overhead": f"{self.overhead_percent:.2f}%, or {each:.1f} ms on a step of "
             f"{self.free_seconds / self.scenario.steps:.3g} s ({self.wall_seconds:.2f} s; "
             f"{self.free_seconds:.2f} s with a free coupler)",
+            "Why": self._why_so_much(),
             "Processor": f"{self.rank_cpu_ms:.0f} ms a step in the ranks' coupling, and "
             f"{self.broker_cpu_ms:.0f} ms in the brokers",
             "Exchange": f"p50 {self.exchange_p50_ms:.1f} ms, p99 {self.exchange_p99_ms:.1f} ms"
@@ -63,7 +68,24 @@ class Summary(Struct, kw_only=True):
         }
         if not self.scenario.sums:
             rows["Note"] = "the models made no global sum, since --prepare was given no --hosts"
-        return "\n".join(f"{label:<11}{text}" for label, text in rows.items())
+        return "\n".join(f"{label:<11}{text}" for label, text in rows.items() if text)
+
+    def _why_so_much(self) -> str:
+        """A large overhead on one host says more about that host than about a cluster."""
+        scenario = self.scenario
+        if scenario.apart or self.overhead_percent < _LARGE_PERCENT:
+            return ""
+        reasons = []
+        if len(scenario.places()) >= len(os.sched_getaffinity(0)):
+            reasons.append("the models fill every core, so all other work delays them")
+        if self.checkpoint_ms >= 1:
+            reasons.append(f"checkpoints waited for the disk: {self.checkpoint_ms:.0f} ms a step")
+        if scenario.step_seconds < HALVARD.step_seconds:
+            reasons.append(
+                f"the step is short, and these costs hardly grow with it: try --step-seconds "
+                f"{HALVARD.step_seconds:g}"
+            )
+        return f";\n{'':<11}".join(reasons)
 
 
 def summarize(directory: Path, whole_archive: bool = True) -> Summary:
@@ -89,6 +111,8 @@ def summarize(directory: Path, whole_archive: bool = True) -> Summary:
     exchange = 1e3 * exchange_seconds(records)
     day = DAY // STEP
     at_means = [exchange[step : step + 2].max() for step in range(day, scenario.steps + 1, day)]
+    every = scenario.checkpoint_steps
+    beyond_usual = exchange[every::every] - np.median(exchange[1:]) if every else np.zeros(1)
     read = sum(int(found["values"].clip(0).sum()) for found in records.values())
     return Summary(
         scenario=scenario,
@@ -107,6 +131,7 @@ def summarize(directory: Path, whole_archive: bool = True) -> Summary:
         exchange_p99_ms=float(np.percentile(exchange[1:], 99)),
         exchange_ms=exchange[1:].round(2).tolist(),
         daily_mean_step_ms=float(max(at_means)) if at_means else None,
+        checkpoint_ms=float(beyond_usual.sum()) / scenario.steps,
         setup_seconds=float(models["ended"][:, 0].max() - models["joined"].min()),
         rank_private_mb=int(models["private"].max()) / 1e6,
         rank_growth_mb=int((models["private"] - models["private_before"]).max()) / 1e6,
