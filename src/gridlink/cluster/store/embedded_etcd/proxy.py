@@ -12,11 +12,12 @@ import ssl
 import threading
 from collections.abc import Callable, Sequence
 from functools import partial
+from http.client import HTTPConnection, HTTPException
 
 import msgspec
 
 from gridlink.cluster.store.embedded_etcd.bootstrap import Answer
-from gridlink.cluster.store.etcd_http import Login
+from gridlink.cluster.store.etcd_http import Json, Login
 
 Address = tuple[str, int]
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -66,6 +67,22 @@ class TlsProxy:
 
         answers = asyncio.run_coroutine_threadsafe(ask_all(), self._loop).result()
         return [answer for answer in answers if answer]
+
+    def members(self, index: int) -> dict[str, bool]:
+        """The members' peer URLs that a seed knows, and whether each votes. Empty if it is silent.
+
+        A member that has had no quorum since it started answers its peers, but no client.
+        """
+        with contextlib.closing(HTTPConnection("peer")) as http:
+            try:
+                http.sock = socket.socket(socket.AF_UNIX)
+                http.sock.settimeout(DIAL_TIMEOUT)
+                http.sock.connect(peer_socket(index))
+                http.request("GET", "/members")
+                members = msgspec.json.decode(http.getresponse().read(), type=list[Json])
+            except (OSError, HTTPException, msgspec.DecodeError):
+                return {}
+        return {member["peerURLs"][0]: not member.get("isLearner") for member in members}
 
     async def _listen(self, listen: str) -> None:
         context = self._login.context(ssl.Purpose.CLIENT_AUTH)

@@ -148,25 +148,35 @@ class EtcdSupervisor:
         """Be this seed's old member again, with no log. It can then only vote for the founder.
 
         Unlike a forced new cluster, that election commits the end of the founder's log too.
-        etcd wants to be told the exact members, of which the third seed may not be one. Two that
-        join at once wait for each other's answers, so the later seed gives way.
         """
         if me.has_log:
             self._tell(f"going on without this disk; kept {self._etcd.set_aside()}", serious=True)
         self._tell(f"joining {self._orders.seeds[founder.index]}, which recovers the store")
-        for members in (range(SEEDS), (me.index, founder.index)):
+        if members := self._place_beside(founder):
             self._etcd.erase()
             self._etcd.start(members, joining=True)
-            while not self._etcd.obituary():
+            while not self._etcd.obituary() and self._place_beside(founder):
                 if self._etcd.answer().has_log:
-                    self._rejoined = True  # Not trusted yet: as a learner, it makes no quorum.
+                    self._rejoined = True  # Not trusted until it has all of the founder's log.
                     return True
-                joining = (o.index for o in self._call_roll() if o.running and not o.has_log)
-                if min(joining, default=SEEDS) < me.index:
-                    break
                 time.sleep(POLL)
             self._etcd.stop()
+            self._etcd.erase()
+        time.sleep(POLL)
         return False
+
+    def _place_beside(self, founder: Answer) -> list[int]:
+        """The members to join, if this is the one seed that may vote with an empty disk.
+
+        Were the founder to die, two such would elect each other, with a part of its log. So the
+        third seed has no disk meanwhile, and comes back as a learner once there is a quorum.
+        """
+        own, members = self._orders.index, self._proxy.members(founder.index)
+        voters = {seed for seed in range(SEEDS) if members.get(peer_url(seed))} - {founder.index}
+        emptied = {o.index for o in self._call_roll() if not (o.has_log or o.running)}
+        if own == min(voters, default=None) and voters <= {own, *emptied}:
+            return [seed for seed in range(SEEDS) if peer_url(seed) in members]
+        return []
 
     def _is_widowed(self) -> bool:
         """Whether the only other voter has lost its disk. Two commit nothing that one lacks."""
