@@ -29,6 +29,17 @@ One case is left. A copy on another file system, whose original has meanwhile le
 exactly a moved folder, and keeps the identity. So are two copies there of an original that was removed,
 unless they are neighbours.
 
+## Whose word makes a copy
+
+Where machines share no folder, the coordinator first judged by its own disk. A copy then kept its original's identity
+once in three whole test runs: a disk is stamped at its first shard or at the next look, half a second on, and the
+coordinator's had had neither. An empty disk would have done the same. And one seed restored with `cp` would, if
+elected, have made a new run of the records and refused all the other disks.
+
+So an unstamped disk that is copied says so, and the seeds decide together before any broker is let in. One seed of the
+run itself keeps the identity, which in a usual start is the coordinator, so nothing waits. Stamping sooner would only
+have narrowed the first gap.
+
 ## A folder that goes away
 
 Checking the name before each write leaves a gap, and needs a check at every writer. Instead a held

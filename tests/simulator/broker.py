@@ -58,7 +58,7 @@ class Broker(Process):
         life = self._random.getrandbits(62)
         port = name if world.scenario.fixed_ports else self.pid
         where = {"address": f"{machine}:{port}", "machine": machine, "host": machine}
-        where["identity"] = getattr(disk, "identity", Identity())
+        where["identity"] = getattr(disk, "identity", Identity("simulated"))
         self.card = BrokerInfo(
             name=name, life=life, seed=store is not None, started=self.now(), **where
         )

@@ -243,5 +243,7 @@ class Server:
                 connection.flush()
                 connection.close()
                 connection.flush()
+        with suppress(OSError, ConfigError):  # A job may end before the first look at the folder.
+            self._disk.stamp()
         for pool in self._pools.values():
             pool.shutdown(wait=False, cancel_futures=True)

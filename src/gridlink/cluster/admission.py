@@ -1,26 +1,50 @@
-"""Whether a broker's disk belongs to the run whose records the coordinator has."""
+"""Which run the coordinator's records are of, and whether a broker's disk belongs to it."""
+
+from collections.abc import Mapping
 
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.identity import Identity
+from gridlink.wire.identity import UNNAMED, Identity
+from gridlink.wire.status import SEEDS
+
+PATIENCE = 10.0
+"""Seconds that a coordinator waits for the seeds which could settle the identity."""
 
 
 def run_identity(
     recorded: Identity, own: BrokerInfo, newcomer: BrokerInfo, first: bool
 ) -> Identity:
-    """What the records should say, as `newcomer` enlists, perhaps as the `first` broker ever.
-
-    Records that were copied with the coordinator's folder branch as it did.
-    """
+    """What the records should say, as `newcomer` enlists, perhaps as the `first` broker ever."""
     mine = own.identity
-    if recorded.run in mine.copy_of or (first and not recorded.run):
+    if (mine.run and recorded.run in mine.copy_of) or (first and not recorded.run):
         return Identity(mine.run or f"{own.life:016x}", mine.copy_of)
     return recorded if recorded.run else newcomer.identity  # The records of an earlier release.
+
+
+def identity_by_seeds(
+    recorded: Identity, own: BrokerInfo, seeds: Mapping[str, BrokerInfo], last_call: bool
+) -> Identity | None:
+    """Whether the records were copied, where machines share no folder. None while it is open.
+
+    The records lie on the seeds' disks, so those decide. The coordinator's alone would not do: it
+    may be empty, or the only one that is a copy.
+    """
+    if not recorded.run or own.identity.run:
+        return recorded
+    disks = [card.identity for card in seeds.values() if not why_foreign(card, recorded)]
+    copies = [disk for disk in disks if {*disk.copy_of} - {*recorded.copy_of}]
+    if any(disk.run or (disk.copy_of and disk not in copies) for disk in disks):
+        return recorded
+    if len(copies) < SEEDS - 1 and len(seeds) < SEEDS and not last_call:
+        return None
+    parents = {recorded.run, *recorded.copy_of}.union(*(disk.copy_of for disk in copies))
+    return Identity(f"{own.life:016x}", tuple(sorted(parents))) if copies else recorded
 
 
 def why_foreign(card: BrokerInfo, run: Identity) -> str:
     """Why the broker must be refused, if it must. An unused disk belongs to any run."""
     disk = card.identity
-    if disk.run == run.run or (not disk.run and {*disk.copy_of} <= {run.run, *run.copy_of}):
+    named = {parent for parent in disk.copy_of if not parent.startswith(UNNAMED)}
+    if disk.run == run.run or (not disk.run and named <= {run.run, *run.copy_of}):
         return ""
     return (
         f"{card.data_dir} belongs to another run than the coordinator's records do. It was left "

@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gridlink.cluster.admission import run_identity, why_foreign
+from gridlink.cluster.admission import PATIENCE, identity_by_seeds, run_identity, why_foreign
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import headway
@@ -64,7 +64,11 @@ class Coordinator:
         """The requests that wait for the run to wake, and the ticks at which they came."""
         self._review_alarm = Timer(env, self._review)
         self._tick_alarm = Timer(env, self._tick)
-        self._tick_alarm.set(TICK)
+        self._held: list[tuple[Peer, Any]] | None = []
+        """What has come while it is open whether these records are a copy, and so another run's."""
+        self._seeds = {card.name: card}
+        self._identity_alarm = Timer(env, partial(self._settle_identity, last_call=True))
+        self._identity_alarm.set(min(PATIENCE, spec.lost / 2))
         records.publish = self._broadcaster.publish
         if not self.view.run.waking:
             self._brokers.stay_in(self.view.run.generation)
@@ -73,14 +77,21 @@ class Coordinator:
             self._publish("run", replace(self.view.run, waking=True))
             if self.view.run.stopping:
                 self._generations.begin()
+        self._settle_identity(card)
 
     def end(self) -> None:
         self._records.end()
         self._broadcaster.end()
         self._review_alarm.cancel()
         self._tick_alarm.cancel()
+        self._identity_alarm.cancel()
 
     def receive(self, peer: Peer, message: Any) -> None:
+        if self._held is not None:
+            self._held.append((peer, message))
+            if isinstance(message, m.RegisterBroker) and message.run == self._fingerprint:
+                self._settle_identity(message.card)
+            return
         if isinstance(message, m.RegisterBroker):
             return self._enlist(peer, message)
         broker = self._brokers.by_peer.get(peer)
@@ -120,12 +131,33 @@ class Coordinator:
             self._review_alarm.set(self._records.pace)
 
     def closed(self, peer: Peer) -> None:
+        if self._held is not None:
+            self._held = [each for each in self._held if each[0] is not peer]
+            return
         self._brokers.closed(peer)
         self._review_alarm.set()
 
     def _publish(self, key: str, record: Any) -> None:
         self.view.set(key, record)
         self._records.write(key, record)
+
+    def _settle_identity(self, card: BrokerInfo | None = None, last_call: bool = False) -> None:
+        """Begin work once it is settled. A life that is on record shows that it was long ago."""
+        recorded = self.view.run.identity
+        if card and card.seed:
+            self._seeds[card.name] = card
+        identity = identity_by_seeds(recorded, self._card, self._seeds, last_call)
+        if card and (known := self._brokers.known.get(card.name)) and known.card.life == card.life:
+            identity = recorded
+        if identity is None:
+            return
+        if identity != recorded:
+            self._publish("run", replace(self.view.run, identity=identity))
+        held, self._held = self._held or [], None
+        self._identity_alarm.cancel()
+        self._tick_alarm.set(TICK)
+        for peer, message in held:
+            self.receive(peer, message)
 
     def _enlist(self, peer: Peer, enlist: m.RegisterBroker) -> None:
         """The commit of its record proves that this coordinator's records are the latest."""

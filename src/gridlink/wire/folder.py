@@ -15,7 +15,15 @@ from gridlink.errors import ConfigError
 from gridlink.wire import stamp
 from gridlink.wire.durable import sync_folder as sync_folder
 from gridlink.wire.durable import write_whole as write_whole
-from gridlink.wire.identity import Home, Identity, home_at, new_id, original_of, was_rewritten
+from gridlink.wire.identity import (
+    UNNAMED,
+    Home,
+    Identity,
+    home_at,
+    new_id,
+    original_of,
+    was_rewritten,
+)
 from gridlink.wire.records import Holder
 
 FORMAT = 3
@@ -228,8 +236,9 @@ class RunFolder:
             stamp.write(disk, own)
         elif found is None and stamp.has_data(disk):  # Each machine comes to the same identity.
             stamp.write(disk, replace(own, identity=Identity(own.seal)))
-        elif copied and found and found.seal == own.seal and found.identity.run:
-            stamp.write(disk, replace(own, identity=Identity("", (found.identity.run,))))
+        elif copied and found and found.seal == own.seal:
+            parents = (*found.identity.copy_of, found.identity.run or UNNAMED + new_id())
+            stamp.write(disk, replace(own, identity=Identity("", parents)))
 
     def _seal(self) -> str:
         import hashlib

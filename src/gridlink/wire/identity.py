@@ -12,6 +12,9 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+UNNAMED = "unnamed-"
+"""With a random end, it stands for the run of a disk that was copied before it was stamped."""
+
 
 class Identity(Struct, frozen=True):
     run: str = ""
