@@ -39,7 +39,17 @@ before any rank had joined would then have had to convert the bequest too.
 
 A frame from before an edit needs the old fields. A second coupling for each old version would have needed its own cursor, credit and
 plan, and a dispatch in every call of the link. So one coupling serves the fields of all versions, and the assembler picks. The price is that a removed
-field is still regridded until the next edit, if any kept read needed it. A field that is removed from the output is lost to such frames at once.
+field is still regridded until the next edit, if any kept read or cut needed it. A field that is removed from the output is lost to such frames at once.
+
+Three first choices were wrong:
+
+| First choice | What it did | Now |
+| --- | --- | --- |
+| A version that only a rewind could reach kept just the fields that cost nothing | After two edits and a rewind, a lagged frame lacked a redefined field: 3 of 50 generated runs | A version is kept whole while a window spans a kept cut, and is then dropped |
+| Old frames kept their units | A model that now expects degC was given K for its first steps | They are converted. If no factor does it, the edit is refused |
+| The next `up` moved an edit back to the cut, by carrying the run over again | It needed `down` and a shared folder, so a live rewind left old fields in the new history | The stored run counts the rewinds that it has heeded, like every other record. Each broker and rank applies the rest (`config/history.py`) |
+
+The parts of a merge share their versions, and the merged window picks one, so that every part gives every field.
 
 ## How it is checked
 

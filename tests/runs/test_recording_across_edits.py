@@ -35,13 +35,15 @@ def test_it_does_not_go_on_in_other_units(edited):
         edited('{ x = { units = "degC" } }', "before")
 
 
-def test_a_new_one_replays_lagged_frames_in_their_own_units(edited, monkeypatch, tmp_path):
+def test_a_new_one_replays_lagged_frames_as_they_were_read(edited, monkeypatch, tmp_path):
     with edited('{ x = { units = "degC" }, y = {} }', "after") as air:
-        live = [air.get("ocean", t).to_xarray()["x"] for t in (40, 50, 60)]
-    assert [x.units for x in live] == ["K", "K", "degC"]
-    assert live[0].values == pytest.approx(values(20))
+        live = [air.get("ocean", t).to_xarray() for t in (40, 50, 60)]
+    assert [(each["x"].units, "y" in each) for each in live] == [("degC", False)] * 2 + [
+        ("degC", True)
+    ]
+    assert live[0]["x"].values == pytest.approx(values(20) - 273.15)
     monkeypatch.delenv("GRIDLINK_RECORD")
     monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "after"))
     replay = gridlink.join("air", grid=GRID)
-    for t, x in zip((40, 50, 60), live, strict=True):
-        assert replay.get("ocean", t).to_xarray()["x"].identical(x)
+    for t, each in zip((40, 50, 60), live, strict=True):
+        assert replay.get("ocean", t).to_xarray().identical(each)

@@ -1,34 +1,100 @@
-"""After a rewind to before an edit, the steps that are put anew follow the run file."""
+"""After a rewind to before an edit, the edit holds from the cut, however the run went back."""
 
 import pytest
 
-from tests.runs.stories import values
+import gridlink
+from tests.harness import cli
+from tests.runs.stories import GRID, check, values
 from tests.runs.test_edits import edit, steps, text
 from tests.runs.test_rewind import rewind
 
-OUTPUT = '{ x = { units = "K" }, y = {} }'
+OUTPUT = '{ x = { units = "K" }, y = { units = "K" } }'
+KEPT = "[storage]\nkeep_checkpoints = 4"
+MORE = 'inputs.more = { from = "ocean.out", every = 20, reduce = "mean", lag = 10 }\n'
 
 
-@pytest.mark.parametrize("cut", [0, 40])
-def test_they_have_its_units_and_its_fields(story, cut):
-    def job(begin, end):
-        ocean, air, frames = run.up().link("ocean"), run.link("air"), {}
-        for t in range(begin, end, 10):
-            steps(ocean, t)
-            if air.next_time("ocean") == t:
-                frames[t - 20] = air.get("ocean", t)
-        ocean.checkpoint(end)
-        ocean.close(), air.close(), run.down()
-        return frames
+def source(fields='["x"]', more="", output=OUTPUT):
+    return text(output, fields, more=more + KEPT).replace(
+        "ranks = 1\ninputs", "ranks = 1\ncheckpoint_every = 40\ninputs"
+    )
 
-    kept = "[storage]\nkeep_checkpoints = 3"
-    run = story(text(OUTPUT, more=kept), up=False)
-    job(0, 80)
-    edit(run, text(OUTPUT, '{ x = { units = "degC" }, y = {} }', more=kept))
-    job(80, 120)
-    rewind(run, "--to", cut)
-    frames = job(cut, 120)
-    assert [*frames] == [*range(cut, 100, 10)]
-    for put, frame in frames.items():
-        assert "y" in frame
-        assert frame["x"].data == pytest.approx(values(put) - 273.15)
+
+def job(run, begin, end, down=True):
+    """Air's frames, by input and time."""
+    ocean, air, frames = run.up().link("ocean"), run.link("air"), {}
+    assert ocean.restart_time == air.restart_time == begin
+    for t in range(begin, end, 10):
+        steps(ocean, t)
+        if t % 40 == 0:
+            air.checkpoint(t)
+        frames |= {(name, t): air.get(name, t) for name in air.spec.inputs if air.due(name, t)}
+    for link in (ocean, air):
+        link.checkpoint(end), link.close()
+    if down:
+        run.down()
+    return frames
+
+
+def go_back(run, way, cut):
+    if way == "power cut":
+        run.kill_broker(*run.broker_processes())
+    elif way != "live":
+        run.down()
+    if way == "branch":
+        assert cli("branch", run.path / "child", "--dir", run.dir, "--to", cut).returncode == 0
+        run.dir = run.path / "child"
+        run.folder = type(run.folder)(run.dir)
+    else:
+        rewind(run, "--to", cut)
+
+
+@pytest.mark.parametrize(
+    ("way", "cut"),
+    [("down", 0), ("down", 40), ("live", 0), ("live", 40), ("power cut", 40), ("branch", 40)],
+)
+def test_the_steps_that_are_put_anew_have_its_fields_and_its_inputs(story, way, cut):
+    run = story(source(), up=False)
+    job(run, 0, 80)
+    edit(run, source('{ x = "y", y = {} }', MORE))
+    assert ("more", 80) not in job(run, 80, 120, down=False)
+    go_back(run, way, cut)
+    frames = job(run, cut, 120)
+    for t in range(max(cut, 20), 120, 10):
+        anew = t - 20 >= cut
+        assert sorted(frames["ocean", t]) == ["x", "y"][: 1 + anew]
+        check(frames["ocean", t], t - 20 + anew)
+    assert [t for name, t in frames if name == "more"] == [*range(cut + 20, 120, 20)]
+    for t in range(cut + 20, 120, 20):
+        check(frames["more", t], t - 15)
+
+
+def test_a_field_that_was_redefined_two_edits_ago_is_still_in_the_cut_s_lagged_frames(story):
+    run = story(source('{ p = "x" }'), up=False)
+    job(run, 0, 40)
+    job(edit(run, source('{ p = "y" }')), 40, 80)
+    job(edit(run, source('{ p = "y", q = "x" }')), 80, 120)
+    rewind(run, "--to", 40)
+    frames = job(run, 40, 80)
+    assert [sorted(frame) for frame in frames.values()] == [["p"]] * 2 + [["p", "q"]] * 2
+    for (_, t), frame in frames.items():
+        assert frame["p"].data == pytest.approx(values(t - 20 + (t >= 60)))
+
+
+def test_a_recording_that_goes_back_too_replays_what_was_read(story, monkeypatch, tmp_path):
+    run = story(source(), up=False)
+    job(run, 0, 80)
+    link = run.link
+
+    def recording(component):
+        with monkeypatch.context() as patch:
+            patch.setenv("GRIDLINK_RECORD", str(tmp_path / component))
+            return link(component)
+
+    run.link = recording
+    job(edit(run, source('["x", "y"]', MORE)), 80, 120)
+    rewind(run, "--to", 40)
+    frames = job(run, 40, 120)
+    monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "air"))
+    replay = gridlink.join("air", grid=GRID)
+    for (name, t), frame in frames.items():
+        assert replay.get(name, t).to_xarray().identical(frame.to_xarray())

@@ -31,6 +31,7 @@ from gridlink.client.net.session import Session
 from gridlink.client.output import Output
 from gridlink.client.read_cursor import ReadCursor
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec, RunSpec
 from gridlink.errors import ConfigError, GridlinkError, StepReleased
 from gridlink.grids.grid import Grid
@@ -190,6 +191,8 @@ def enter(
             component = _claim_as_guest(session, component, spec, rank, patience)
         else:
             session.claim(component, rank, patience)
+        run = in_history(run, session.rewinds)
+        spec = run.components.get(component, spec)
         sender, address = Sender(rank), ""
         if writers:
             name = callee(component, rank, session.life)
@@ -198,7 +201,9 @@ def enter(
         call = session.submit(join, m.Joined, rank_carryover or Body.of(codec.encode(registration)))
         joined = session.wait(call, patience=patience)
         if recording:
-            make_link = recorder(Path(recording), run, component, rank, registration)
+            make_link = recorder(
+                Path(recording), locator.folder, run, component, rank, registration
+            )
     except BaseException as error:
         poller.close()
         if isinstance(error, GridlinkError):
@@ -216,8 +221,9 @@ def enter(
     present = inputs_of({**run.components, component: spec}, component)
     for name, coupling in present.items():
         if isinstance(coupling, MergedCoupling):
-            parts = {part: opened(PartInput, each) for part, each in coupling.parts.items()}
-            inputs[name] = MergedInput(coupling, parts, registration.grids[coupling.input.grid])
+            served = coupling.with_all_versions()
+            parts = {part: opened(PartInput, each) for part, each in served.parts.items()}
+            inputs[name] = MergedInput(served, parts, registration.grids[coupling.input.grid])
         else:
             inputs[name] = opened(Input, coupling.with_all_versions())
     outputs = {

@@ -13,6 +13,7 @@ from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out, check_out, copy_out
 from gridlink.client.input import LEAST_TIMEOUT, Input
 from gridlink.client.merger import Merger, PartAssembler
+from gridlink.client.versions import of_its_time
 from gridlink.config.coupling import MergedCoupling
 from gridlink.errors import UsageError
 from gridlink.plan.pieces import field_shape
@@ -104,7 +105,8 @@ class MergedInput:
 
     def get(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
         cursor = self.cursor
-        if out is not None:
+        edited = self.coupling.input.versions
+        if out is not None and not edited:
             check_out(out := viewed_out(out), self._forms)
         if time != cursor.next:
             self._catch_up(time, began, timeout)
@@ -117,8 +119,9 @@ class MergedInput:
             assemblers = [part.assembler for part in self.parts.values()]
             self._merger = Merger(self.coupling, self._share, assemblers)
         frame = self._merger.merge(time)
+        frame = of_its_time(frame, self.coupling.input, out) if edited else copy_out(frame, out)
         cursor.next, cursor.held = time + self.coupling.input.every, {}
-        return copy_out(frame, out)
+        return frame
 
     def _catch_up(self, time: int, began: float, timeout: float | None) -> None:
         """Before a life's first read. A guest's parts may begin at different times."""

@@ -5,11 +5,11 @@ from typing import Any
 import numpy as np
 
 from gridlink.client.assembler import FieldGroupAssembler, FrameAssembler, Layout
-from gridlink.client.frame import Budget, Frame, Out, copy_out
+from gridlink.client.frame import Budget, Frame, Out
 from gridlink.client.stacks import StackedPool
+from gridlink.client.versions import of_its_time
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
-from gridlink.config.versions import served_as, version_at
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid.blocks import Buffer
@@ -75,23 +75,4 @@ class VersionedAssembler(ConvertingAssembler):
         """`frame` does it, since the fields depend on the time."""
 
     def frame(self, t: int, layout: Layout, rows: list[Buffer], out: Out | None = None) -> Frame:
-        read = self._coupling.input
-        version = version_at(read, self._coupling.window(t)[0])
-        names = served_as(read, version)
-        whole = super().frame(t, layout, rows)
-        budgets = whole._budgets or {}
-        frame = Frame(
-            t,
-            whole.window,
-            {name: whole[served] for name, served in names.items()},
-            lambda name: whole.fraction(names[name]),
-            {name: budgets[served] for name, served in names.items() if served in budgets},
-            {name: self._specs[served] for name, served in names.items()},
-        )
-        if out and version:
-            out = {
-                name: array
-                for name, array in out.items()
-                if name in names or name not in read.fields
-            }
-        return copy_out(frame, out)
+        return of_its_time(super().frame(t, layout, rows), self._coupling.input, out)

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.history import in_history
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, may_need
@@ -56,8 +57,12 @@ class ClusterMetadata:
         kind, _, name = key.partition("/")
         if kind == "run":
             rewound, self.run = record.history != self.run.history, record
-            for component, old in list(self.components.items()) if rewound else ():
-                self.set(f"component/{component}", old)
+            if rewound:
+                self.spec = in_history(self.spec, record.rewinds)
+                self.specs |= self.spec.components
+                self._present |= self.spec.components
+                for component, old in list(self.components.items()):
+                    self.set(f"component/{component}", old)
         elif kind == "placement":
             self.placements[name] = record
         elif kind == "footprint":

@@ -73,13 +73,20 @@ class Coupling(Struct, frozen=True):
     def _earliest_read(self) -> int:
         return max(self.input.merge_begins or 0, self.input.first_read or 0)
 
+    def each_part(self) -> "list[Coupling]":
+        """Those that the brokers know."""
+        return [self]
+
     def with_all_versions(self) -> "Coupling":
         """As the brokers serve it."""
         return replace(self, input=with_all_versions(self.input)) if self.input.versions else self
 
     def at(self, t: int) -> "Coupling":
         """With the fields that the read at `t` has."""
-        version = version_at(self.input, self.window(t)[0])
+        return self.beginning_at(self.window(t)[0])
+
+    def beginning_at(self, s: int) -> "Coupling":
+        version = version_at(self.input, s)
         return replace(self, input=as_version(self.input, version)) if version else self
 
     def first_forgotten(self, cut: int) -> int:
@@ -135,6 +142,17 @@ class MergedCoupling(Coupling, frozen=True, kw_only=True):
     def span(self) -> int:
         return max(part.span + part.input.lag for part in self.parts.values()) - self.input.lag
 
+    def each_part(self) -> list[Coupling]:
+        return list(self.parts.values())
+
+    def with_all_versions(self) -> "MergedCoupling":
+        parts = {name: part.with_all_versions() for name, part in self.parts.items()}
+        return _merged(self.name, self.merge, parts)
+
+    def beginning_at(self, s: int) -> "MergedCoupling":
+        parts = {name: part.beginning_at(s) for name, part in self.parts.items()}
+        return _merged(self.name, self.merge, parts)
+
 
 def inputs_of(components: Mapping[str, ComponentSpec], consumer: str) -> dict[str, Coupling]:
     """One component's inputs by name, as its model knows them: a merge's parts are one."""
@@ -157,15 +175,20 @@ def _merged(name: str, merge: MergeSpec, parts: dict[str, Coupling]) -> MergedCo
         }
         fields[field] = replace(spec, **labels)
     mean = next((part for part in parts.values() if part.reduced), first)
-    read = replace(
-        first.input,
-        fields={field: ReadField(source=field) for field in fields},
-        lag=min(part.input.lag for part in parts.values()),
-        reduce=mean.input.reduce,
-        weights="",
-        vectors=first.vectors,
-        initial=merge.initial,
-    )
+
+    def whole(read: InputSpec) -> InputSpec:
+        return replace(
+            read,
+            fields={field: ReadField(source=field) for field in read.fields},
+            lag=min(part.input.lag for part in parts.values()),
+            reduce=mean.input.reduce,
+            weights="",
+            vectors=first.vectors,
+            initial=merge.initial,
+            original=read.original and whole(read.original),
+        )
+
+    read = whole(first.input)
     output = replace(first.output, every=mean.output.every, fields=fields, vectors=())
     return MergedCoupling(
         first.consumer, name, read, output, first.checkpoint_every, merge=merge, parts=parts

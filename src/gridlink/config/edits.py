@@ -5,17 +5,16 @@ keep, so the next job begins from a stored cut, as after a change of ranks.
 """
 
 import filecmp
-from collections.abc import Callable, Collection, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator
 from os.path import basename, exists
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.cuts import own_program
 from gridlink.config.description import differences
-from gridlink.config.expressions import operands, parse
+from gridlink.config.earlier_fields import Progress, with_versions
 from gridlink.config.gains import matched, with_gains, with_stored_vectors
 from gridlink.config.spec import (
     ComponentSpec,
@@ -23,30 +22,14 @@ from gridlink.config.spec import (
     InputSpec,
     MergeSpec,
     OutputSpec,
-    ReadField,
     RunSpec,
-    Version,
-    part_name,
 )
-from gridlink.config.versions import explicit_fields
 from gridlink.errors import ConfigError
 
 _TIMING = ("producer", "output", "every", "lag", "reduce", "grid")
 _OF_ALL_FIELDS = ("normalize", "weights", "strays", "strays_within", "areas")
 _NEW_NAME = "Add it under a new name, or begin a new run with run.begin."
 _GO_BACK = "Let it end a job at a checkpoint, or go back to one with `gridlink rewind`."
-
-
-@dataclass
-class Progress:
-    """How far a stopped run has come."""
-
-    unput: Mapping[str, int]
-    """For each `component.output`, a time from which neither it nor any model has put a step."""
-    past_restart: set[str]
-    """The outputs that have steps, and the inputs that have reads, which a restart would repeat."""
-    oldest_read: Mapping[str, int]
-    """For each `component.input`, the first that is kept."""
 
 
 def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
@@ -109,7 +92,7 @@ def _unmarked(run: RunSpec) -> RunSpec:
     def read(spec: InputSpec) -> InputSpec:
         return replace(spec, first_read=UNSET, versions=UNSET, original=UNSET)
 
-    return _with_inputs(run, lambda _, __, spec: read(spec))
+    return replace(_with_inputs(run, lambda _, __, spec: read(spec)), history=UNSET)
 
 
 def _with_inputs(run: RunSpec, change: Callable[[str, str, InputSpec], InputSpec]) -> RunSpec:
@@ -132,92 +115,24 @@ def edited(stored: RunSpec, run: RunSpec, progress: Progress) -> RunSpec:
     refuse_at_sight(stored, run, progress.past_restart)
     before = with_settings(stored, run)
     run = _unmarked(with_stored_vectors(run, before))
-    old, new = couplings(before.components, all_versions=False), couplings(run.components)
-
-    def first_read(key: str) -> int:
-        return new[key].first_from(progress.unput[f"{new[key].producer}.{new[key].input.output}"])
-
-    def mark(consumer: str, name: str, read: InputSpec) -> InputSpec:
-        if (key := f"{consumer}.{name}") in old:
-            if own_program(run.components[consumer]) == "archive":
-                _refuse_unarchived(old[key], new[key], progress)
-            return _with_versions(old[key], new[key], progress)
-        whole = name.partition(".")[0]
-        merge = (run.components[consumer].merges or {}).get(whole)
-        names = [part_name(whole, part) for part in merge.parts] if merge else [name]
-        return replace(read, first_read=max(first_read(f"{consumer}.{n}") for n in names))
-
-    return _with_inputs(run, mark)
-
-
-def _refuse_unarchived(old: Coupling, new: Coupling, progress: Progress) -> None:
-    """A field that leaves its output leaves the saved steps too."""
-    output = f"{old.producer}.{old.input.output}"
-    read = progress.oldest_read.get(old.key, old.first)
-    while old.window(read)[1] < progress.unput[output]:
-        for name, field in old.at(read).input.fields.items():
-            if not _is_put(field, new.output.fields):
-                raise ConfigError(
-                    f'This edit would lose saved steps of "{name}", which {old.key} '
-                    "has yet to write. Remove the field from the input now, and from the output "
-                    "after the next job."
-                )
-        read += old.input.every
-
-
-def _with_versions(old: Coupling, new: Coupling, progress: Progress) -> InputSpec:
-    was, now = old.input, new.input
-    unput = progress.unput[f"{old.producer}.{was.output}"]
-    start = old.window(progress.oldest_read.get(old.key, old.first))[0]
-    versions: dict[int, Version] = {}
-    for version in (*(was.versions or ()), Version(unput, explicit_fields(was), old.vectors)):
-        until = min(version.until, unput)  # A rewind may have gone back before an earlier edit.
-        versions.setdefault(until, _feasible(replace(version, until=until), new, start < until))
-    kept = [version for until, version in versions.items() if until > new.window(new.first)[0]]
-    while kept and kept[-1].fields == explicit_fields(now):
-        kept.pop()
-    plain = replace(was, first_read=UNSET, versions=UNSET, original=UNSET)
-    original = was.original or (UNSET if plain == now else plain)
-    return replace(now, first_read=was.first_read, versions=tuple(kept) or UNSET, original=original)
-
-
-def _feasible(version: Version, new: Coupling, awaited: bool) -> Version:
-    """Without the fields that the output no longer has.
-
-    If only a rewind could lead to its frames, it is not to cost anything either: it then has only
-    fields that the input still reads.
-    """
-    present, put = explicit_fields(new.input), new.output.fields
-    if awaited:
-        fields = {name: f for name, f in version.fields.items() if _is_put(f, put)}
-    else:
-        fields = {
-            name: present[name]
-            for name, f in version.fields.items()
-            if name in present and _plane(present[name]) == _plane(f)
-        }
-    for pair in version.vectors if awaited else ():
-        if not fields.keys() >= {*pair}:
-            fields = {name: field for name, field in fields.items() if name not in pair}
-    vectors = tuple(pair for pair in version.vectors if fields.keys() >= {*pair})
-    return Version(version.until, fields, vectors)
-
-
-def _plane(field: ReadField) -> tuple[str, str]:
-    return field.source, field.weight_by
-
-
-def _is_put(field: ReadField, put: Mapping[str, FieldSpec]) -> bool:
-    try:
-        names = operands(parse(field.source, put)) if field.derived else [field.source]
-    except ValueError:
-        return False
-    return {*names, field.weight_by} - {""} <= put.keys()
+    marked: dict[str, InputSpec] = {}
+    for consumer, spec in run.components.items():
+        olds = inputs_of(before.components, consumer) if consumer in before.components else {}
+        for name, new in inputs_of(run.components, consumer).items():
+            if (old := olds.get(name)) and type(old) is type(new):
+                parts = dict(with_versions(old, new, progress, own_program(spec) == "archive"))
+            else:
+                first = max(part.first_from(progress.unput_of(part)) for part in new.each_part())
+                parts = {p.name: replace(p.input, first_read=first) for p in new.each_part()}
+            marked |= {f"{consumer}.{part}": read for part, read in parts.items()}
+    run = _with_inputs(run, lambda consumer, name, _: marked[f"{consumer}.{name}"])
+    return replace(run, history=stored.history)
 
 
 def _refusals(stored: RunSpec, run: RunSpec, past_restart: Collection[str]) -> Iterator[str]:
     """Each names its key, and the way forward."""
-    for change in differences(replace(stored, components={}), replace(run, components={})):
+    was, now = (replace(each, components={}, history=UNSET) for each in (stored, run))
+    for change in differences(was, now):
         yield f"run.{change}. Use a new --dir for a new run."
     for name, new in run.components.items():
         key, old = f"components.{name}", stored.components.get(name)
@@ -239,14 +154,16 @@ def _refusals(stored: RunSpec, run: RunSpec, past_restart: Collection[str]) -> I
             reads = old.inputs[input], new.inputs[input]
             yield from _of_input(f"{key}.inputs.{input}", *reads, repeated)
         for input in {n.partition(".")[0] for n in old.inputs} & {*(new.merges or ())}:
-            if _merged(old, input) != _merged(new, input):
-                yield f"{key}.inputs.{input} is merged, and has changed. {_NEW_NAME}"
+            repeated = any(each.startswith(f"{name}.{input}.") for each in past_restart)
+            merges = (old.merges or {}).get(input), (new.merges or {})[input]
+            yield from _of_merge(f"{key}.inputs.{input}", *merges, repeated)
 
 
-def _merged(spec: ComponentSpec, name: str) -> object:
-    parts = {n: i for n, i in spec.inputs.items() if n.startswith(f"{name}.")}
-    plain = {n: replace(i, first_read=UNSET, original=UNSET) for n, i in parts.items()}
-    return (spec.merges or {}).get(name), plain
+def _of_merge(key: str, old: MergeSpec | None, new: MergeSpec, repeated: bool) -> Iterator[str]:
+    if old is None or (old.parts, old.initial) != (new.parts, new.initial):
+        yield f"{key} has other parts to merge, or another initial file. {_NEW_NAME}"
+    elif repeated and old != new:
+        yield f"{key}: its rest or fill would change reads past its restart_time. {_GO_BACK}"
 
 
 def _another_meaning(key: str, old: object, new: object) -> str:

@@ -99,6 +99,8 @@ class Version(Struct, frozen=True):
     """A frame has them if its window begins before this put."""
     fields: dict[str, ReadField]
     vectors: Vectors
+    served: dict[str, str] = {}
+    """The name under which each is served, beside the fields of the other versions."""
 
 
 class InputSpec(Struct, frozen=True, kw_only=True):
@@ -207,6 +209,8 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     """How many cuts are kept, beside the run's beginning."""
     begin: Duration = 0
     end: Duration = 0
+    history: Duration | UnsetType = UNSET
+    """How many rewinds the times of its edits have heeded."""
 
     @property
     def ranks(self) -> int:

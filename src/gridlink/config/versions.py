@@ -11,6 +11,8 @@ from gridlink.config.spec import InputSpec, ReadField, Version
 
 def explicit_fields(read: InputSpec) -> dict[str, ReadField]:
     """With all that decides each field's values, and may differ between fields."""
+    if read.merge_begins is not UNSET:  # Only the merged result is filled.
+        return read.fields
     return {name: replace(field, fill=read.fill_of(name)) for name, field in read.fields.items()}
 
 
@@ -19,20 +21,10 @@ def version_at(read: InputSpec, put: int) -> Version | None:
     return next((version for version in read.versions or () if put < version.until), None)
 
 
-def served_as(read: InputSpec, version: Version | None) -> dict[str, str]:
-    """The name under which each field of a version is served. No user's name has a dot."""
-    if version is None:
-        return {name: name for name in read.fields if "." not in name}
-    present = explicit_fields(read)
-    own = {name for name, field in version.fields.items() if present.get(name) != field}
-    own = own.union(*(pair for pair in version.vectors if own.intersection(pair)))
-    return {name: f"{name}.{version.until}" if name in own else name for name in version.fields}
-
-
 def with_all_versions(read: InputSpec) -> InputSpec:
     fields, pairs = dict(read.fields), read.gained_vectors or ()
     for version in read.versions or ():
-        names = served_as(read, version)
+        names = version.served
         fields |= {names[n]: field for n, field in version.fields.items() if names[n] != n}
         pairs += tuple((names[x], names[y]) for x, y in version.vectors if names[x] != x)
     return replace(read, fields=fields, gained_vectors=pairs or UNSET) if read.versions else read

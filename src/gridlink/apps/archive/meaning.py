@@ -7,17 +7,18 @@ import hashlib
 from functools import cached_property
 
 from gridlink.apps.archive.target import Target
-from gridlink.config.spec import InputSpec
+from gridlink.config.coupling import Coupling
 
 
-def quantities(read: InputSpec) -> dict[str, str]:
+def quantities(coupling: Coupling) -> dict[str, str]:
     """For each field, a text that differs if values from both sides of an edit cannot be added."""
-    found = {}
-    for name, field in read.fields.items():
-        made = field.conversion or field.derived
-        units = made.units if made else ""
-        found[name] = "\n".join((field.source, units, field.weight_by, read.normalize))
-    return found
+    found: dict[str, list[str]] = {}
+    for part in coupling.each_part():
+        for name, field in part.input.fields.items():
+            made = field.conversion or field.derived
+            words = field.source, made.units if made else "", field.weight_by, part.input.normalize
+            found.setdefault(name, []).extend(words)
+    return {name: "\n".join(words) for name, words in found.items()}
 
 
 class Meaning:

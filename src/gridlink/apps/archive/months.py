@@ -15,6 +15,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridlink.apps.archive.meaning import Meaning, quantities
 from gridlink.apps.dates import date_of, month_around
@@ -131,8 +132,8 @@ class Month:
                     raise ValueError(f"{damaged} fails its checksum")
                 reach = int(saved["reach"][0]), int(saved["reach"][1])
                 if not self._reach or reach > self._reach:
-                    read = self._coupling.input
-                    names = saved.get("names", sorted((read.original or read).fields))
+                    read = self._coupling.input.original or self._coupling.input
+                    names = saved.get("names", sorted(read.fields))
                     fields = enumerate(map(str, names))
                     # numpy gives bytes, not an error, for a member that has been emptied.
                     totals = {name: saved[f"arr_{k}"].view(np.float64) for k, name in fields}
@@ -141,7 +142,7 @@ class Month:
                         name: all_[[0, 1, -1], ..., own] for name, all_ in totals.items()
                     }
                     self._reach, self._meant = reach, str(saved.get("meaning", ""))
-                    self._quantities = quantities(read.original or read)
+                    self._quantities = quantities(replace(self._coupling, input=read))
                     if "quantities" in saved:
                         self._quantities = dict(saved["quantities"].tolist())
         except Exception as error:  # zipfile and numpy raise a dozen kinds
@@ -181,7 +182,7 @@ class Month:
 
     def _unedited(self, totals: Mapping[str, Floats]) -> dict[str, Floats]:
         """Those that are of the same quantity as the latest frame's fields."""
-        same = quantities(self._read.input).items() & self._quantities.items()
+        same = quantities(self._read).items() & self._quantities.items()
         return {name: totals[name] for name, _ in same if name in totals}
 
     def _file(self, band: range) -> Path:
@@ -207,7 +208,7 @@ class Month:
             share = np.stack([values * weight if self._by_cover else values, weight, fraction])
             totals[name] = share + before.get(name, 0)
         meant = self._meaning.name if self._meaning else ""
-        counted = quantities(self._read.input)
+        counted = quantities(self._read)
         self._save((first, end), totals, meant, counted)
         self._reach, self._totals = (first, end), totals
         self._meant, self._quantities = meant, counted

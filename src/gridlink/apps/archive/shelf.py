@@ -95,7 +95,7 @@ class Shelf:
 
     def follow(self, link: Link) -> None:
         """Before any read is stored: take back what the run's rewinds have abandoned."""
-        writers = self._writers
+        writers, self._coupling = self._writers, link.couplings[self._coupling.name]
         writers.run, writers.history = link.run_id, len(rewinds := link.rewinds)
         if not rewinds or not self._cells:
             return

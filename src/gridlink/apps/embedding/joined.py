@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink import Link
+from gridlink import Frame, Link
 from gridlink.apps.embedding import receipts
 from gridlink.apps.embedding.views import set_truths, shaped, view
 from gridlink.config.spec import FieldSpec
@@ -42,6 +42,13 @@ class _Read(NamedTuple):
     window: tuple[int, int]
     budgets: dict[str, Any]
     parts: Mapping[str, Callable[[str], Floats]]
+
+
+def _field(frame: Frame, bundle: _Bundle, name: str) -> NDArray[Any]:
+    """It is all missing, if the frame begins before the edit that added it."""
+    if name in frame:
+        return frame[name]
+    return np.ma.MaskedArray(np.full(bundle.values[name].shape, np.nan), True)
 
 
 class Joined:
@@ -78,13 +85,13 @@ class Joined:
         bundle = self._bundle("get", input, t, fields)
         frame = self.link.get(input, t, timeout, bundle.in_place or None)
         for name, values in bundle.copied.items():
-            values[...] = frame[name]  # its data, which is NaN where it is missing
+            values[...] = _field(frame, bundle, name)  # its data, which is NaN where it is missing
         for name, fill in bundle.fills.items():
-            np.copyto(bundle.values[name], fill, where=np.ma.getmask(frame[name]))
+            np.copyto(bundle.values[name], fill, where=np.ma.getmask(_field(frame, bundle, name)))
         for name, valid in bundle.valid.items():
-            set_truths(valid, ~np.ma.getmask(frame[name]), self._truth)
+            set_truths(valid, ~np.ma.getmask(_field(frame, bundle, name)), self._truth)
         for name, fraction in bundle.fractions.items():
-            fraction[...] = frame.fraction(name)
+            fraction[...] = frame.fraction(name) if name in frame else 0
         read = self._last[input] = _Read(frame.window, {}, frame._parts or {})
         for name in frame if self.link.couplings[input].input.budget else ():
             with suppress(UsageError):

@@ -36,7 +36,7 @@ def begin_epoch(
         # Cursors are synced only by `down`, so a disk that has every put may still lack reads.
         exact = placement.start == "memory" or state.disk_state().stamp >= placement.closed_at
         state.resume(placement.generation, context.view.run.fence, exact)
-    state.follow(context.view.run.rewinds)
+    state.follow(context.view.run.rewinds, context.view.couplings)
     state.cut_period = cut_period(context.view.spec)
     state.keep_only(context.view.cuts())
     state.stored |= from_disk or placement.durable

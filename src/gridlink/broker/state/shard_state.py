@@ -219,9 +219,10 @@ class ShardState(Struct):
         self.generation = generation
         self.recovered |= not exact
 
-    def follow(self, rewinds: tuple[int, ...]) -> None:
-        """Drop what the run's later histories have abandoned."""
+    def follow(self, rewinds: tuple[int, ...], couplings: Mapping[str, Coupling]) -> None:
+        """Drop what the run's later histories have abandoned. An input may now begin earlier."""
         for cut in rewinds[len(self.rewinds) :]:
+            self.couplings = {key: couplings.get(key, old) for key, old in self.couplings.items()}
             self.rewinds, self.stored = (*self.rewinds, cut), True
             for component, _, member in self.everyone():
                 cuts.rewind(self.couplings, component, member, cut)

@@ -61,9 +61,9 @@ class Playback:
             fields[name] = np.ma.MaskedArray(values, mask)
         sent = self._sent.share(t, self._rank) if t >= self.coupling.first else None
         budgets = from_storage(self.coupling, self._areas, fields, fractions, sent)
-        if t >= self.coupling.first:  # It may begin before an edit.
-            specs = self.coupling.at(t).fields
-            fields = {name: field for name, field in fields.items() if name in specs}
+        if t >= self.coupling.first:  # It may begin before an edit. A later field has no fraction.
+            specs |= self.coupling.at(t).fields
+            fields = {name: f for name, f in fields.items() if not np.isnan(fractions[name]).any()}
         return Frame(t, self.coupling.window(t), fields, fractions.__getitem__, budgets, specs)
 
     def _lack(self, t: int, wanted: NDArray[np.bool_]) -> DataLost | EndOfStream:

@@ -103,7 +103,7 @@ def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> 
                 f"{path} was begun before the run gained `vectors` or `extensive`, which change "
                 "its budgets. Record into another folder."
             ) from None
-        if found.run.end != run.end:
+        if found.run.end != run.end or (found.run.history or 0) < (run.history or 0):
             write_whole(path / "recording.json", msgspec.json.encode(label), _BY_UMASK)
     finally:
         draft.unlink()
@@ -235,7 +235,7 @@ class Track(Reel):
         stored = np.zeros((), self.layout)
         for name in self.layout.names or ():
             if name not in frame:  # It begins before the edit that added this field.
-                stored[name]["mask"], stored[name]["values"] = True, np.nan
+                stored[name] = np.nan, True, np.nan
                 continue
             field = frame[name]
             parts = field.data, np.ma.getmaskarray(field), frame.fraction(name)

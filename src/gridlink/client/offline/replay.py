@@ -42,11 +42,18 @@ def claim_recording(root: Path, folder: RunFolder, run: RunSpec, component: str)
 
 
 def recorder(
-    root: Path, run: RunSpec, component: str, rank: int, registration: Registration
+    root: Path,
+    folder: RunFolder,
+    run: RunSpec,
+    component: str,
+    rank: int,
+    registration: Registration,
 ) -> Callable[..., Link]:
     """Prepare a rank's files, once the run has accepted its grid. Gives what makes its link."""
     reels: dict[str, list[Track | Sent]] = {}
     with _writing(root):
+        if run.history:  # A rewind may have moved the times of its edits.
+            write_label(root, folder, run, component)
         for coupling in inputs_of(run.components, component).values():
             share = registration.grids[coupling.input.grid]
             reels[coupling.name] = [Track.create(root, coupling, share)]

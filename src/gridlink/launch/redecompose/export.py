@@ -41,15 +41,12 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
         return
     drop_taken(folder)
     manifest = folder.manifest()
-    if not (
-        new_cells or other_edits(manifest.run, run) or _is_back_before_edit(manifest.run, folder)
-    ):
+    if not (new_cells or other_edits(manifest.run, run)):
         return
     from gridlink.launch.redecompose.stored_run import StoredRun
 
     draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
-    reshaped = new_cells or bool(other_edits(manifest.run, run))
-    reshaped &= not other_edits(manifest.run, _with_ranks(run, manifest.run))
+    reshaped = not other_edits(manifest.run, _with_ranks(run, manifest.run))
     try:
         refuse_at_sight(manifest.run, run)
         if locks.running(folder):
@@ -73,19 +70,6 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
             "Rewound to t=%d, since a model that does not restart exactly was past it.", cut
         )
     log.info("The run goes on with %s.", "a new decomposition" if reshaped else "its edits")
-
-
-def _is_back_before_edit(stored: RunSpec, folder: RunFolder) -> bool:
-    """Whether the run was stopped in order, and rewound. The edit then holds from the cut."""
-    reads = (read for spec in stored.components.values() for read in spec.inputs.values())
-    edits = [version.until for read in reads for version in read.versions or ()]
-    if not edits or locks.running(folder):
-        return False
-    from gridlink.launch.redecompose.stored_run import StoredRun
-
-    view = StoredRun(folder).view
-    stopped = all(each.closed_at != NEVER or not each.complete for each in view.placements.values())
-    return stopped and view.run.fenced_by == "rewind" and view.run.rewinds[-1] < max(edits)
 
 
 def drop_taken(folder: RunFolder) -> None:

@@ -4,8 +4,9 @@ from collections.abc import Iterator
 
 from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.coupling import couplings
-from gridlink.config.cuts import own_program
-from gridlink.config.edits import Progress, is_same_input
+from gridlink.config.cuts import cut_period, own_program
+from gridlink.config.earlier_fields import Progress
+from gridlink.config.edits import is_same_input
 from gridlink.config.spec import RunSpec
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, first_put, load
@@ -44,19 +45,24 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
                 if coupling and cursor.unread > coupling.first_after(record.checkpoint):
                     past.add(coupling.key)
     unput = {name: max(time, latest + 1) for name, time in unput.items()}
-    oldest: dict[str, int] = {}
-    for key, floor in _floors(stored_run):
-        oldest[key] = min(floor, oldest.get(key, floor))
-    return Progress(unput, past, oldest)
+    reads, period, cuts = list(_reads(stored_run)), cut_period(view.spec), range(0)
+    if period:
+        oldest = min(view.cuts(), default=run.begin - run.begin % period + period)
+        cuts = range(oldest, max(unput.values(), default=0) + period, period)
+    return Progress(unput, past, {k: t for k, t, _ in reads}, {k: t for k, _, t in reads}, cuts)
 
 
-def _floors(stored_run: StoredRun) -> Iterator[tuple[str, int]]:
-    """The reads that a consumer may yet ask for, without those that only a cut keeps."""
-    for coupling in stored_run.view.couplings.values():
-        for member in stored_run.members(coupling.consumer).values():
-            checkpoint = stored_run.view.components[coupling.consumer].checkpoint
-            again = coupling.first_after(checkpoint) if coupling.checkpoint_every else None
-            yield coupling.key, member.cursors[coupling.name].kept if again is None else again
+def _reads(stored_run: StoredRun) -> Iterator[tuple[str, int, int]]:
+    """For each input, the first read that its consumer may ask for, and the first that it must."""
+    view = stored_run.view
+    for key, coupling in view.couplings.items():
+        members = stored_run.members(coupling.consumer).values()
+        if coupling.checkpoint_every:
+            again = coupling.first_after(view.components[coupling.consumer].checkpoint)
+            yield key, again, again
+        elif len(members) == view.specs[coupling.consumer].ranks:
+            cursors = [member.cursors[coupling.name] for member in members]
+            yield key, min(c.kept for c in cursors), min(c.unread for c in cursors)
 
 
 def next_puts(stored_run: StoredRun, component: str) -> dict[str, list[int]]:

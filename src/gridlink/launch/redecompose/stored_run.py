@@ -64,7 +64,7 @@ class StoredRun:
         """In memory only."""
         self.view.set("run", self.view.run.rewound(cut))
         for state in self.states.values():
-            state.follow(self.view.run.rewinds)
+            state.follow(self.view.run.rewinds, self.view.couplings)
 
     def open_states(self) -> None:
         """Find a copy of each shard that lacks nothing, or raise `ConfigError`."""
@@ -115,7 +115,7 @@ class StoredRun:
 
     def _replayed(self, log: list[Record]) -> ShardState:
         state = replay(log, partial(Blob, MemoryBudget(0)))
-        state.follow(self.view.run.rewinds)
+        state.follow(self.view.run.rewinds, self.view.couplings)
         return state
 
     def _sound(

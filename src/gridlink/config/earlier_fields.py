@@ -1,0 +1,174 @@
+"""What an edit of an input's fields leaves to the frames whose windows begin before it.
+
+They keep their fields. But a model knows only today's run file, so whatever they hold under one of
+today's names must be in today's units and shape. The archiver labels each file by itself.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from gridlink.config.coupling import Coupling
+from gridlink.config.expressions import operands, parse
+from gridlink.config.levels import axis_of
+from gridlink.config.spec import Conversion, FieldSpec, InputSpec, ReadField, Version
+from gridlink.config.units import conversion, same_units
+from gridlink.config.versions import explicit_fields
+from gridlink.config.wording import shown
+from gridlink.errors import ConfigError
+
+_UNCONVERTED = Conversion("", 1, 0)
+
+
+@dataclass
+class Progress:
+    """How far a stopped run has come."""
+
+    unput: Mapping[str, int]
+    """For each `component.output`, a time from which neither it nor any model has put a step."""
+    past_restart: set[str]
+    """The outputs that have steps, and the inputs that have reads, which a restart would repeat."""
+    oldest_read: Mapping[str, int]
+    """For each `component.input`, the first that is kept."""
+    next_read: Mapping[str, int]
+    """And the first that the next job has to make."""
+    cuts: range
+    """The times up to now that are, or may become, cuts."""
+
+    def unput_of(self, coupling: Coupling) -> int:
+        parts = coupling.each_part()
+        return max(self.unput[f"{part.producer}.{part.input.output}"] for part in parts)
+
+
+def with_versions(
+    old: Coupling, new: Coupling, progress: Progress, archived: bool
+) -> Iterator[tuple[str, InputSpec]]:
+    """By name: the edited input, or each of its parts. Raises `ConfigError`."""
+    by_name = {part.name: part for part in old.each_part()}
+    parts = new.each_part()
+    before, unput = [by_name[part.name] for part in parts], progress.unput_of(old)
+    oldest, awaited = (
+        old.window(min(reads.get(part.key, old.first) for part in before))[0]
+        for reads in (progress.oldest_read, progress.next_read)
+    )
+    if archived:
+        _refuse_unarchived(old, new, oldest, unput)
+    spanning = (s for cut in progress.cuts if (s := old.window(old.first_after(cut))[0]) < cut)
+    awaited = min(awaited, next(spanning, awaited))
+    begin, kept = min(oldest, awaited), list[list[Version]]()
+    for versions in zip(*(_all_versions(part, unput) for part in before), strict=True):
+        if (until := versions[0].until) > begin:
+            fitted = _fitted(versions, new, strictly=until > awaited, archived=archived)
+            kept.append(_named(fitted, parts, len(kept)))
+            begin = until
+    while kept and [v.fields for v in kept[-1]] == [explicit_fields(p.input) for p in parts]:
+        kept.pop()
+    for k, (was, now) in enumerate(zip(before, parts, strict=True)):
+        plain = replace(was.input, first_read=UNSET, versions=UNSET, original=UNSET)
+        yield (
+            now.name,
+            replace(
+                now.input,
+                first_read=was.input.first_read,
+                versions=tuple(each[k] for each in kept) or UNSET,
+                original=was.input.original or (plain if kept or plain != now.input else UNSET),
+            ),
+        )
+
+
+def _all_versions(old: Coupling, unput: int) -> list[Version]:
+    every = *(old.input.versions or ()), Version(unput, explicit_fields(old.input), old.vectors)
+    return [replace(version, until=min(version.until, unput)) for version in every]
+
+
+def _refuse_unarchived(old: Coupling, new: Coupling, oldest: int, unput: int) -> None:
+    """A field that leaves its output leaves the saved steps too."""
+    outputs, read = {part.name: part.output for part in new.each_part()}, old.first_from(oldest)
+    while old.window(read)[1] < unput:
+        for part in old.at(read).each_part():
+            for name, field in part.input.fields.items():
+                if not _is_put(field, outputs[part.name].fields):
+                    raise ConfigError(
+                        f'This edit would lose saved steps of "{name}", which {old.key} '
+                        "has yet to write. Remove the field from the input now, and from the "
+                        "output after the next job."
+                    )
+        read += old.input.every
+
+
+def _fitted(
+    versions: Sequence[Version], new: Coupling, strictly: bool, archived: bool
+) -> list[Version]:
+    """One version, in each part. Unless `strictly`, its only frame is one that was read before."""
+    parts, lost = new.each_part(), set[str]()
+    for version, part in zip(versions, parts, strict=True):
+        lost |= {n for n, field in version.fields.items() if not _is_put(field, part.output.fields)}
+    lost = lost.union(*(pair for v in versions for pair in v.vectors if lost.intersection(pair)))
+    frames = f"Frames of {new.key} whose windows begin before t={versions[0].until}"
+    if strictly and not archived and (missed := lost & new.input.fields.keys()):
+        raise ConfigError(
+            f'{frames} make "{min(missed)}" of a field that is no longer put, and the next job or '
+            "a rewind would read them. Edit the input now, and the output once no kept cut is "
+            "that old."
+        )
+    fitted = []
+    for version, part in zip(versions, parts, strict=True):
+        fields = {name: field for name, field in version.fields.items() if name not in lost}
+        for name in () if archived else fields.keys() & part.input.fields.keys():
+            try:
+                fields[name] = _as_today(fields[name], part, name)
+            except ValueError as how:
+                if strictly:
+                    raise ConfigError(
+                        f'{frames} have "{name}" {how}, and the next job or a rewind would read '
+                        "them. Add the new field under another name."
+                    ) from None
+        vectors = tuple(pair for pair in version.vectors if lost.isdisjoint(pair))
+        fitted.append(Version(version.until, fields, vectors))
+    return fitted
+
+
+def _as_today(old: ReadField, new: Coupling, name: str) -> ReadField:
+    """In the units of today's field of that name. Raises ValueError if it cannot stand for that."""
+    now, sent, wanted = new.input.fields[name], old.sent(new.output), new.fields[name]
+    if (axis_of(sent), sent.dtype) != (axis_of(wanted), wanted.dtype):
+        raise ValueError("with other levels or another type")
+    had = old.conversion.units if old.conversion else sent.units
+    if old.source == now.source:
+        field = replace(old, derived=now.derived, conversion=now.conversion)
+    elif same_units(had, wanted.units):
+        return old
+    else:
+        try:
+            factor, offset = conversion(sent.units, wanted.units)
+        except ValueError:
+            factor = offset = 1
+        if offset:  # Whether it applies is known only of today's source.
+            raise ValueError(f"in {shown(had)}, which no factor turns into {shown(wanted.units)}")
+        field = replace(old, conversion=Conversion(wanted.units, factor, 0))
+    if isinstance(old.fill, float) and field.conversion != old.conversion:
+        was, to = old.conversion or _UNCONVERTED, field.conversion or _UNCONVERTED
+        converted = (old.fill - was.offset) / was.factor * to.factor + to.offset
+        return replace(field, fill=now.fill if isinstance(now.fill, float) else converted)
+    return field
+
+
+def _named(versions: Sequence[Version], parts: Sequence[Coupling], number: int) -> list[Version]:
+    """A field that is not today's is served under a name with a dot, which no user's name has."""
+    own = set[str]()
+    for version, part in zip(versions, parts, strict=True):
+        today = explicit_fields(part.input)
+        own |= {name for name, field in version.fields.items() if today.get(name) != field}
+    own = own.union(*(pair for v in versions for pair in v.vectors if own.intersection(pair)))
+    served = {name: f"{name}.{number}" if name in own else name for name in versions[0].fields}
+    return [replace(version, served=served) for version in versions]
+
+
+def _is_put(field: ReadField, put: Mapping[str, FieldSpec]) -> bool:
+    try:
+        names = operands(parse(field.source, put)) if field.derived else [field.source]
+    except ValueError:
+        return False
+    return {*names, field.weight_by} - {""} <= put.keys()

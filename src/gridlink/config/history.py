@@ -1,0 +1,28 @@
+"""An edit holds from the first time that nobody had put. So a rewind to before it moves it back."""
+
+from collections.abc import Sequence
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from gridlink.config.coupling import Coupling, inputs_of
+from gridlink.config.spec import InputSpec, RunSpec
+
+
+def in_history(run: RunSpec, rewinds: Sequence[int]) -> RunSpec:
+    """The stored run, as the rewinds that it has yet to heed leave it."""
+    if not (unheeded := rewinds[run.history or 0 :]):
+        return run
+    components = {}
+    for name, spec in run.components.items():
+        wholes = inputs_of(run.components, name).values()
+        reads = {p.name: _at_cut(p.input, w, min(unheeded)) for w in wholes for p in w.each_part()}
+        components[name] = replace(spec, inputs=spec.inputs | reads)
+    return replace(run, components=components, history=len(rewinds))
+
+
+def _at_cut(read: InputSpec, whole: Coupling, cut: int) -> InputSpec:
+    versions = tuple(replace(each, until=min(each.until, cut)) for each in read.versions or ())
+    first = whole.round_up(cut + whole.span + whole.input.lag)
+    first_read = read.first_read and min(read.first_read, first)
+    return replace(read, versions=versions or UNSET, first_read=first_read)
