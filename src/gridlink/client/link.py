@@ -385,9 +385,11 @@ class Link:
                 if flow.pending is call:
                     self._find(output, self._outputs, "output")
                     flow.finish()
+                elif call.raised:  # An interrupt may have taken the place of the first report.
+                    raise call.raised.error()
                 elif call.reply is None:
-                    raise UsageError("it failed, as an earlier call has reported.")
-                else:  # An interrupt may have taken the place of the first report.
+                    raise UsageError("it was broken off. Make it again.")
+                else:
                     flow.require_same(call)
             except GridlinkError as error:
                 raise self._placed(

@@ -22,6 +22,7 @@ from gridlink.regrid.blocks import padded
 from gridlink.regrid.sparse_operator import Program
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
+from gridlink.wire.report import Failure
 from gridlink.wire.segment import credit_word
 
 _SEND_FROM_FILE = 128 << 10
@@ -142,7 +143,9 @@ class Output:
         assert call is not None
         try:
             outcome = self._session.wait(call).outcome
-        except GridlinkError:
+        except GridlinkError as error:
+            kind = type(error).__name__
+            call.raised = Failure(kind, str(error), error.component, error.rank, error.time)
             self.pending, put, segment = None, call.message, self._session.segment
             if (
                 call.failure

@@ -16,7 +16,7 @@ R = TypeVar("R", bound=m.Reply)
 class PendingCall(Generic[R]):
     __slots__ = (
         *("answered", "attachment", "body", "connection", "expects", "failure", "message"),
-        *("reply", "sent", "taken", "why"),
+        *("reply", "raised", "sent", "taken", "why"),
     )
 
     def __init__(self, message: m.Call | m.Request, expects: type[R], body: Body | None) -> None:
@@ -28,6 +28,8 @@ class PendingCall(Generic[R]):
         """When that was at the latest, once it has been found to be late."""
         self.reply: R | None = None
         self.failure: Failure | None = None
+        self.raised: Failure | None = None
+        """What a put's wait ended in, for its receipt. An interrupt may have hidden that."""
         self.taken = False
         """A broker has said that it is in hand."""
         self.why = ""
