@@ -1,6 +1,7 @@
 """The run file's keys for a long experiment: its beginning and end, valid ranges and folders."""
 
 import os
+import sys
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
@@ -34,11 +35,13 @@ def require_whole_periods(
 
 
 def valid_range(value: object) -> tuple[float, float]:
+    """`inf` becomes the largest number, since the run is stored as JSON."""
     match value:
         case [int() | float() as least, int() | float() as most] if bool not in map(type, value):
             with suppress(OverflowError):
-                if least <= most:
-                    return float(least), float(most)
+                ends = max(float(least), -sys.float_info.max), min(float(most), sys.float_info.max)
+                if ends[0] <= ends[1]:
+                    return ends
     raise ValueError(f"{shown(value)} is no range. Give the least and greatest, as in [200, 350].")
 
 

@@ -1,12 +1,21 @@
 """Holds each piece to its fields' `valid` ranges. It has just the owned, unmasked cells."""
 
-import numpy as np
+from typing import Any
 
-from gridlink.config.spec import SCALARS, OutputSpec
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.config.spec import SCALARS, FieldSpec, OutputSpec
 from gridlink.errors import OutOfRange
 from gridlink.plan.field_groups import piece_order, planes_of
 from gridlink.plan.registration import LocalCells
 from gridlink.regrid.blocks import Buffer, columns
+
+
+def _ends(field: FieldSpec) -> NDArray[Any]:
+    """In the field's own precision, so that a float32 may hold the very end of its range."""
+    largest = float(np.finfo(field.dtype).max)
+    return np.array(np.clip(np.array(field.valid), -largest, largest), field.dtype)
 
 
 class Ranges:
@@ -15,11 +24,10 @@ class Ranges:
         fields = output.fields
         planes = [(n, level) for n in piece_order(output) for level in range(planes_of(fields[n]))]
         self._limits = [
-            (plane, name, level, np.array(fields[name].valid, fields[name].dtype))
+            (plane, name, level, _ends(fields[name]))
             for plane, (name, level) in enumerate(planes)
             if fields[name].valid and len(share.piece_places)
         ]
-        """In the field's own precision, so that a float32 may hold the very end of its range."""
 
     def check(self, piece: Buffer) -> None:
         planes = columns(piece)
