@@ -15,9 +15,10 @@ import psutil
 from tests.harness import PATIENCE
 
 MEMORY = 3 << 30
-"""Address space beyond what the target's samples take."""
+"""Beyond what the target's samples take."""
 CPU_SECONDS = 20
 """For one case. A case that sleeps instead has `PATIENCE`."""
+_BROKEN = 70
 
 
 def fuzz(target, seeds):
@@ -34,13 +35,14 @@ def fuzz(target, seeds):
                     _try_each(target(Path(tempfile.mkdtemp(dir=folder))), seeds, writer)
                 except BaseException:
                     traceback.print_exc()
-                finally:
-                    os._exit(1)
+                    os._exit(_BROKEN)
+                os._exit(0)
             os.close(writer)
             with open(reader) as lines:
                 words = lines.read().splitlines()
             status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
-            if len(words) < len(seeds):
+            assert status != _BROKEN, "the target could not make its samples"
+            if len(words) < len(seeds) and status:
                 words.append(f"!ended by {signal.Signals(-status).name if status < 0 else status}")
             for seed, word in zip(seeds, words, strict=False):
                 if word.startswith("!"):
@@ -52,16 +54,20 @@ def fuzz(target, seeds):
 
 
 def _try_each(case, seeds, writer):
-    if "asan" not in os.environ.get("LD_PRELOAD", ""):  # It reserves terabytes, and has own limits.
+    if "asan" not in os.environ.get("LD_PRELOAD", ""):  # It reserves terabytes.
         most = psutil.Process().memory_info().vms + MEMORY
         resource.setrlimit(resource.RLIMIT_AS, (most, most))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    most_resident = psutil.Process().memory_info().rss + MEMORY
     signal.signal(signal.SIGALRM, signal.SIG_DFL)
     for seed in seeds:
         signal.setitimer(signal.ITIMER_PROF, CPU_SECONDS)
         signal.alarm(PATIENCE)
         try:
             word = case(random.Random(seed))
+            if resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10 > most_resident:
+                os.write(writer, b"!too much memory\n")
+                return
         except Exception as error:
             place = traceback.extract_tb(error.__traceback__)[-1]
             with suppress(IndexError):

@@ -4,6 +4,7 @@ import logging
 import re
 import shutil
 import sqlite3
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,8 +12,10 @@ import numpy as np
 from gridlink.apps.archive.months import Month
 from gridlink.apps.dates import DAY
 from gridlink.broker.disk import FolderDisk
-from gridlink.broker.state.blob import MemoryBudget
+from gridlink.broker.state.blob import Blob, MemoryBudget
 from gridlink.broker.state.shard_state import freeze
+from gridlink.broker.storage.changes import replay
+from gridlink.broker.storage.shard_file import read_log
 from gridlink.broker.storage.shard_store import ShardStore, Unreadable
 from gridlink.client.carryover import inherit
 from gridlink.client.frame import Budget, Frame
@@ -28,6 +31,7 @@ from gridlink.plan.registration import register
 from gridlink.wire.folder import Manifest, RunFolder
 from tests.fuzz.mutations import spoil_bytes
 from tests.plan.exchange import bits
+from tests.runs import stored
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, values
 from tests.runs.test_stored_run import store
 
@@ -103,12 +107,13 @@ def run_files(folder):
     return case
 
 
-def spoil_one(dice, sound, folder):
+def spoil_one(dice, sound, folder, favourites=()):
     """A copy of the folder in which one file is damaged, gone, or has another's bytes."""
     shutil.rmtree(folder, ignore_errors=True)
     shutil.copytree(sound, folder)
     files = sorted(path for path in folder.rglob("*") if path.is_file())
-    victim, chance = dice.choice(files), dice.random()
+    victim = dice.choice(files + [folder / name for name in favourites] * (len(files) // 3))
+    chance = dice.random()
     if chance < 0.05:
         victim.unlink()
     elif chance < 0.15:
@@ -140,18 +145,36 @@ def _shards(folder):
 
 
 def shard_files(folder):
-    disks = sorted({path.parent for path in _stored_run(folder).rglob("*.shard")})
+    """Of every format. A log that has lost its end may give an earlier state, but no other."""
+    for archive in stored.HERE.glob("format_*.tar.gz"):
+        stored.unpack(archive, folder / archive.name)
+    _stored_run(folder)
+    disks = sorted({path.parent for path in folder.rglob("*.shard")})
     sound = {disk: _shards(disk) for disk in disks}
     assert all(found and None not in found.values() for found in sound.values())
+    earlier = {disk: set(_earlier_states(disk)) for disk in disks}
+    logging.disable()
 
     def case(dice):
         disk = dice.choice(disks)
         found = _shards(spoil_one(dice, disk, folder / "spoilt"))
         for name, content in found.items():
-            assert not isinstance(name, bytes) or content in (None, sound[disk].get(name, content))
+            if isinstance(name, bytes):
+                assert content in (None, sound[disk].get(name, content)), "another step"
+            else:
+                assert content in earlier[disk], "a state that the disk never had"
         return "accepted" if found == sound[disk] else "refused"
 
     return case
+
+
+def _earlier_states(folder):
+    disk = FolderDisk(folder)
+    for shard, files in disk.files().items():
+        for number, size in files.items():
+            log = read_log(disk, shard, {number: size})
+            for count in range(len(log)):
+                yield freeze(replay(log[: count + 1], partial(Blob, MemoryBudget(0))))[0]
 
 
 def store_files(folder):
