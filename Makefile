@@ -11,9 +11,10 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
 QUICK := tests/config tests/wire tests/plan/test_pieces.py tests/plan/test_schedule.py \
 	tests/runs/test_time.py tests/runs/test_stored_run.py tests/simulator/test_rules.py
+CRYPTOGRAPHY := 42 43 44 45 46 47 48 49 50 51
 BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.c' -o -name '*.h')
 
-.PHONY: demo test quick lint bench chaos promises simulate model veros-jcm dist etcd system-packages clean
+.PHONY: demo test quick lint bench chaos promises simulate model tls veros-jcm dist etcd system-packages clean
 
 demo: .venv/installed
 	$(BIN)/gridlink demo $(ARGS)
@@ -45,6 +46,15 @@ simulate: .venv/installed-for-tests
 model:
 	.ci/install-packages rumur
 	$(PYTHON) -m protocol.check $(ARGS)
+
+# The tests of TLS, under each major release of cryptography that pyproject.toml allows.
+tls: .venv/installed-for-tests
+	set -e; for major in $(CRYPTOGRAPHY); do \
+		$(BIN)/pip install --quiet --disable-pip-version-check --no-deps --upgrade \
+			--target build/cryptography/$$major "cryptography==$$major.*"; \
+		PYTHONPATH=$(CURDIR)/build/cryptography/$$major \
+			$(BIN)/pytest -q tests/wire/test_tls_*.py tests/runs/test_tls.py $(ARGS); \
+	done
 
 veros-jcm: .venv-models/installed
 	@command -v mpirun >/dev/null || { echo "This needs mpirun: make system-packages"; exit 1; }

@@ -5,6 +5,7 @@ Fortran model. And epoll cannot see bytes that wait inside OpenSSL, so `receive`
 
 It is the OpenSSL of `cryptography`, through the functions that pyOpenSSL also calls. Python's `ssl`
 gives up the GIL for each 16 kB record, and does not let `_records.c` call its library.
+That binding is private, so `pyproject.toml` allows only the releases that `make tls` has passed.
 """
 
 import os
