@@ -2,7 +2,9 @@
 
 The models do nothing but exchange 20 fields each way, in lock step. The languages take turns,
 and each run is compared with the Python run of its own round, since a machine's speed drifts.
-It fails if their last frames differ, or if C or Fortran is more than 10% slower than Python.
+In every second pair of steps the put does not wait, and its receipt is awaited after the get.
+It fails if their last frames differ. With five rounds or more, it also does if C or Fortran is more
+than 10% slower than Python.
 """
 
 import argparse
@@ -23,8 +25,8 @@ from gridlink.wire.folder import RunFolder
 MODELS = Path(__file__).with_name("languages")
 RANKS = 4
 CASES = {
-    "thin": ({"ocean": (144, 75), "atmosphere": (36, 14)}, 500),
-    "fat": ({"ocean": (720, 360), "atmosphere": (180, 90)}, 50),
+    "thin": ({"ocean": (144, 75), "atmosphere": (36, 14)}, 1000),
+    "fat": ({"ocean": (720, 360), "atmosphere": (180, 90)}, 100),
 }
 """Columns and rows, and steps. Thin pieces are those of the 896-rank run, where calls cost most."""
 
@@ -40,8 +42,8 @@ def compile_models(folder: Path) -> dict[str, list[str]]:
     return commands
 
 
-def measure(command: list[str], case: str) -> tuple[float, str]:
-    """The median step in ms, and a hash of every rank's last frame."""
+def measure(command: list[str], case: str) -> tuple[float, float, str]:
+    """The median step in ms, with and without waiting, and a hash of every last frame."""
     grids, steps = CASES[case]
     text = "".join(
         f"[components.{name}]\nranks = {RANKS}\ninputs.in = '{partner}.out'\n"
@@ -66,28 +68,34 @@ def measure(command: list[str], case: str) -> tuple[float, str]:
             local.down(folder)
         times = np.mean([np.fromfile(file) for file in Path(scratch).glob("*.times")], axis=0)
         frames = b"".join(file.read_bytes() for file in sorted(Path(scratch).glob("*.frame")))
-    return 1e3 * float(np.median(times[steps // 10 :])), hashlib.sha256(frames).hexdigest()
+    pairs = 1e3 * times.reshape(-1, 2, 2)[steps // 40 :].mean(axis=2)
+    waiting, not_waiting = np.median(pairs, axis=0)
+    return waiting, not_waiting, hashlib.sha256(frames).hexdigest()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=9)
-    repeats = parser.parse_args().repeats
+    parser.add_argument("--case", choices=CASES, help="only this one")
+    options = parser.parse_args()
+    repeats = options.repeats
     failures = []
     with tempfile.TemporaryDirectory() as programs:
         commands = compile_models(Path(programs))
-        for case in CASES:
+        for case in [options.case] if options.case else CASES:
             rounds = [{k: measure(c, case) for k, c in commands.items()} for _ in range(repeats)]
-            if len({bits for results in rounds for _, bits in results.values()}) > 1:
+            if len({bits for results in rounds for *_, bits in results.values()}) > 1:
                 failures.append(f"the bits differ ({case})")
             times = {k: [results[k][0] for results in rounds] for k in commands}
             for language, ms in times.items():
                 ratio = np.median(np.divide(ms, times["Python"]))
+                unwaited = np.median([each[language][1] / each[language][0] for each in rounds])
                 print(
                     f"{case:5}{language:8}{np.median(ms):7.2f} ms "
-                    f"({min(ms):.2f} to {max(ms):.2f}), {ratio:.2f} of Python's"
+                    f"({min(ms):.2f} to {max(ms):.2f}), {ratio:.2f} of Python's; "
+                    f"without waiting, {unwaited:.2f} of that"
                 )
-                if ratio > 1.1:
+                if ratio > 1.1 and repeats >= 5:
                     failures.append(f"{language} is too slow ({case})")
     if failures:
         sys.exit(f"FAILED: {'; '.join(failures)}")

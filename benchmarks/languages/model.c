@@ -48,8 +48,11 @@ int main(int argc, char **argv) {
     for (long t = 0; t < steps; t++) {
         double begin = now();
         out[0] = t;
-        gridlink_check(gridlink_put(link, "out", t, FIELDS, sent));
+        gridlink_receipt receipt = 0;
+        gridlink_check(t % 4 < 2 ? gridlink_put(link, "out", t, FIELDS, sent)
+                                 : gridlink_put_nowait(link, "out", t, FIELDS, sent, &receipt));
         gridlink_check(gridlink_get(link, "in", t, FIELDS, received, GRIDLINK_NO_TIMEOUT));
+        if (receipt) gridlink_check(gridlink_wait(receipt));
         times[t] = now() - begin;
     }
     gridlink_check(gridlink_close(&link));

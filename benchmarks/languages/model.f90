@@ -11,6 +11,7 @@ program model
   real(real64), allocatable, target :: out(:, :), in(:, :), times(:)
   type(gridlink_grid) :: grid
   type(gridlink_link) :: link
+  type(gridlink_receipt) :: receipt
 
   do i = 1, 6
     call get_command_argument(i, words(i))
@@ -29,8 +30,13 @@ program model
   do t = 0, steps - 1
     call system_clock(begin, rate)
     out(1, 1) = t
-    call link%put("out", t, [(gridlink_field(names(k), out(:, k)), k = 1, 20)])
+    if (mod(t, 4) < 2) then
+      call link%put("out", t, [(gridlink_field(names(k), out(:, k)), k = 1, 20)])
+    else
+      call link%put("out", t, [(gridlink_field(names(k), out(:, k)), k = 1, 20)], receipt=receipt)
+    end if
     call link%get("in", t, [(gridlink_field(names(k), in(:, k)), k = 1, 20)])
+    if (mod(t, 4) >= 2) call receipt%wait()
     call system_clock(end)
     times(t + 1) = real(end - begin, real64) / rate
   end do

@@ -18,8 +18,10 @@ times = [time.perf_counter()]
 with gridlink.join(component, rank=rank, grid=grid, cells=cells) as link:
     for t in range(steps):
         fields["f00"][0] = t
-        link.put("out", t, fields)
+        receipt = link.put("out", t, fields, wait=t % 4 < 2)
         frame = link.get("in", t)
+        if receipt:
+            receipt.wait()
         times.append(time.perf_counter())
 
 np.stack([frame[name].data for name in fields]).tofile(f"{component}.{rank}.frame")
