@@ -15,7 +15,6 @@ import sys
 import tarfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -34,6 +33,7 @@ __all__ = ["add_options", "report", "run", "runs"]
 _PORT = 7700
 _REPOSITORY = Path(__file__).absolute().parents[1]
 _STOP_SECONDS = 120.0
+_RECOVERED_STEPS = 4
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -49,8 +49,10 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--step-seconds", nargs="*", type=float, default=[0.2, 2.0])
     add("--steps", type=int, default=60, help="of each length")
     add("--idle-seconds", type=float, default=10)
+    add("--one-job", action="store_true", help="with no idle phase, and no second job")
     add("--spare", action="store_true", help="the last host is a spare")
     add("--lose", type=int, metavar="K", help="you will destroy machine K, after it says so")
+    add("--until-recovered", action="store_true", help="end the run then, with steps left")
     add("--keep", action="store_true", help="the brokers' data and the archive")
 
 
@@ -80,7 +82,7 @@ def _prepare(options: argparse.Namespace, hosts: list[str], spares: list[str]) -
         lengths=options.step_seconds,
         steps=options.steps,
         lead=0.05 + 0.05 * float(np.log10(len(hosts))),
-        holds=steady,
+        holds=steady and not options.one_job,
     )
     whole = scenario.named(options.size)
     wanted = structs.replace(
@@ -106,7 +108,8 @@ class _Share:
         self._phases = _prepare(options, list(machine.hosts[:count]), list(machine.hosts[count:]))
         self._ledger, self._log = Ledger(options.dir), options.dir / "logs/share.log"
         wanted = scenario.Scenario.load(options.dir)
-        self._ranks = sum(wanted.machine_of(place) == machine.index for place in wanted.places())
+        share = machine.index if machine.index < count else options.lose
+        self._ranks = sum(wanted.machine_of(place) == share for place in wanted.places())
         self._gridlink = options.python, "-m", "gridlink"
         self._process: subprocess.Popen[bytes] | None = None
         self._usage: Usage | None = None
@@ -123,6 +126,8 @@ class _Share:
         if machine.index == options.lose:
             self._await(lambda records: records["ended"][:, 2 * CHECKPOINT_STEPS] > 0)
             self._await_loss()
+        if options.until_recovered:
+            return self._await_recovery()
         if self._phases.holds:
             self._stand_idle_and_stop()
             self._begin_job("stored")
@@ -197,8 +202,7 @@ class _Share:
         while self._runs():
             if len(mapped) < self._ranks:
                 files = [f for m in scenario.MODELS for f in self._ledger.path.glob(f"{m}-*.npy")]
-                with suppress(EOFError, ValueError):  # A rank is just making its file.
-                    mapped = {file: np.load(file, mmap_mode="r") for file in files}
+                mapped = {file: np.load(file, mmap_mode="r") for file in files}
             if len(mapped) == self._ranks and all(reached(one).all() for one in mapped.values()):
                 return np.concatenate(list(mapped.values()))
             time.sleep(0.5)
@@ -213,6 +217,13 @@ class _Share:
                 self._machine.note("alive", time.time() + self._machine.behind)
                 time.sleep(0.04)
         raise RuntimeError("The run ended before this machine was lost.")
+
+    def _await_recovery(self) -> None:
+        """A run that ends then can have steps enough for a loss that comes late."""
+        machine = self._machine
+        if machine.index == self._count:
+            self._await(lambda records: (records["ended"] > 0).sum(axis=1) >= _RECOVERED_STEPS)
+        sleep_until(machine.meet("recovered", self._count))
 
     def _deposit(self) -> None:
         packed = io.BytesIO()

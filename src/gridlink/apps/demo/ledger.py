@@ -61,7 +61,9 @@ class Ledger:
         file = self._file(component, ranks)
         if not file.exists():
             self.path.mkdir(exist_ok=True)
-            np.save(file, _blank(scenario, ranks))
+            with open(draft := file.with_suffix(".new"), "wb") as stream:  # A restart may kill it.
+                np.save(stream, _blank(scenario, ranks))
+            draft.replace(file)
 
     def open(self, component: str, ranks: range) -> Records:
         return np.asarray(np.load(self._file(component, ranks), mmap_mode="r+"))
