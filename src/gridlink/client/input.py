@@ -68,6 +68,8 @@ class Input:
     @property
     def made_before(self) -> int:
         """Reads before this time are known to have been made."""
+        if self._detached:
+            return m.ANY
         return self._reach if self.cursor.next is None else max(self.cursor.next, self._unread)
 
     def next_time(self) -> int:

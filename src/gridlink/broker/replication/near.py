@@ -26,9 +26,15 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
+from gridlink.wire.report import Failure
 from gridlink.wire.segment import Segment
 
 log = logging.getLogger(__name__)
+
+_UNCOMPARED = (
+    "a crash of the brokers may have taken steps that others have read, so its replay could not be "
+    "compared with them. `gridlink run` now rewinds; without it, use `gridlink rewind`."
+)
 
 
 class NearHolder:
@@ -257,7 +263,9 @@ class NearHolder:
                 reply = m.CheckpointStored(write.ticket, lives)
             self._when_safe(entry, partial(session.peer.send, reply))
 
-    def _joined(self, session: RankSession, ticket: int) -> m.Joined:
+    def _joined(self, session: RankSession, ticket: int) -> m.Reply:
+        if self._state.needs_rewind(self.epoch.view.specs[session.component]):
+            return m.Failed(ticket, Failure("ReplayMismatch", _UNCOMPARED, session.component))
         member = self._state.members[session.component][session.rank]
         readers = self._inputs.get(session.component, {})
         self.flow.attached(session)

@@ -41,6 +41,8 @@ class ShardState(Struct):
     latest_cut: int = 0
     rewinds: tuple[int, ...] = ()
     """Those that it has heeded."""
+    recovered_in: int = -1
+    """How many it had heeded when it last came from a disk that may have lacked calls."""
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)
@@ -202,6 +204,11 @@ class ShardState(Struct):
             later = {name: unput.get((component, rank, name), 0) for name in member.streams}
             self._connect(component, member, later)
 
+    def needs_rewind(self, spec: ComponentSpec) -> bool:
+        """Whether an inexact model could put steps anew that were read, and nobody would notice."""
+        lost = self.recovered_in == len(self.rewinds)
+        return lost and spec.replay == "rewind" and bool(spec.outputs)
+
     def halt(self) -> None:
         """Puts that were answered directly are not counted. So a disk that was written before this,
         with as many entries, could otherwise pass for one that lacks nothing."""
@@ -209,6 +216,8 @@ class ShardState(Struct):
 
     def resume(self, generation: int, fence: int, exact: bool) -> None:
         """Carry the shard into a later generation. Unless `exact`, it may have lost writes."""
+        if not exact:
+            self.recovered_in = len(self.rewinds)
         for _, _, member in self.everyone():
             if not exact:
                 member.recovered = True

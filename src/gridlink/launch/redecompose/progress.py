@@ -20,7 +20,13 @@ def open_for(run: RunSpec, stored_run: StoredRun) -> None:
     stored_run.open_states()
     past = progress(stored_run, stored_run.view.spec).past_restart
     inexact = {name: spec for name, spec in run.components.items() if spec.replay == "rewind"}
-    if any(f"{name}.{output}" in past for name, s in inexact.items() for output in s.outputs):
+    records = stored_run.view.components
+    lost = any(
+        shard in records[name].shards and state.needs_rewind(inexact[name])
+        for shard, state in stored_run.states.items()
+        for name in inexact.keys() & records.keys()
+    )
+    if lost or any(f"{name}.{out}" in past for name, s in inexact.items() for out in s.outputs):
         stored_run.rewind(choose_cut(stored_run.view, None, stored_run.lacking_cuts()))
 
 
