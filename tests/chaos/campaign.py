@@ -37,6 +37,7 @@ def commands(seed, seconds):
         yield f"tests.chaos --seed {seed + offset} --seconds {seconds} {options}".split()
     yield f"tests.chaos.supervised --seed {seed} --faults 8".split()
     yield f"tests.chaos.rewinds --seed {seed} --faults 8 --days 150".split()
+    yield f"tests.chaos.combinations --first {seed} --seeds 4".split()
 
 
 def passes(words, log):

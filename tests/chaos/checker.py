@@ -404,6 +404,12 @@ CHECKS = [
 ]
 
 
+def crashes(logs):
+    """As `breaches` gives them."""
+    crashed = [f"a traceback in {log}" for log in sorted(logs) if b"Traceback" in log.read_bytes()]
+    return {"nothing_crashes": crashed} if crashed else {}
+
+
 def breaches(history):
     """By the name of each check that failed."""
     return {check.__name__: found for check in CHECKS if (found := list(check(history)))}

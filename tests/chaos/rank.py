@@ -161,10 +161,14 @@ class Rank:
 
     def _get(self, call):
         call.timeout = self._chance.random() * 0.03 if self._chance.random() < 0.05 else None
+        own = not self._component.fortran and self._chance.random() < 0.2
+        more = {"out": {"smooth": np.ma.masked_all(len(self._cells))}} if own else {}
         frame = self._despite_interrupts(
-            call, lambda: self._link.get(call.name, call.step * STEP, call.timeout)
+            call, lambda: self._link.get(call.name, call.step * STEP, call.timeout, **more)
         )
         call.seen = self._look(frame)
+        if own and self._look(frame, more["out"]).digest != call.seen.digest:
+            raise AssertionError(f"out= does not hold the frame of {call.name} at {call.step}")
         if self._kept is None:
             self._kept = call, frame
 
@@ -175,11 +179,12 @@ class Rank:
             recall = Call("recall", get.name, get.step, now, now, seen=self._look(frame))
             record.append(self._file, recall)
 
-    def _look(self, frame):
+    def _look(self, frame, out={}):  # noqa: B006
         sampled = self._workload.sampled(len(self._cells))
         seen, digest = Seen(frame.window, "", (None, None), {}, {}, {}), xxhash.xxh3_64()
         for name in PATTERNS:
-            data, fraction = frame[name].filled(np.inf).astype(float), frame.fraction(name)
+            data = out.get(name, frame[name]).filled(np.inf).astype(float)
+            fraction = frame.fraction(name)
             seen.values[name] = data[sampled].tobytes()
             seen.fractions[name] = fraction[sampled].tobytes()
             kept = ~np.ma.getmaskarray(frame[name])

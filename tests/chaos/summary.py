@@ -10,6 +10,33 @@ from tests.chaos.allowance import allowance
 
 def report(history, breaches):
     """Print it, and return the exit status."""
+    calls = _print_counts(history)
+    if any(fault.copied for fault in history.faults):
+        _print_failovers(history, calls)
+    else:
+        _print_stalls(history)
+    for name, found in breaches.items():
+        print(f"\nBREACH of {name}, {len(found)} times:", *found[:6], sep="\n  ")
+    print("\nFAILED" if breaches else "\nEvery promise held.")
+    return int(bool(breaches))
+
+
+def verdict(history, breaches):
+    """As `report`, in about 1,200 characters at most."""
+    _print_counts(history)
+    if len(gaps := _steps(history)[1]):
+        usual, stalls = median(gaps), gaps[gaps > 1 + 3 * median(gaps)]
+        print(f"A step takes {usual:.2f} s. {len(stalls)} stalled, at worst {gaps.max():.1f} s")
+    kinds = Counter(fault.kind for fault in history.faults)
+    print(", ".join(f"{kind} {count}" for kind, count in kinds.most_common())[:260])
+    lines = [f"BREACH {name} x{len(found)}: {found[0]}" for name, found in breaches.items()]
+    for line in lines[:4]:
+        print(line[: 600 // min(len(lines), 4)])
+    print(f"FAILED {len(lines)} checks" if breaches else "Every promise held.")
+    return int(bool(breaches))
+
+
+def _print_counts(history):
     lives = [life for found in history.lives.values() for life in found]
     calls = [call for life in lives for call in life.calls]
     made = Counter(call.call for call in calls if call.returned)
@@ -22,15 +49,9 @@ def report(history, breaches):
     for k, where in enumerate(("in memory", "on disk")):
         kept = max((fault.stored[k] for fault in history.faults), default=0)
         most = allowance(history.workload)[k]
-        print(f"At most {kept / 1e6:.1f} MB were {where}, of the {most / 1e6:.1f} MB allowed")
-    if any(fault.copied for fault in history.faults):
-        _print_failovers(history, calls)
-    else:
-        _print_stalls(history)
-    for name, found in breaches.items():
-        print(f"\nBREACH of {name}, {len(found)} times:", *found[:6], sep="\n  ")
-    print("\nFAILED" if breaches else "\nEvery promise held.")
-    return int(bool(breaches))
+        if kept:
+            print(f"At most {kept / 1e6:.1f} MB were {where}, of the {most / 1e6:.1f} MB allowed")
+    return calls
 
 
 def _print_failovers(history, calls):

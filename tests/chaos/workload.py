@@ -1,6 +1,5 @@
 """The coupled run that the faults strike: its components, and every value that they put."""
 
-import argparse
 import random
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -388,12 +387,3 @@ def halvard(seed, machines=60, dense=False):
         components[name] = replace(components[name], bands=0, blocks_a_rank=runs)
     settings = {"step_seconds": 1, "levels": 19, "sample": 24, "lost": 60, "wide": dense}
     return Workload(seed, components, machines, **settings)
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description="Write the small workload and its run file.")
-    parser.add_argument("records", type=Path)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--machines", type=int, default=5)
-    options = parser.parse_args()
-    small(options.seed, options.machines).save(options.records)
