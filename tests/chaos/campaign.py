@@ -13,6 +13,7 @@ from pathlib import Path
 from tests.harness import REPOSITORY
 
 SICK = "slow_link starve_broker stick_disk fill_disk foreign_disk lose_packets"
+SICK += " restart_on_stuck_disk down_on_stuck_disk"
 CHAOS = [
     "--behind 1 --hasty --durability memory --guests",
     "--behind 2 --hasty --durability disk --land",

@@ -76,11 +76,16 @@ class Cluster:
         return self.path / "logs" / f"{self.names[machine]}.log"
 
     def start_brokers(self, *machines):
-        """Returns when they listen."""
+        self.launch_brokers(*machines)
+        self.await_brokers(*machines)
+
+    def launch_brokers(self, *machines):
         for machine in machines:
             self.log(machine).touch()
             self._log_starts[machine] = self.log(machine).stat().st_size
             self.brokers[machine] = self.start_broker(machine, self.folders[machine].path)
+
+    def await_brokers(self, *machines):
         self.wait("brokers to listen", lambda: all(map(self._listens, machines)))
 
     def start_broker(self, machine, folder, log=None):

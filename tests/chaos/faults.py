@@ -114,6 +114,17 @@ class Faults:
         shutil.rmtree(disk)
         cluster.start_brokers(machine)
 
+    def restart_on_stuck_disk(self, machine):
+        """The run must go on while its new broker hangs."""
+        cluster = self._cluster
+        cluster.kill(machine, ranks=False)
+        with cluster.disks[machine].frozen():
+            cluster.launch_brokers(machine)
+            beyond = cluster.furthest() + _BEYOND // 4
+            yield
+            cluster.wait("the run to go on", lambda: cluster.furthest() > beyond)
+        cluster.await_brokers(machine)
+
     # Faults that destroy none.
 
     def copy_folder(self, machine):
@@ -342,6 +353,19 @@ class Faults:
         cluster.kill(*cluster.machines)
         yield
         self._change_disk(machine)
+        cluster.start_all()
+
+    def down_on_stuck_disk(self, machine):
+        """`down` must leave two copies elsewhere. The power then fails, and another disk too."""
+        cluster = self._cluster
+        other = self._chance.choice([m for m in cluster.machines if m not in (*SEEDS, machine)])
+        with cluster.disks[machine].frozen():
+            time.sleep(self._chance.choice([0, 0.5, 2]))
+            admin.stop(cluster.folders[other], PATIENCE)
+            send(cluster.processes(*cluster.machines), signal.SIGSTOP)
+        cluster.kill(*cluster.machines)
+        yield
+        shutil.rmtree(cluster.disk(other))
         cluster.start_all()
 
     def power_cut(self, machine):

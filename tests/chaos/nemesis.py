@@ -27,8 +27,10 @@ SOLOS |= {
 """These wait for the run to act, so nothing else strikes meanwhile."""
 KINDS = LOSSES | PAUSES | CUTS | RANKS | SIGNALS | SOLOS
 EXTRAS = {"lasting_cut": 5, "abandon_guest": 2, "down_and_redecompose": 12}
-EXTRAS |= {"lose_packets": 6, "fill_disk": 5, "foreign_disk": 5, "copy_folder": 5}
-EXTRAS |= {"slow_link": 5, "starve_broker": 4, "stick_disk": 5, "suspend_all": 3, "lose_quorum": 2}
+EXTRAS |= {"lose_packets": 6, "foreign_disk": 5, "copy_folder": 5}
+EXTRAS |= {"slow_link": 5, "starve_broker": 4, "suspend_all": 3, "lose_quorum": 2}
+DISKS = {"fill_disk": 5, "stick_disk": 5, "restart_on_stuck_disk": 3, "down_on_stuck_disk": 3}
+EXTRAS |= DISKS
 """These are drawn only on request, and strike alone too."""
 _LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
 """In seconds: on both sides of each of Gridlink's own timeouts, but short of `lost`."""
@@ -46,7 +48,7 @@ class Nemesis:
             for kind in kinds
             if cluster.network or kind not in (*CUTS, "lasting_cut", "lose_packets")
             if cluster.network or kind not in ("slow_link", "lose_quorum")
-            if cluster.disks or kind not in ("fill_disk", "stick_disk")
+            if cluster.disks or kind not in DISKS
         }
         self.faults = []
 

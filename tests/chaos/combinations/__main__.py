@@ -174,8 +174,7 @@ class Experiment:
         scenario, cells = self._scenario, defaultdict(set)
         for call in self._calls():
             self.done[call["kind"]] += 1
-            checkpoints = "checkpoint_every" in scenario.components.get(call["who"], {})
-            if call["kind"] == "get" or (call["kind"] == "ask" and not checkpoints):
+            if call["kind"] == "get" or call.get("may_pass"):
                 cells[call["who"], call["input"], call["t"], *call["version"]] |= {*call["cells"]}
         for name, component in scenario.components.items():
             for key, keys in component["inputs"].items():

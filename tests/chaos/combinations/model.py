@@ -65,7 +65,7 @@ class Model:
                 self._put(link, name, t)
             for name, keys in inputs.items():
                 due = oracle.exists(scenario, keys, t)
-                if t >= link.couplings[name].first:
+                if t >= link.couplings[name].first:  # An input that was added begins later.
                     assert link.due(name, t) == due, f"due({name}, {t}) is not {due}"
                 if due and t >= max(first[name], link.couplings[name].first):
                     self._get(link, name, t)
@@ -97,7 +97,8 @@ class Model:
         keys, frame = self._keys["inputs"][name], None
         puts = oracle.puts_of(self._scenario, keys, t)
         read = {"input": name, "t": t, "version": [oracle.version(self._scenario, s) for s in puts]}
-        self._note("ask", cells=self._cells.tolist(), **read)
+        may_pass = "checkpoint_every" not in self._keys
+        self._note("ask", cells=self._cells.tolist(), may_pass=may_pass, **read)
         out = self._own.get(name) if self._chance.random() < 0.4 else None
         while frame is None:
             timeout, call = self._chance.choice([None, None, 0]), Call("get", name, t, 0)
@@ -113,7 +114,7 @@ class Model:
         self._note("get", cells=self._cells.tolist(), **read)
         for field, array in (out or {}).items():
             np.testing.assert_array_equal(np.ma.filled(array, np.nan), frame[field].filled(np.nan))
-        if all(form.get("fields") == keys.get("fields") for form in forms) and not out:
+        if all(oracle.parts(form) == oracle.parts(keys) for form in forms) and not out:
             make = self._chance.choice([np.empty, np.ma.masked_all])
             self._own.setdefault(name, {f: make(frame[f].shape, frame[f].dtype) for f in frame})
         self._use(frame, matching[0], bool(out))

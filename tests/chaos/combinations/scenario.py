@@ -22,6 +22,7 @@ READS = {
     "q": [{}, {"units": "km3 s-1"}],
     "stamp": [{}, {"method": "bilinear"}, {"method": "conservative2"}],
 }
+EDITS = ["ranks", "ranks", "input", "removal", "fields", "fields", "path", "interval"]
 EXPRESSIONS = ["t * u", "max(t, 300) - t", "sqrt(u**2) / t"]
 
 
@@ -115,7 +116,7 @@ class Scenario:
         self.earlier.append(copy.deepcopy(self.components))
         component = self.components[name := chance.choice(list(self.components))]
         keys = component["inputs"][key := chance.choice(list(component["inputs"]))]
-        kind = chance.choice(["ranks", "ranks", "input", "removal", "fields", "path", "interval"])
+        kind = chance.choice(EDITS)
         if kind == "ranks":
             component["ranks"] = component["ranks"] % 3 + 1
         elif kind == "input":
@@ -127,7 +128,13 @@ class Scenario:
         elif kind == "fields" and "merge" not in keys:
             kept = dict(list(keys["fields"].items())[chance.randrange(2) :])
             keys["fields"] = kept | self._fields(keys)
-        elif kind == "interval" and "checkpoint_every" in component:
+        elif kind == "fields":
+            field, read = self.name(), chance.choice([{"from": "t"}, {"from": "stamp"}])
+            for part in keys["merge"].values():
+                part["fields"] = dict(list(part["fields"].items())[1:]) | {field: read}
+        elif kind == "interval" and name in READERS and chance.random() < 0.5:
+            component.pop("checkpoint_every", None)
+        elif kind == "interval":
             component["checkpoint_every"] = chance.choice([4, 6, ROUND])
         else:
             keys["delivery"] = "direct" if keys["delivery"] == "bundled" else "bundled"
