@@ -14,7 +14,7 @@ QUICK := tests/config tests/wire tests/plan/test_pieces.py tests/plan/test_sched
 CRYPTOGRAPHY := 42 43 44 45 46 47 48 49 50 51
 BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.c' -o -name '*.h')
 
-.PHONY: demo test quick lint bench chaos promises simulate model tls veros-jcm dist etcd system-packages clean
+.PHONY: demo test quick lint bench chaos promises simulate fuzz model tls veros-jcm dist etcd system-packages clean
 
 demo: .venv/installed
 	$(BIN)/gridlink demo $(ARGS)
@@ -42,6 +42,10 @@ promises: etcd .venv/installed-for-tests
 
 simulate: .venv/installed-for-tests
 	$(BIN)/python -m tests.simulator $(ARGS)
+
+fuzz: etcd .venv/installed-for-tests
+	tests/fuzz/sanitized sh -c 'python -m tests.fuzz --jobs $(JOBS) $(ARGS) && \
+		pytest -q -n $(JOBS) --maxprocesses 8 tests/fuzz --ignore tests/fuzz/test_parsers.py'
 
 model:
 	.ci/install-packages rumur

@@ -73,7 +73,8 @@ def _another(dice, value):
         case bool():
             return not value
         case int():
-            return dice.choice((value + 1, value - 1, dice.choice(INTEGERS), dice.choice(INTEGERS)))
+            near = min(value + 1, 2**64 - 1), max(value - 1, -(2**63))
+            return dice.choice((*near, dice.choice(INTEGERS), dice.choice(INTEGERS)))
         case float():
             return dice.choice(REALS)
         case bytes():

@@ -8,16 +8,28 @@ import socket
 import ssl
 from contextlib import closing, contextmanager, suppress
 
+from msgspec import msgpack
+
 from gridlink.wire import messages as m
 from gridlink.wire.certificate import derive
 from gridlink.wire.channel import Channel
 from gridlink.wire.tls import Tls
-from tests.fuzz.mutations import spoil_bytes
+from tests.fuzz.mutations import spoil_bytes, spoil_encoded
+from tests.fuzz.senseless import invent, kinds
 from tests.harness import PATIENCE
 from tests.runs.strangers import framed
 
 HELLO = m.Hello(m.PROTOCOL, "the token of these cases", "")
 _SIZES = (0, 1, 40, 16_360, 32_740, 65_536, 200_000, 1_100_000)
+_BOMBS = [
+    first + last
+    for first in (
+        b"",
+        *(b"\x93" + msgpack.encode(k.__struct_config__.tag) for k in (m.Ping, m.Put)),
+    )
+    for last in (b"\x91" * 50_000, b"\xdd\x7f\xff\xff\xff", b"\xdf\x7f\xff\xff\xff")
+]
+"""Very deep lists, and promises of very long ones."""
 
 
 def _conversation(dice):
@@ -108,6 +120,24 @@ def frames(folder):
     return case
 
 
+def messages(folder):
+    """Every kind, with one value or some bytes spoilt. What is delivered can be sent on."""
+    listener, every_kind = socket.create_server(("127.0.0.1", 0)), kinds()
+
+    def case(dice):
+        spoil = dice.choice((spoil_bytes, spoil_encoded, spoil_encoded))
+        sound = msgpack.encode(invent(dice, dice.choice(every_kind), ("out", "x")))
+        text = spoil(dice, sound) if dice.random() < 0.9 else dice.choice(_BOMBS)
+        with _called(dice, listener, Channel) as callee:
+            callee.feed(framed(HELLO) + framed(text))
+            callee.finish()
+        for message, _ in callee.found:
+            msgpack.decode(msgpack.encode(message), type=m.AnyMessage)
+        return "accepted" if callee.found else "refused"
+
+    return case
+
+
 def tls_records(folder):
     """The damage is to one flight of the handshake, to a record, or to a frame within records."""
     (key := folder / "tls.pem").write_bytes(derive(HELLO.token, "wire", "run.gridlink.invalid"))
@@ -156,4 +186,4 @@ def tls_records(folder):
     return case
 
 
-TARGETS = {"frames": frames, "tls-records": tls_records}
+TARGETS = {"frames": frames, "messages": messages, "tls-records": tls_records}
