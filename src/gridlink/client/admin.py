@@ -139,9 +139,8 @@ def rewind(
     if history not in (None, before.run.history):
         return before.run.rewinds[-1], before
     lacking: set[int] = set()
-    for placement in before.placements.values():
-        used = placement.complete and not placement.lost
-        if used and (answer := _ask_tail(folder, placement, "lacking", "", timeout)):
+    for shard in [shard for shard, p in before.placements.items() if p.complete and not p.lost]:
+        if answer := _ask_shard(folder, before.placements, m.GetLackingCuts(shard, 0), timeout):
             lacking |= msgspec.msgpack.decode(answer.data.data, type=set[int])
     _ask(folder, m.Rewind(1, choose_cut(before, wanted, lacking), before.run.history), timeout)
     return browse(folder, timeout).run.rewinds[-1], before
@@ -154,7 +153,8 @@ def timeless(folder: RunFolder, component: str) -> None:
 def saved_piece(folder: RunFolder, placement: Placement, name: str) -> Body | None:
     """If it is still kept, and its holder answers soon."""
     with suppress(GridlinkError):
-        return _ask_tail(folder, placement, "piece", name, _PATIENCE)
+        request = m.Inspect("piece", name, shard=placement.shard, ticket=1)
+        return _ask_shard(folder, {placement.shard: placement}, request, _PATIENCE)
     return None
 
 
@@ -220,34 +220,40 @@ def _inspect(
         placement = view.placements.get(shard)
         if placement is None or placement.lost or not placement.complete:
             return None
-        if (body := _ask_tail(folder, placement, what, name, timeout)) is None:
+        request = m.Inspect(what, name, shard=shard, ticket=1)
+        if (body := _ask_shard(folder, view.placements, request, timeout)) is None:
             return None
         bodies.append(body)
     return bodies or None
 
 
-def _ask_tail(
-    folder: RunFolder, placement: Placement, what: Any, name: str, timeout: float
+def _ask_shard(
+    folder: RunFolder,
+    placements: dict[str, Placement],
+    request: m.Inspect | m.GetLackingCuts,
+    timeout: float,
 ) -> Body | None:
-    """A shard drops what is sent to an epoch that has ended, so it is followed if it moves."""
-    shard, asked = placement.shard, 0
-    deadline, patience = time.monotonic() + timeout, _SECOND_OPINION
+    """A shard drops what is sent to an epoch that has ended, so it is followed if it moves.
+
+    `placements` is brought up to date meanwhile, so that the next shard is asked where it is.
+    """
+    deadline, patience, asked = time.monotonic() + timeout, _SECOND_OPINION, 0
     with _caller(folder) as caller:
         while (left := deadline - time.monotonic()) > 0:
-            if placement.active and placement.near and (placement.epoch > asked or not caller.open):
+            placement = placements[request.shard]
+            early = placement.source if isinstance(request, m.GetLackingCuts) else None
+            holder = placement.near if placement.active else early
+            if holder and (placement.epoch > asked or not caller.open):
                 asked = placement.epoch
-                caller.send(
-                    placement.near.address,
-                    m.Inspect(what, name, shard=shard, epoch=asked, ticket=1),
-                )
+                caller.send(holder.address, msgspec.structs.replace(request, epoch=asked))
             if caller.wait(min(left, patience)):
                 return caller.body
             if caller.open:
                 patience *= 1.5
             else:
                 time.sleep(_SECOND_OPINION)
-            placement = browse(folder, timeout).placements[shard]
-    raise Timeout(f"The holders of the ranks on {shard} have not answered in {timeout:g} s.")
+            placements |= browse(folder, timeout).placements
+    raise Timeout(f"The holders of shard {request.shard} have not answered in {timeout:g} s.")
 
 
 def _ask(

@@ -5,8 +5,6 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import TypeVar
 
-import msgspec
-
 from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.planning.cell_queries import CellQueryServer
 from gridlink.broker.planning.scatter_gather import Question, ScatterGather
@@ -184,9 +182,6 @@ class Registry:
             blob = self._state.piece_named(inspect.name)
         if inspect.what == "registrations" and self.whole(inspect.name):
             self.compute(inspect.name, _packed, done, failed)
-        elif inspect.what == "lacking":
-            lacking = self._state.lacking(self._view.cuts(), self._view.readers())
-            done(Body.of(msgspec.msgpack.encode(lacking)))
         elif blob:
             self._epoch.compute(
                 "plan", [blob], lambda b: Body(b[0]), done, lambda e: failed(as_failure(e, ""))

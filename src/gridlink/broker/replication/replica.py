@@ -6,7 +6,10 @@ been acknowledged, whatever the other holder believes.
 """
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
+
+import msgspec
 
 from gridlink.broker.context import Context
 from gridlink.broker.epoch import Handlers, ShardEpoch, send_blobs
@@ -142,12 +145,20 @@ class Replica:
             else:
                 ready()
 
+        self._handlers = {m.GetBlobs: self._lend}
         if placement.source == context.me:
             state = begin_epoch(context, placement, store, self.state)
             self._transfer = Donor(context, placement, store, state, finished)
+            self._handlers[m.GetLackingCuts] = partial(self._tell_lacking, state)
         else:
             self._transfer = Joiner(context, placement, store, self.state, finished)
-        self._handlers = {m.GetBlobs: self._lend, **self._transfer.handlers}
+        self._handlers |= self._transfer.handlers
+
+    def _tell_lacking(self, state: ShardState, peer: Peer, _: m.GetLackingCuts, __: None) -> None:
+        view = self._context.view
+        peer.send(
+            m.Okay(0), Body.of(msgspec.msgpack.encode(state.lacking(view.cuts(), view.readers())))
+        )
 
     def _lend(self, peer: Peer, lack: m.GetBlobs, _: None) -> None:
         state = self.state or self.store.load()
@@ -164,6 +175,7 @@ class Replica:
         self._handlers = {
             **epoch.handlers,
             **self.role.handlers,
+            m.GetLackingCuts: partial(self._tell_lacking, self.state),
             m.Attach: self._attach,
             m.Cancel: self._aside,
             m.Timed: self._aside,

@@ -129,8 +129,8 @@ class Abort(Call):
 
 
 class Inspect(Call):
-    """A command's request for a component's registrations, a coupling's schedule, the cuts that
-    the shard lacks, or the saved piece that is named as `COMPONENT RANK OUTPUT TIME`."""
+    """A command's request for a component's registrations, a coupling's schedule, or the saved
+    piece that is named as `COMPONENT RANK OUTPUT TIME`."""
 
-    what: Literal["registrations", "schedule", "lacking", "piece"]
+    what: Literal["registrations", "schedule", "piece"]
     name: str

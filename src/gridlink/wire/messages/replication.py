@@ -53,6 +53,13 @@ class Synced(ToShard):
     number: int
 
 
+class GetLackingCuts(ToShard):
+    """From a command. The answer's body lists the cuts that the shard cannot go back to.
+
+    The source answers before its epoch is active, which takes as long as reading back its disk.
+    """
+
+
 class GetSnapshot(ToShard):
     """Asks the source for the shard."""
 
