@@ -7,6 +7,7 @@ from contextlib import suppress
 from select import EPOLLIN, EPOLLOUT, epoll
 from typing import Any
 
+from gridlink.client.net.congestion import Congestion
 from gridlink.client.net.waker import Waker
 from gridlink.config.spec import RunSpec
 from gridlink.wire import sockets, transport
@@ -30,6 +31,7 @@ class Connection:
         "_poller",
         "backlog",
         "closed",
+        "congestion",
         "handler",
         "inbox",
         "segment",
@@ -42,6 +44,7 @@ class Connection:
         self.segment: RankSegment | None = None
         self.inbox: SharedMemory | None = None
         """With a broker of this machine: the rank's memory that it shares, and the broker's."""
+        self.congestion: Congestion | None = None
         self.backlog = False
         self.unanswered = 0
         """Pings."""
@@ -60,6 +63,8 @@ class Connection:
         """False if the other end is known to have closed. That is certain over a Unix socket."""
         if self._channel is None:
             return False
+        if body is not None and body.source and self.congestion:
+            self.congestion.adapt(body)
         self._channel.queue(message, body)
         return self.flush()
 
@@ -140,6 +145,7 @@ class Poller:
             return Connection(self, None, handler)
         connection = self._add(channel, handler)
         if not share:
+            connection.congestion = Congestion(channel.sock)
             connection.send(hello)
             return connection
         try:

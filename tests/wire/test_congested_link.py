@@ -1,0 +1,68 @@
+"""Long pieces on a link where they queue: the loopback of a namespace, with its rate limited."""
+
+import shutil
+import socket
+import subprocess
+
+import numpy as np
+import pytest
+
+from gridlink import Grid
+from tests.chaos.network import leave_host_network
+from tests.harness import Run
+
+RUN_FILE = """
+[components.ocean]
+ranks = 1
+[components.ocean.outputs.surface]
+every = 1
+fields.sst = { units = "K" }
+[components.air]
+ranks = 1
+[components.air.inputs.sea]
+from = "ocean.surface"
+every = 1
+"""
+
+
+def put_and_get(path, source):
+    """Returns the send buffer of the connection to the far holder, if that was found congested."""
+    if not leave_host_network():
+        return "no namespace"
+    for command in (
+        "ip link set lo up",
+        f"ip route replace local 127.0.0.1 dev lo table local src {source}",
+        "tc qdisc add dev lo root tbf rate 200mbit burst 128kb latency 200ms",
+    ):
+        subprocess.run(command.split(), check=True)
+    grid = Grid.rectilinear(np.arange(512) * 360 / 512, np.linspace(-80, 80, 256))
+    run = Run(path, RUN_FILE, brokers=2).up()
+    try:
+        with run.join("ocean", grid=grid) as ocean, run.join("air", grid=grid) as air:
+            for t in range(6):
+                sst = np.random.default_rng(t).random(grid.shape)
+                ocean.put("surface", t, {"sst": sst}, wait=bool(t % 2))
+                assert (air.get("sea", t)["sst"] == sst).all()
+            far = ocean._session._holders[1]
+            size = far._channel.sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
+            return far.congestion.seen and size
+    finally:
+        run.close()
+
+
+@pytest.mark.parametrize(
+    ("source", "window"),
+    [("127.0.0.2", 192 << 10), ("127.0.0.1", False)],
+    ids=["apart", "one host"],
+)
+def test_only_a_queue_between_machines_narrows_the_window(tmp_path, source, window):
+    if not shutil.which("tc"):
+        pytest.skip("needs iproute2")
+    outside = Run(tmp_path / "outside", RUN_FILE)
+    try:
+        found = outside.spawn(put_and_get, tmp_path / "inside", source).result()
+    finally:
+        outside.close()
+    if found == "no namespace":
+        pytest.skip("needs the right to make namespaces")
+    assert found == window
