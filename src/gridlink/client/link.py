@@ -440,6 +440,8 @@ class Link:
         error.args = (placed,)
         if isinstance(error, PeerLost | PeerStalled | Deadlock):
             self._session.tell_both(m.Abort(_parting(error)))
+        elif isinstance(error, StepReleased) and error.rank is None:  # It has been detached.
+            self._aside = frozenset(self._inputs)
         return error
 
 
