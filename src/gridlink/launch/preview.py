@@ -7,7 +7,7 @@ from gridlink.config.description import differences
 from gridlink.config.edits import edited, other_edits, refuse_at_sight, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.launch import locks, map_digests
 from gridlink.launch.redecompose.progress import open_for, progress
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.launch.resume import resumed
@@ -18,6 +18,7 @@ def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
     """It changes nothing. Raises `ConfigError` if the job would be refused."""
     stored = folder.manifest().run
     settings, edits = differences(stored, with_settings(stored, run)), other_edits(stored, run)
+    edits += map_digests.in_words(maps := map_digests.rewritten(run, folder))
     if not (settings or edits):
         yield f"The run in {folder.path} goes on unchanged."
     yield from (f"From the next job on, {change}." for change in settings + edits)
@@ -38,7 +39,9 @@ def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
     if stored_run.view.run.history > history:
         yield f"The run is first rewound to t={stored_run.view.run.rewinds[-1]}."
     before = couplings(stored.components, all_versions=False)
-    after = edited(stored, run, progress(stored_run, run))
+    reached = progress(stored_run, run)
+    map_digests.refuse_if_repeated(maps, reached.past_restart)
+    after = edited(stored, run, reached)
     for key, new in couplings(after.components, all_versions=False).items():
         if key not in before:
             yield f"The first read of {key} is at t={new.first}."

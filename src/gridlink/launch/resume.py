@@ -6,7 +6,7 @@ from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.launch import locks, map_digests
 from gridlink.wire.folder import RunFolder
 
 _OF_PROCESSES = re.compile(r"components\.[^.]+\.(command|starts_ranks|cwd|env)\b")
@@ -15,14 +15,17 @@ _OF_PROCESSES = re.compile(r"components\.[^.]+\.(command|starts_ranks|cwd|env)\b
 def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
     """The run that the folder holds, if any, with the settings of `run`.
 
-    Other edits are refused here, since `carry_over` would have made them if it could.
+    Other edits are refused here, since `carry_over` would have made them if it could. If none is,
+    the folder notes the contents of the map files.
     """
     if not folder.manifest_file.exists():
+        map_digests.record(run, folder)
         return run
     if folder.handover_dir.exists():
         raise ConfigError(f"A change was interrupted in {folder.path}. `gridlink up` ends it.")
     saved = folder.manifest().run
-    if changes := other_edits(saved, run):
+    maps = map_digests.in_words(map_digests.rewritten(run, folder))
+    if changes := other_edits(saved, run) + maps:
         raise ConfigError(
             f"{folder.path} holds a different run: {'; '.join(changes[:5])}. Only `gridlink up` "
             "and `run` make such edits, in a folder that all the machines share. Use a new --dir "
@@ -35,6 +38,7 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
             f"Brokers are running in {folder.path} with other settings: {'; '.join(changes)}. "
             "Stop them with `gridlink down` first."
         )
+    map_digests.record(run, folder)
     return updated
 
 

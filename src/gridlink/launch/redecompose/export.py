@@ -7,6 +7,7 @@ is such a draft too, which becomes a folder of its own.
 
 import logging
 import shutil
+from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -21,7 +22,7 @@ from gridlink.config.coupling import couplings
 from gridlink.config.edits import edited, other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.launch import locks, map_digests
 from gridlink.launch.ownership import require_own
 from gridlink.wire.folder import RunFolder, sync_folder, write_whole
 from gridlink.wire.records import NEVER, ComponentRecord, Placement, RunRecord
@@ -41,19 +42,21 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
         return
     drop_taken(folder)
     manifest = folder.manifest()
-    if not (new_cells or other_edits(manifest.run, run)):
+    maps = map_digests.rewritten(run, folder)
+    if not (new_cells or maps or other_edits(manifest.run, run)):
         return
     from gridlink.launch.redecompose.stored_run import StoredRun
 
     draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
-    reshaped = not other_edits(manifest.run, _with_ranks(run, manifest.run))
+    reshaped = not (maps or other_edits(manifest.run, _with_ranks(run, manifest.run)))
     try:
         refuse_at_sight(manifest.run, run)
         if locks.running(folder):
             raise ConfigError("its brokers are running. Stop them with `gridlink down` first.")
         _remove(draft.path)
         stored_run = StoredRun(folder)
-        history, updated = stored_run.view.run.history, prepare(run, stored_run, draft, new_cells)
+        history = stored_run.view.run.history
+        updated = prepare(run, stored_run, draft, new_cells, maps)
         write_whole(draft.manifest_file, msgspec.json.encode(replace(manifest, run=updated)))
         draft.path.rename(folder.handover_dir)
     except (ConfigError, OSError) as error:
@@ -65,6 +68,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     finally:
         _remove(draft.path)
     complete(folder)
+    map_digests.record(run, folder)
     for cut in stored_run.view.run.rewinds[history:]:
         log.warning(
             "Rewound to t=%d, since a model that does not restart exactly was past it.", cut
@@ -90,8 +94,14 @@ def drop_taken(folder: RunFolder) -> None:
         folder.inheritance_dir.rmdir()
 
 
-def prepare(run: RunSpec, stored_run: "StoredRun", draft: RunFolder, new_cells: bool) -> RunSpec:
-    """Gives the run to store, which says when its edits take effect.
+def prepare(
+    run: RunSpec,
+    stored_run: "StoredRun",
+    draft: RunFolder,
+    new_cells: bool,
+    maps: Collection[str] = (),
+) -> RunSpec:
+    """Gives the run to store, which says when its edits take effect. `maps` are rewritten.
 
     Generations, epochs and lives go on counting, so that old ranks are still turned away.
     """
@@ -101,7 +111,9 @@ def prepare(run: RunSpec, stored_run: "StoredRun", draft: RunFolder, new_cells: 
 
     open_for(run, stored_run)
     view, lacking, rewinds = stored_run.view, stored_run.lacking_cuts(), stored_run.view.run.rewinds
-    run = edited(view.spec, run, progress(stored_run, run))
+    reached = progress(stored_run, run)
+    map_digests.refuse_if_repeated(maps, reached.past_restart)
+    run = edited(view.spec, run, reached)
     generation = view.run.generation + 1
     record = RunRecord(generation=generation, fence=generation, rewinds=rewinds)
     records: dict[str, object] = {"run": record}

@@ -1,0 +1,79 @@
+"""Notices a map file that was written anew between two jobs. That is an edit of `weights`.
+
+Stored schedules have the old weights, and any that is computed again would have the new ones.
+"""
+
+import os
+from collections.abc import Collection
+from functools import cache
+
+import msgspec
+import xxhash
+
+from gridlink.config.coupling import couplings
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError
+from gridlink.wire.folder import RunFolder, write_whole
+
+_FILE = "maps.json"
+
+
+class _Map(msgspec.Struct):
+    size: int
+    modified: int
+    digest: str
+
+
+def rewritten(run: RunSpec, folder: RunFolder) -> list[str]:
+    """The inputs whose map file has other contents than in the last job."""
+    old = _recorded(folder)
+    return [k for k, new in _present(run, old).items() if new.digest != old.get(k, new).digest]
+
+
+def in_words(keys: Collection[str]) -> list[str]:
+    return [f"the map file of {key} has other contents" for key in keys]
+
+
+def refuse_if_repeated(keys: Collection[str], past_restart: Collection[str]) -> None:
+    if repeated := [key for key in keys if key in past_restart]:
+        raise ConfigError(
+            f"{in_words(repeated)[0]}, which would change reads past its restart_time. Put the old "
+            "file back until a job has ended at a checkpoint, or use `gridlink rewind`."
+        )
+
+
+def record(run: RunSpec, folder: RunFolder) -> None:
+    old = _recorded(folder)
+    if (new := _present(run, old)) != old:
+        write_whole(folder.path / _FILE, msgspec.json.encode(new))
+
+
+def _recorded(folder: RunFolder) -> dict[str, _Map]:
+    """A run of an earlier release has none, and takes its maps as it finds them."""
+    try:
+        return msgspec.json.decode((folder.path / _FILE).read_bytes(), type=dict[str, _Map])
+    except FileNotFoundError:
+        return {}
+    except ValueError as error:
+        raise ConfigError(f"{folder.path / _FILE} is damaged ({error}). Remove it.") from None
+
+
+def _present(run: RunSpec, old: dict[str, _Map]) -> dict[str, _Map]:
+    """A file of the same size and age is not read again."""
+    found = {}
+    for key, coupling in couplings(run.components).items():
+        if path := coupling.input.weights:
+            facts, known = os.stat(path), old.get(key)
+            age = facts.st_size, facts.st_mtime_ns
+            same = known and (known.size, known.modified) == age
+            found[key] = known if known and same else _Map(*age, _digest(path, age))
+    return found
+
+
+@cache
+def _digest(path: str, _age: tuple[int, int]) -> str:
+    digest = xxhash.xxh3_128()
+    with open(path, "rb") as file:
+        while block := file.read(1 << 20):
+            digest.update(block)
+    return digest.hexdigest()
