@@ -1,0 +1,127 @@
+"""A stopped run is edited, and something fails at one of the messages of the next job's start.
+
+The tests take a sample of the messages. Run this file for each of them.
+"""
+
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from gridlink.client import join
+from gridlink.cluster import metadata
+from gridlink.config.spec import ReadField
+from gridlink.launch.redecompose import export, stored_run
+from gridlink.wire.folder import Manifest, RunFolder
+from tests.simulator.clock import Breach, until
+from tests.simulator.histories import FAULTS, OTHER, STEPS, Experiment, sweep, sweep_every_message
+from tests.simulator.media import Folder, Store
+from tests.simulator.scenario import FIELD, INPUT, component
+
+
+def edited(run):
+    """Fields are added and redefined, an input is added, and the ocean has one rank more."""
+    plain, other = ReadField(source=FIELD), ReadField(source=OTHER)
+
+    def reading(name, **fields):
+        spec = run.components[name]
+        return replace(spec, inputs={INPUT: replace(spec.inputs[INPUT], fields=fields)})
+
+    archive = reading("archive", f=plain, g=other)
+    more = component(1, "air", every=2, reduce="mean").inputs[INPUT]
+    components = {
+        "ocean": replace(reading("ocean", f=other), ranks=3),
+        "air": reading("air", f=other, g=plain),
+        "archive": replace(archive, inputs=archive.inputs | {"more": more}),
+    }
+    return replace(run, components=components)
+
+
+def carry_over(world):
+    """The launcher's own code, on the simulated disks and store. Only the carryovers are files."""
+    states = (replica.state for b in world.brokers.values() for replica in b.node.replicas.values())
+    members = (member for state in filter(None, states) for *_, member in state.everyone())
+    world.edited_at = max(stream.next for each in members for stream in each.streams.values())
+    disks, keys = [(disk, disk.files()) for disk in world.disks.values()], {}
+    world.scratch = TemporaryDirectory()
+    draft = RunFolder(Path(world.scratch.name))
+
+    def store(keys):
+        opened = Store(keys, world.random, lambda: True)
+        opened.close = lambda: None
+        return lambda _: opened
+
+    with (
+        patch.object(stored_run, "SqliteStore", store(world.keys)),
+        patch.object(stored_run.StoredRun, "_listed", lambda _: disks),
+        patch.object(export, "SqliteStore", store(keys)),
+    ):
+        stored = stored_run.StoredRun(world.folder)
+        run = export.prepare(edited(world.before), stored, draft, new_cells=False)
+    for disk in world.disks.values():
+        disk.become("empty")
+    world.keys, world.scenario.run = keys, run
+    world.folder = Folder(Manifest(run=run, local=world.names))
+    world.carryovers = {place.name: place for place in draft.inheritance_dir.iterdir()}
+
+
+def next_job(world):
+    world.run_past_two_cuts()
+    world.stop()
+    carry_over(world)
+    world.start()
+
+
+def require_the_new_input(world, rewinds):
+    first = world.edit_time(rewinds) + 1
+    reads = sorted(time for _, name, time in world.seen if name == "more")
+    if reads != [*range(first + first % 2, STEPS, 2)]:
+        raise Breach("gap", f"the input that was added at t={first - 1} had the reads {reads}")
+
+
+def as_its_ranks_take_over(world, fault, point):
+    next_job(world)
+    world.in_background()
+    struck = world.strike_and_finish(fault, point, ())
+    require_the_new_input(world, ())
+    return struck
+
+
+def and_rewound_to_before_that(world, fault, point):
+    next_job(world)
+    until(lambda: world.ranks["ocean", 0].time >= 15, 60, 0.01)
+    world.in_background(cut := 8 if point % 2 else 4)
+    struck = world.strike_and_finish(fault, point, (cut,))
+    require_the_new_input(world, (cut,))
+    return struck
+
+
+def and_rewound_while_they_take_over(world, fault, point):
+    next_job(world)
+    world.in_background(cut := 8 if point % 2 else 4)
+    struck = world.strike_and_finish(fault, point, (cut,))
+    require_the_new_input(world, (cut,))
+    return struck
+
+
+STORIES = as_its_ranks_take_over, and_rewound_to_before_that, and_rewound_while_they_take_over
+
+
+@pytest.mark.parametrize("durability", ["auto", "disk"])
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("story", STORIES)
+def test_no_fault_at_any_message_gives_a_frame_the_wrong_fields(story, fault, durability):
+    assert sweep(story, fault, durability, stride=47) > 100
+
+
+@pytest.mark.parametrize("who", [join, metadata])
+def test_an_edit_that_kept_its_time_after_a_rewind_would_be_noticed(monkeypatch, who):
+    monkeypatch.setattr(who, "in_history", lambda run, _: run)
+    with pytest.raises(Breach, match=r"fields|value|gap"):
+        Experiment("auto", 1).play(lambda world: and_rewound_to_before_that(world, "pause", 1))
+
+
+if __name__ == "__main__":
+    sweep_every_message(*STORIES)
