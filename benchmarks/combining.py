@@ -2,6 +2,7 @@
 
 plain: as `benchmarks.exchange`. converted: every field in other units, half of them with an offset.
 parts: the same output as three inputs. merged: as the three parts of one.
+With --invalid, the parts' shares of a cell change at every step, as those of ice and water do.
 """
 
 import argparse
@@ -57,11 +58,15 @@ def measure(workload: Workload, folder: RunFolder) -> None:
             for t in range(steps):
                 for values in fields.values():
                     values.fill(t)
+                put = fields
+                if workload.invalid:
+                    invalid = np.random.default_rng([t, place]).random(cells.shape) < 0.1
+                    put = {name: np.ma.MaskedArray(each, invalid) for name, each in fields.items()}
                 for k in np.roll(range(len(INPUTS)), t):
                     kind = [*INPUTS][k]
                     barrier.wait()
                     began, used = time.monotonic(), time.process_time()
-                    link.put(f"for_{kind}", t, fields)
+                    link.put(f"for_{kind}", t, put)
                     frames = [link.get(name, t) for name in INPUTS[kind]]
                     spans[k, t, place] = began, time.monotonic(), time.process_time() - used
                     barrier.wait()
@@ -92,7 +97,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.combining", description=__doc__)
     Workload.add_options(parser)
     workload = Workload.chosen(parser.parse_args())
-    workload.require_plain(parser)
+    workload.require_plain(parser, "invalid")
     with tempfile.TemporaryDirectory(prefix="gridlink-bench-") as directory:
         measure(workload, RunFolder(directory))
 
