@@ -1,10 +1,11 @@
-"""The arithmetic of a merge, on one rank's finished frames. Each cell is merged by itself.
+"""The arithmetic of a merge, on one rank's finished parts. Each cell is merged by itself.
 
-Fields that have the same fractions in every part share one blend, and neighbours among them are
-summed together. While no part has an invalid cell or a weight, the blends are kept.
+A merge is one more weighted sum, so the regridding kernel makes it: each part's values lie in a
+block, and a *blend* is the operator from those blocks to the frame. Fields that have the same
+fractions share a blend, which is kept for as long as the fractions stay.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial, reduce
 from itertools import groupby
 from typing import Any, NamedTuple
@@ -14,17 +15,34 @@ from numpy.typing import NDArray
 
 from gridlink.client.assembler import FieldGroupAssembler, Masks
 from gridlink.client.frame import Frame
-from gridlink.client.stacks import StackedPool, arithmetic
+from gridlink.client.frame_pool import FrameBuffer, FramePool
 from gridlink.client.unit_conversion import ConvertingAssembler
 from gridlink.config.coupling import Coupling, MergedCoupling
-from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.arrays import Bools, Floats, starts_of
+from gridlink.plan.field_groups import width_of
+from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.plan.schedule import RankSchedule
+from gridlink.regrid import _apply, blocks
+from gridlink.regrid.blocks import Buffer
+from gridlink.regrid.sparse_operator import Arithmetic, Pick, Program, SparseOperator
+
+Arrays = dict[str, NDArray[Any]]
 
 _TIE = 1e-9
 """Degrees by which two parts' nearest sources may differ, and be equally near."""
-_IN_CACHE = 1 << 14
-"""The most values that are summed together."""
+
+
+class _OneBuffer(FramePool):
+    """No model sees a part's frame, so each is written over the last."""
+
+    def __init__(self, arrays: Mapping[str, Any]) -> None:
+        flags = np.empty(sum(array.size for array in arrays.values()), blocks.BYTE)
+        self._buffer = FrameBuffer([*arrays.values()], flags)
+        self._buffer.fields.update(arrays)
+
+    def take(self) -> FrameBuffer:
+        return self._buffer
 
 
 class _PartGroup(FieldGroupAssembler):
@@ -46,33 +64,41 @@ class PartAssembler(ConvertingAssembler):
     ) -> None:
         super().__init__(coupling, schedule, registration)
         self._plain = None
-        self.places = {name: (pool, *at) for pool in self.pools for name, at in pool.places.items()}
+        self.values: Arrays = {name: np.zeros(*form) for name, form in self._forms.items()}
+        self.move_to({})
         self.covers = {
             name: schedule.part.finishes[k].cover.reshape(self._cells)
             for name, k in self._field_group_of.items()
         }
         """As `plan.weighting.Weighting` has them."""
 
-    def is_all_valid(self) -> bool:
-        return all(field_group.masks is None for field_group in self._field_groups)
+    def move_to(self, arrays: Arrays) -> None:
+        """These fields' values lie there from now on."""
+        for name, array in arrays.items():
+            array[...], self.values[name] = self.values[name], array
+        for each in self._field_groups:
+            each.pool = _OneBuffer({name: self.values[name] for name in each.planes})
 
-    def fractions(self) -> dict[str, Floats]:
-        """Fields that are valid alike get the same array."""
-        found, known = {}, dict[tuple[int, int, bytes], Floats]()
-        for k, field_group in enumerate(self._field_groups):
-            for name, kind in field_group.kinds(field_group.masks).items():
-                if (key := (k, self._specs[name].levels, kind)) not in known:
-                    known[key] = field_group.fraction(field_group.masks, name)
-                found[name] = known[key]
-        return found
+    def masks(self) -> list[Masks]:
+        """While they are the same, so are the fractions."""
+        return [field_group.masks for field_group in self._field_groups]
+
+    def kinds(self) -> dict[str, tuple[int, bytes]]:
+        """Equal for fields that are valid alike."""
+        return {
+            name: (k, kind)
+            for k, field_group in enumerate(self._field_groups)
+            for name, kind in field_group.kinds(field_group.masks).items()
+        }
+
+    def fraction(self, name: str) -> Floats:
+        field_group = self._field_groups[self._field_group_of[name]]
+        return field_group.fraction(field_group.masks, name)
 
 
 class _Blend(NamedTuple):
-    terms: list[tuple[int, Floats, Bools | bool]]
-    """Each part that counts anywhere, what its values are multiplied by, and where it counts."""
-    divisor: Floats
-    """NaN where the cell is missing."""
-    missing: Bools
+    operator: SparseOperator
+    arithmetic: Arithmetic
     numbered: Bools | None
     """The cells that take the number of `fill`."""
     fraction: Floats
@@ -80,95 +106,114 @@ class _Blend(NamedTuple):
 
 
 class _Batch(NamedTuple):
-    """Fields that have one blend, and are neighbours in the result and in every part."""
+    """Neighbours in the frame's memory that are valid alike, and so have one blend."""
 
     names: list[str]
-    blend: _Blend
+    kind: tuple[object, ...]
+    picks: list[Pick]
+    sources: list[Buffer]
+    flags: slice
 
 
 class Merger:
     def __init__(
         self, coupling: MergedCoupling, share: LocalCells, parts: Sequence[PartAssembler]
     ) -> None:
-        self._coupling, self._specs, self._parts = coupling, coupling.fields, parts
+        self._coupling, self._parts = coupling, parts
+        self._specs = specs = coupling.fields
         self._exists = share.cells.mask[share.places]
-        self._order = order = list(parts[0].places)
-        self._pool = StackedPool(
-            {n: self._specs[n] for n in order}, share.places.shape, self._specs
-        )
-        self._places = {
-            name: [(self._pool, *self._pool.places[name]), *(part.places[name] for part in parts)]
-            for name in order
-        }
-        self._runs = {
-            name: [(id(pool), stack, row - k) for pool, stack, row in self._places[name]]
-            for k, name in enumerate(order)
-        }
-        """Equal for fields that are neighbours everywhere."""
-        self._kept: tuple[list[_Batch], dict[str, _Blend]] | None = None
-        self._run = arithmetic()
+        self._order = sorted(parts[0].values, key=lambda name: specs[name].levels)
+        self._pool = FramePool({n: specs[n] for n in self._order}, share.places.shape, specs)
+        self._picks: dict[str, Pick] = {}
+        self._sources: dict[int, list[Buffer]] = {}
+        """By the number of levels: each part's block, in which a whole field is one plane."""
+        self._widened: list[tuple[NDArray[Any], NDArray[Any]]] = []
+        """Where a part's float32 belong among the others' float64, and where they lie."""
+        for levels, alike in groupby(self._order, lambda name: specs[name].levels):
+            names = list(alike)
+            self._sources[levels] = [self._block(part, names) for part in parts]
+            for k, name in enumerate(names):
+                self._picks[name] = Pick(k, width := width_of(specs[name]), width)
+        self._batches: list[_Batch] = []
+        self._numbers: list[bytes | None] = []
+        """Which planes had which masks when the batches were made."""
+        self._blends: dict[str, _Blend] = {}
+        self._programs: list[Program] = []
+        self._masks: list[Masks] = []
+        """Those that the blends, and each batch's program, are of."""
         self._lag, self._span = coupling.input.lag, coupling.span
 
     def merge(self, time: int) -> Frame:
         """Of the frames that the parts last made."""
-        frame: Frame = self._run(self._merge, time)
-        return frame
-
-    def _merge(self, time: int) -> Frame:
-        if not all(part.is_all_valid() for part in self._parts):
-            batches, blends = self._batches()
-        else:
-            batches, blends = self._kept = self._kept or self._batches()
-        fields = self._pool.take().fields
-        for batch in batches:
-            self._sum(*batch)
+        if (masks := [each for part in self._parts for each in part.masks()]) != self._masks:
+            self._follow(masks)
+        for wide, narrow in self._widened:
+            wide[...] = narrow
+        buffer, blends = self._pool.take(), self._blends
+        fields = buffer.fields
+        for program, (names, *_, sources, flags) in zip(self._programs, self._batches, strict=True):
+            arrays: list[NDArray[Any]] = [*map(fields.__getitem__, names)]
+            numbered = blends[names[0]].numbered
+            _apply.finish(program, sources, arrays, buffer.flags[flags], None)
+            for name in () if numbered is None else names:
+                np.copyto(np.asarray(fields[name]), self._coupling.merge.fill, where=numbered)
+                np.copyto(np.ma.getmaskarray(fields[name]), False, where=numbered)
         parts: dict[str, Callable[[str], Floats]] = {
             part: partial(_share, blends, k) for k, part in enumerate(self._coupling.merge.parts)
         }
         window = time - self._lag - self._span, time - self._lag
         return Frame(time, window, fields, partial(_share, blends, None), None, self._specs, parts)
 
-    def _sum(self, names: list[str], blend: _Blend) -> None:
-        places, count = self._places[names[0]], len(names)
-        into, *given = (pool.values(stack)[row : row + count] for pool, stack, row in places)
-        total: NDArray[Any] = into if into.dtype == np.float64 else np.empty(into.shape)
-        if blend.terms and blend.terms[0][2] is True:
-            (k, weight, _), *terms = blend.terms
-            np.multiply(given[k], weight, total)
-        else:
-            total[...], terms = -0.0, blend.terms  # Adding to that changes no bit.
-        for k, weight, counts in terms:
-            np.add(total, given[k] * weight, total, where=counts)
-        np.divide(total, blend.divisor, into)
-        np.copyto(into, np.nan, where=into != into)  # Which NaN survives is up to the processor.
-        if blend.numbered is not None:
-            np.copyto(into, self._coupling.merge.fill, where=blend.numbered)
-        _, stack, row = places[0]
-        self._pool.missing(stack)[row : row + count] = blend.missing
+    def _block(self, part: PartAssembler, names: list[str]) -> Buffer:
+        shape = field_shape(self._specs[names[0]], self._exists.shape)
+        empty = [np.zeros(shape, self._specs[name].dtype).ravel() for name in names]
+        block = blocks.assemble([blocks.Column(values, None) for values in empty], 1, 8).copy()
+        arrays: Arrays = {}
+        for name, (values, _) in zip(names, blocks.columns(block), strict=True):
+            if values.dtype == part.values[name].dtype:
+                arrays[name] = values.reshape(shape)
+            else:
+                self._widened.append((values.reshape(shape), part.values[name]))
+        part.move_to(arrays)
+        return block
 
-    def _batches(self) -> tuple[list[_Batch], dict[str, _Blend]]:
-        fractions = [part.fractions() for part in self._parts]
-        kinds = {name: tuple(id(each[name]) for each in fractions) for name in self._order}
-        batches, known = [], dict[tuple[int, ...], _Blend]()
-        for (kind, _), alike in groupby(self._order, lambda n: (kinds[n], self._runs[n])):
-            names = list(alike)
+    def _follow(self, masks: list[Masks]) -> None:
+        """An interrupt may come at any point, so what is out of date is first forgotten."""
+        self._masks, self._blends, self._programs = [], {}, []
+        if (numbers := [each and each[0] for each in masks]) != self._numbers:
+            self._numbers = []
+            self._batches, self._numbers = [*self._batched()], numbers
+        known: dict[object, _Blend] = {}
+        for names, kind, picks, sources, _ in self._batches:
             if kind not in known:
-                known[kind] = self._blend(names[0], [each[names[0]] for each in fractions])
-            most = max(1, _IN_CACHE // max(1, known[kind].fraction.size))
-            batches += [
-                _Batch(names[k : k + most], known[kind]) for k in range(0, len(names), most)
-            ]
-        return batches, {name: known[kind] for name, kind in kinds.items()}
+                with np.errstate(all="ignore"):
+                    known[kind] = self._blend(names[0])
+            operator, arithmetic, *_ = blend = known[kind]
+            self._blends |= dict.fromkeys(names, blend)
+            sizes = [len(operator)] * len(sources)
+            self._programs.append(operator.compile(sizes, picks, arithmetic))
+        self._masks = masks
 
-    def _blend(self, name: str, given: list[Floats]) -> _Blend:
+    def _batched(self) -> Iterator[_Batch]:
+        kinds, specs, at = [part.kinds() for part in self._parts], self._specs, 0
+        for kind, alike in groupby(
+            self._order, lambda n: (specs[n].levels, *(k[n] for k in kinds))
+        ):
+            names = list(alike)
+            size = sum(self._parts[0].values[name].size for name in names)
+            picks, sources = [self._picks[n] for n in names], self._sources[specs[names[0]].levels]
+            yield _Batch(names, kind, picks, sources, slice(at, at := at + size))
+
+    def _blend(self, name: str) -> _Blend:
         fill, numbered = self._coupling.merge.fill, None
+        given = [part.fraction(name) for part in self._parts]
         own = [np.maximum(each, 0) for each in given] if fill == "nearest" else given
         weights = shares = self._less_the_rest(own)
         total = fraction = reduce(np.add, shares)
         if fill != "none":
             covers = np.array([part.covers[name] for part in self._parts])
             bare = (covers <= 0).all(axis=0) & self._exists
-            numbered = None if fill == "nearest" else bare
+            numbered = bare if fill != "nearest" and bare.any() else None
         if fill == "nearest":
             # There, the nearest parts count by how valid their sources are.
             distance = np.where(covers < 0, -covers, np.inf)
@@ -177,14 +222,14 @@ class Merger:
             own = [np.where(near, f / cover, share) for near, f, cover, share in each]
             weights = self._less_the_rest(own)
             total = reduce(np.add, weights)
-        missing, counts = total == 0, [weight != 0 for weight in weights]
-        if self._coupling.input.normalize == "cell" or self._specs[name].extensive:
-            # Such values hold their own fractions already.
-            weights = [left / whole for left, whole in zip(weights, own, strict=True)]
-            total = np.ones_like(total)
-        terms = [(k, weights[k], bool(c.all()) or c) for k, c in enumerate(counts) if c.any()]
-        flagged = missing if numbered is None else missing & ~numbered
-        return _Blend(terms, np.where(missing, np.nan, total), flagged, numbered, fraction, shares)
+        table = np.array(weights).reshape(len(weights), total.size)
+        counts = (table != 0) & (total != 0).ravel()
+        undivided = self._coupling.input.normalize == "cell" or bool(self._specs[name].extensive)
+        if undivided:  # Such values hold their own fractions already.
+            table /= np.array(own).reshape(table.shape)
+        return _Blend(
+            _sums(table, counts), Arithmetic(by_cell=undivided), numbered, fraction, shares
+        )
 
     def _less_the_rest(self, own: list[Floats]) -> list[Floats]:
         merge, left = self._coupling.merge, list(own)
@@ -192,6 +237,15 @@ class Merger:
             k = merge.parts.index(merge.rest)
             left[k] = np.maximum(own[k] - reduce(np.add, own[:k] + own[k + 1 :]), 0)
         return left
+
+
+def _sums(weights: Floats, counts: Bools) -> SparseOperator:
+    """For each column, over the parts that count there."""
+    cells = counts.shape[1]
+    cell, part = counts.T.nonzero()
+    starts = starts_of(np.bincount(cell, minlength=cells)).astype(np.int32)
+    sources = (part * cells + cell).astype(np.int32)
+    return SparseOperator(starts, sources, weights.take(sources), np.zeros(cells, bool))
 
 
 def _share(blends: dict[str, _Blend], part: int | None, name: str) -> Floats:

@@ -6,7 +6,6 @@ import numpy as np
 
 from gridlink.client.assembler import FieldGroupAssembler, FrameAssembler, Layout
 from gridlink.client.frame import Budget, Frame, Out
-from gridlink.client.stacks import StackedPool
 from gridlink.client.versions import of_its_time
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
@@ -29,13 +28,10 @@ class ConvertingAssembler(FrameAssembler):
         super().__init__(coupling, schedule, registration)
         self._specs, self._reads = coupling.fields, coupling.input.fields
         share = registration.grids[coupling.input.grid]
-        self.pools: list[StackedPool] = []
         self._fills: dict[str, tuple[Any, float]] = {}
         for each, finish in zip(self._field_groups, schedule.part.finishes, strict=True):
             if each.field_group.budget:
                 continue
-            each.pool = pool = StackedPool(each.field_group.fields, self._cells, self._reads)
-            self.pools.append(pool)
             each.conversion = self._conversion(each)
             bare = (np.diff(finish.operator.starts) == 0).reshape(self._cells)
             bare &= share.cells.mask[share.places]
