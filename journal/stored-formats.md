@@ -48,3 +48,17 @@ only the reads.
   run began on. The model is then refused, which is right for a mask. It is needless for areas that no input uses.
   Keeping those areas, and refusing them only when a plan uses them, was considered. But a planner sees few cells, and
   cannot tell wrong areas from those of a coast.
+
+## Grids that are now read otherwise, or refused
+
+A rank must join with the grid that it first had, so a better reader shut out runs on CICE's corners, on `umask`, and on any file that
+is now refused.
+
+| Option | Verdict |
+| --- | --- |
+| Take the geometry from the stored registration | Nothing would show that the file is still the same one, and a recording has only the digest |
+| Keep a copy of the earlier readers | 1,100 lines twice |
+| Let the readers leave out their later rules, and take the result only if the run has its digest | Chosen: 16 conditions. One that is missed gives a refusal, never another grid |
+
+Both releases read every file of the grid tests and the shared collections, under 3,579 sets of options. Of the 1,511 that 0.3.0 took,
+1,166 are read the same, 124 otherwise, and 221 are refused. All now come to 0.3.0's digest; the first attempt missed two.

@@ -14,12 +14,14 @@ from numpy.typing import NDArray
 import gridlink
 from gridlink import EndOfStream, Frame, Grid, Link, RunStopped, StepReleased
 from gridlink.apps.pacer import Pacer
+from gridlink.client.earlier_grids import kept_grids
 from gridlink.client.net.discovery import find_rank
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec
 from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError, PeerLost, PeerStalled
+from gridlink.grids.earlier_release import refusals_deferred
 from gridlink.plan.registration import scalar_grid
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import REWOUND
@@ -84,13 +86,18 @@ class Consumer:
 
     def grids(self, default: Callable[[Sequence[Coupling]], Grid]) -> dict[str, Grid]:
         """Each grid by its name: as given, or the run file's, or the default for its inputs."""
-        found = {}
-        for name in dict.fromkeys(each.input.grid for each in self.couplings.values()):
-            given = self.grid.get(name) if isinstance(self.grid, Mapping) else self.grid
-            if given is None and (source := self.spec.grids.get(name)):
-                given = Grid.from_file(source.file, **source.options)
+        names = dict.fromkeys(each.input.grid for each in self.couplings.values())
+        named = {}
+        with refusals_deferred(self.folder.manifest().begun_by_0_3):
+            for name in names:
+                if grid := self.grid.get(name) if isinstance(self.grid, Mapping) else self.grid:
+                    named[name] = grid
+                elif source := self.spec.grids.get(name):
+                    named[name] = Grid.from_file(source.file, **source.options)
+        given, found = kept_grids(self.folder, self.name, self.own_rank, named), {}
+        for name in names:
             users = [each for each in self.couplings.values() if each.input.grid == name]
-            found[name] = scalar_grid() if name == SCALARS else given or default(users)
+            found[name] = scalar_grid() if name == SCALARS else given.get(name) or default(users)
         return found
 
     def share(self, grid: Grid) -> range:

@@ -1,6 +1,5 @@
 """`join` and `attach`: from a process and its cells to a link."""
 
-import logging
 import os
 import socket
 from collections.abc import Callable, Mapping
@@ -32,8 +31,9 @@ from gridlink.client.output import Output
 from gridlink.client.read_cursor import ReadCursor
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.history import in_history
-from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec, RunSpec
+from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
 from gridlink.errors import ConfigError, GridlinkError, StepReleased
+from gridlink.grids.earlier_release import refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
@@ -46,7 +46,6 @@ from gridlink.wire.segment import read_word
 Grids = Grid | Mapping[str, Grid] | None
 Cells = ArrayLike | Mapping[str, ArrayLike | None] | None
 
-log = logging.getLogger(__name__)
 AnInput = TypeVar("AnInput", bound=Input)
 
 _START_PATIENCE = 20.0
@@ -75,7 +74,13 @@ def join(
                 Path(recording), component, rank, lambda s: _register(s, grids, cells, halo, 0)[0]
             )
 
-        return _on_its_grids(replay, grid, lambda: read_label(Path(recording)).run, component)
+        try:
+            return replay(grid)
+        except ConfigError:
+            with suppress(ConfigError, KeyError):  # The tracks compare the digests themselves.
+                recorded = read_label(Path(recording)).run.components[component]
+                return _on_its_grids(replay, grid, component, recorded, lambda _: True)
+            raise
     folder = find_folder(run)
     manifest = folder.manifest()
     spec = manifest.run.components.get(component)
@@ -104,30 +109,32 @@ def join(
             component_carryover=component_carryover,
         )
 
-    return _on_its_grids(live, grid, lambda: manifest.run, component)
+    try:
+        return live(grid)
+    except ConfigError:
+        if not manifest.begun_by_0_3:
+            raise
+    from gridlink.client.earlier_grids import stored_digests
+
+    stored = stored_digests(folder, component)
+    return _on_its_grids(live, grid, component, spec, stored.__contains__)
 
 
 def _on_its_grids(
-    make: Callable[[Grids], Link], given: Grids, run: Callable[[], RunSpec], component: str
+    make: Callable[[Grids], Link],
+    given: Grids,
+    component: str,
+    spec: ComponentSpec,
+    is_stored: Callable[[str], bool],
 ) -> Link:
-    """A run or recording keeps its first grids, which 0.3.0 may have made of the same input."""
-    try:
-        return make(given)
-    except ConfigError:
-        with suppress(ConfigError, KeyError):
-            spec = run().components[component]
-            grids = _grids(spec, _grid_names(spec), given)
-            earlier = {name: grid.earlier() for name, grid in grids.items()}
-            if any(earlier[name].digest != grid.digest for name, grid in grids.items()):
-                link = make(earlier)
-                if link.rank == 0:
-                    log.warning(
-                        "%s goes on with its grid as Gridlink 0.3.0 made it. A new run would "
-                        "have one with corrected edges, angles or mask.",
-                        component,
-                    )
-                return link
-        raise
+    """For a rank that was just refused: those which 0.3.0 made of the same input may be stored."""
+    from gridlink.client.earlier_grids import as_begun, tell
+
+    with refusals_deferred():
+        grids = _grids(spec, _grid_names(spec), given)
+    link = make(kept := as_begun(grids, is_stored))
+    tell(component, link.rank, grids, kept)
+    return link
 
 
 def attach(
@@ -256,6 +263,8 @@ def _register(
 ) -> tuple[Registration, dict[str, Grid]]:
     names = _grid_names(spec)
     grids = _grids(spec, names, grid)
+    if refusal := max((each.refusal for each in grids.values()), default=""):
+        raise ConfigError(refusal)
     return register(spec, grids, _by_grid(cells, names), _by_grid(halo, names), rank), grids
 
 

@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Mapping
+from contextlib import suppress
 from copy import copy
 from functools import cached_property
 from typing import Any, cast
@@ -25,6 +26,7 @@ from gridlink.grids.arguments import (
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
 from gridlink.grids.cells import Cells
 from gridlink.grids.centres import check_centres
+from gridlink.grids.earlier_release import as_in_0_3, refusals_deferred
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
 from gridlink.grids.labelled import check_arguments
@@ -63,6 +65,8 @@ class Grid:
         """Whether polygons have circles of latitude as their northern and southern edges."""
         self.read_from: tuple[str, Mapping[str, Any]] | None = None
         """The file and options by which 0.3.0 would have made this grid, if any."""
+        self.refusal = ""
+        """Why only a run that 0.3.0 began on this grid may join with it, if that is so."""
 
     @classmethod
     def rectilinear(
@@ -155,8 +159,13 @@ class Grid:
         )
         known = grid.cells()
         polygons.check(known.lon, known.lat, known.mask, known.index, whole)
-        if known.lon_centres is not None:
-            check_centres(known)
+        try:
+            if known.lon_centres is not None and not as_in_0_3:
+                check_centres(known)
+        except ConfigError as error:
+            if not refusals_deferred:
+                raise
+            grid.refusal = str(error)
         if parallels is None:
             parallels = boxes.need_parallels(lon, lat, known.mask)
             if held is not None and len(whole) == 1:  # This rank's part may be mostly land.
@@ -175,9 +184,26 @@ class Grid:
         """The grid in a CF, SCRIP, UGRID, ESMF mesh, MPAS, FMS or OASIS file."""
         from gridlink.grids.files import read_grid
 
-        grid = read_grid(cls, path, options)
+        try:
+            grid = read_grid(cls, path, options)
+        except ConfigError as error:
+            grid = cls.despite(error, path, options)
         grid.read_from = os.path.abspath(path), options
         return grid
+
+    @classmethod
+    def despite(
+        cls, refusal: ConfigError, path: str | os.PathLike[str], options: Mapping[str, Any]
+    ) -> "Grid":
+        """What 0.3.0 made of a file that is now refused, while `refusals_deferred`."""
+        from gridlink.grids.files.earlier import earlier_grid
+
+        with suppress(ConfigError):
+            if refusals_deferred:
+                grid = earlier_grid(cls, path, options)
+                grid.refusal = str(refusal)
+                return grid
+        raise refusal
 
     def earlier(self) -> "Grid":
         """What 0.3.0 made of the same file or corners. A run that was begun on that keeps it."""
@@ -186,7 +212,7 @@ class Grid:
 
             return earlier_grid(type(self), *self.read_from)
         grid = copy(self)
-        grid.parallels = False
+        grid.parallels, grid.refusal = False, ""
         for cached in ("digest", "area"):
             vars(grid).pop(cached, None)
         return grid

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from gridlink.errors import ConfigError
 from gridlink.grids.cells import Cells
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.registration import Registration, grid_label
@@ -42,11 +43,12 @@ def whole_grid(ranks: Sequence[Registration], name: str) -> Grid:
     centres = None
     if cells.lon_centres is not None and cells.lat_centres is not None:
         centres = laid_out(cells.lon_centres), laid_out(cells.lat_centres)
-    return make(
-        laid_out(cells.lon),
-        laid_out(cells.lat),
-        on_grid(cells.mask),
-        centres=centres,
-        model_area=None if cells.model_area is None else on_grid(cells.model_area),
-        angle=None if cells.angle is None else on_grid(cells.angle),
-    )
+    with as_in_0_3():  # They were checked as they joined, if at all.
+        return make(
+            laid_out(cells.lon),
+            laid_out(cells.lat),
+            on_grid(cells.mask),
+            centres=centres,
+            model_area=None if cells.model_area is None else on_grid(cells.model_area),
+            angle=None if cells.angle is None else on_grid(cells.angle),
+        )

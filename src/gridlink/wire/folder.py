@@ -47,6 +47,8 @@ class Manifest(Struct, kw_only=True):
     home: Home | None = None
     stamping: bool = False
     """The identity is new, and the disks may not have it yet."""
+    begun_by_0_3: bool = False
+    """Or by an earlier release. Its grids may then be such as are no longer made."""
 
 
 class BrokerInfo(Struct, frozen=True, kw_only=True):
@@ -180,6 +182,8 @@ class RunFolder:
             from gridlink.wire.certificate import derive
 
             write_whole(self.tls_file, derive(self.token(), "wire", "run.gridlink.invalid"))
+        if self.manifest_file.exists():
+            manifest = replace(manifest, begun_by_0_3=self.manifest().begun_by_0_3)
         home = home_at(self.path, mark)
         manifest = replace(manifest, format=FORMAT, identity=identity, home=home, stamping=stamping)
         write_whole(self.manifest_file, msgspec.json.encode(manifest))
@@ -265,7 +269,8 @@ class RunFolder:
                     f"{self.path} is in format {found}, and this Gridlink reads formats up to "
                     f"{FORMAT}. Use the release that wrote it, or a later one."
                 )
-            return msgspec.json.decode(text, type=Manifest)
+            manifest = msgspec.json.decode(text, type=Manifest)
+            return replace(manifest, begun_by_0_3=True) if found < 3 else manifest
         except (OSError, ValueError, msgspec.DecodeError) as error:
             raise ConfigError(
                 f"{self.path} holds no run ({error}). Start one with `gridlink up RUN.toml --dir`."

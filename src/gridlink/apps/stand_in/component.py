@@ -21,6 +21,7 @@ from gridlink.apps.stand_in.records import Record, Stamped
 from gridlink.apps.stand_in.region import cells_read
 from gridlink.apps.stand_in.series import Between, Series, files_with, find_records
 from gridlink.client import admin
+from gridlink.client.earlier_grids import kept_grids
 from gridlink.client.grid_check import NoGrid
 from gridlink.client.net.discovery import find_rank
 from gridlink.client.offline.stored_field import (
@@ -36,6 +37,7 @@ from gridlink.config.units import is_rate
 from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError, EndOfStream, Timeout
 from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.earlier_release import as_in_0_3, refusals_deferred
 from gridlink.grids.files.netcdf import open_file
 from gridlink.plan.registration import scalar_grid
 from gridlink.wire.folder import RunFolder
@@ -76,10 +78,11 @@ def stand_in(folder: RunFolder, component: str, forcing: Forcing) -> None:
     names = [name for output in spec.outputs.values() for name in output.fields]
     for name in forcing.variables.keys() - names:
         raise ConfigError(f'--variable: {component} has no "{name}". {suggestion(name, names)}')
-    try:
-        served = _joined(folder, component, forcing, partial(cells_read, folder, component))
-    except _BegunWhole:
-        served = _joined(folder, component, forcing, lambda *_: None)
+    served = None
+    with suppress(_BegunWhole):
+        if not folder.manifest().begun_by_0_3:
+            served = _joined(folder, component, forcing, partial(cells_read, folder, component))
+    served = served or _joined(folder, component, forcing, lambda *_: None)
     with served[0]:
         _serve(*served)
 
@@ -97,7 +100,10 @@ def _joined(
     rank = find_rank(component, spec.ranks)
     vectors = {key: put_vectors(run, component, key) for key in spec.outputs}
     files = files_with(map(forcing.variable, names), forcing.files)
-    grids, regions = _grids(spec, forcing, files, vectors, narrow)
+    with refusals_deferred(folder.manifest().begun_by_0_3):
+        made, regions = _grids(spec, forcing, files, vectors, narrow)
+    grids = kept_grids(folder, component, rank, made)
+    earlier = {name for name, grid in made.items() if grids[name] is not grid}
     cells = regions | {
         name: np.arange(grid.size * rank // spec.ranks, grid.size * (rank + 1) // spec.ranks)
         for name, grid in grids.items()
@@ -107,10 +113,10 @@ def _joined(
         name: (NoGrid if name == SCALARS else GridCheck)(grids[name])
         for name in {output.grid for output in spec.outputs.values()}
     }
-    records = {
-        key: _records(run, output, vectors[key], forcing, files, checks[output.grid])
-        for key, output in spec.outputs.items()
-    }
+    records = {}
+    for key, output in spec.outputs.items():
+        with as_in_0_3(output.grid in earlier):  # The files must lie as their grid was taken to.
+            records[key] = _records(run, output, vectors[key], forcing, files, checks[output.grid])
     for key, fields in records.items():
         _check_zeros(folder, f"{component}.{key}", fields, grids[spec.outputs[key].grid])
     dated = [found for fields in records.values() for found in fields.values() if found[0].calendar]
@@ -134,7 +140,8 @@ def _joined(
     if forcing.cycle and not isinstance(forcing.cycle, Years):
         for found in dated:
             refuse_drift(run, forcing.cycle, found[0].time, last)
-    masked = {n: ~grids[n].mask.ravel()[cells[n]] for n in checks.keys() - spec.grids.keys()}
+    sampled = checks.keys() - spec.grids.keys() - earlier
+    masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
     try:
         link = gridlink.join(component, rank=rank, run=folder.path, grid=grids, cells=cells)
     except ConfigError:
@@ -174,11 +181,12 @@ def _grids(
         grids[name], cells = grid_for(spec.grids.get(name), found_on, partial(narrow, name))
         if cells is not None:
             regions[name] = cells
-    whole = (grid for name, grid in grids.items() if name not in regions)
+    read = {entry.grid for entry in spec.inputs.values()}
+    for name in (read & spec.grids.keys()) - grids.keys():
+        grids[name] = Grid.from_file(spec.grids[name].file, **spec.grids[name].options)
+    whole = (grids[name] for name in (*spec.grids, *grids) if name in grids.keys() - regions.keys())
     spare = next(whole, scalar_grid())  # inputs are thrown away, so any grid will do
-    for name in {entry.grid for entry in spec.inputs.values()} - grids.keys():
-        source = spec.grids.get(name)
-        grids[name] = Grid.from_file(source.file, **source.options) if source else spare
+    grids = dict.fromkeys(read, spare) | grids
     return grids | {name: scalar_grid() for name in grids.keys() & {SCALARS}}, regions
 
 

@@ -6,7 +6,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from itertools import groupby, product
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -52,7 +52,22 @@ def grid_for(
     """The run file's grid, or else that of the data; and its only cells, if `narrow` gives any."""
     first = variables[0]
     path = source.file if source else str(first.paths[0])
-    given = earlier = dict(source.options) if source else {"variable": first.name}
+    given = dict(source.options) if source else {"variable": first.name}
+    try:
+        grid, cells = _read(path, given, source, variables, narrow)
+    except ConfigError as error:
+        grid, cells = Grid.despite(error, path, given), None
+    grid.read_from = path, given
+    return grid, cells
+
+
+def _read(
+    path: str,
+    given: Mapping[str, Any],
+    source: GridSource | None,
+    variables: Sequence[Variable],
+    narrow: Callable[[Floats, Floats], Ints | None],
+) -> tuple[Grid, Ints | None]:
     if source is None:
         given = {**given, "mask": False}
     is_forcing = any(Path(path).samefile(each) for one in variables for each in one.paths)
@@ -81,7 +96,6 @@ def grid_for(
             else:
                 cells = None
         grid = assemble(Grid, file, options, outline, _angle(file, options, outline, variables))
-    grid.read_from = path, earlier
     return grid, cells
 
 

@@ -4,12 +4,16 @@ It stores a new piece and answers the rank itself, which then commits the piece 
 Every other write it puts in order, and passes to the near holder by the log.
 """
 
+from contextlib import suppress
+
 from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.reduction import TimeReducer
 from gridlink.broker.sessions import RankSession, detached, vanished
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.carryover import registration_in
 from gridlink.broker.state.rank_state import RankState
+from gridlink.plan import codec
+from gridlink.plan.registration import Registration
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
@@ -123,9 +127,21 @@ class FarHolder:
         if member and member.life > session.attachment[0]:
             session.fail(0, FENCED)
         elif member and member.registration.digest != body.digest:
-            session.fail(join.ticket, _CHANGED)
+            session.fail(join.ticket, self._changed(session.component, body))
         else:
             self._order(join, session, body, self._durable or heir)
+
+    def _changed(self, component: str, registration: Body) -> Failure:
+        """Only a rank that is known to have the run's grids is told how to change its cells."""
+        shards = self._view.footprints.get(component, {}).values()
+        stored = {(name, d) for s in shards for name, g in s.grids.items() for d in g.digests}
+        with suppress(ValueError):
+            shares = codec.decode(registration.data, Registration).grids
+            if stored and not stored >= {(name, share.digest) for name, share in shares.items()}:
+                return _OTHER_GRID
+            if stored and not any(share.partial for share in shares.values()):
+                return _OTHER_CELLS
+        return _CHANGED
 
     def _put(self, peer: Peer, put: m.Put, piece: Body) -> None:
         session = self._sessions.get(peer)
@@ -188,8 +204,19 @@ _FORGOTTEN = Failure(
     "both of this rank's brokers came back with disks from before it joined. Restart the component "
     "from its last checkpoint.",
 )
+_OTHER_GRID = Failure(
+    "ConfigError",
+    "its grids or masks differ from those that the run was begun on. Join with the same ones, or "
+    "start the run in a new folder.",
+)
+_OTHER_CELLS = Failure(
+    "ConfigError",
+    "its cells differ from those that this rank first joined with. Join with the same ones, or "
+    "stop the run, and give `gridlink up` or `run` --redecompose.",
+)
 _CHANGED = Failure(
     "ConfigError",
     "its grid or cells differ from those that this rank first joined with. Join with the same "
-    "ones. To change the cells, stop the run, and give `gridlink up` or `run` --redecompose.",
+    "ones. Another grid or mask needs a new run. For other cells of the same grid, stop the run, "
+    "and give `gridlink up` or `run` --redecompose.",
 )

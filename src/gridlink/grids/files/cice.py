@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.corners import known_points, to_degrees
 from gridlink.grids.files.halo import surrounded
 from gridlink.grids.files.netcdf import File
@@ -15,7 +16,7 @@ OPTIONS = ("lon", "lat")
 
 def recognises(file: File) -> bool:
     """Their history files have the same variables, but are CF, with data at U points too."""
-    if not (_named(file, "ulon", "ulong") and _named(file, "ulat")):
+    if as_in_0_3 or not (_named(file, "ulon", "ulong") and _named(file, "ulat")):
         return False
     has_records = any(file.is_time(d) for name in file.names for d in file.dimensions(name))
     described = any(file.text(name, "coordinates") for name in file.names)

@@ -3,6 +3,7 @@
 import re
 from dataclasses import dataclass, field
 
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files import nemo
 from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options
@@ -51,7 +52,9 @@ def bounds_of(file: File, name: str) -> str:
 def is_rotated(file: File, name: str) -> bool:
     standard, described = (file.text(name, key).lower() for key in ("standard_name", "long_name"))
     says_so = not standard and re.search(r"\brotated\b", described) and len(file.shape(name)) == 1
-    return standard.startswith("grid_l") or name in ("rlon", "rlat") or bool(says_so)
+    return (
+        standard.startswith("grid_l") or name in ("rlon", "rlat") or bool(says_so and not as_in_0_3)
+    )
 
 
 def refuse_nominal(file: File, grid: Coordinates) -> None:
@@ -59,7 +62,7 @@ def refuse_nominal(file: File, grid: Coordinates) -> None:
     listed = {name for v in grid.variables for name in file.text(v, "coordinates").split()}
     absent = [n for n in sorted(listed) if n not in file and re.match(_CURVILINEAR, n.lower())]
     is_nominal = "nominal" in file.text(grid.lat, "long_name").lower()
-    if (absent or is_nominal) and (file.numbers(grid.lat) > _TRIPOLAR_CAP).any():
+    if (absent or is_nominal) and not as_in_0_3 and (file.numbers(grid.lat) > _TRIPOLAR_CAP).any():
         cause = f"the data lies on {listing(absent)}, which the file lacks"
         raise file.error(
             f'"{grid.lon}" and "{grid.lat}" may not be true coordinates: '
@@ -77,7 +80,7 @@ class Survey:
         bounds = {bounds_of(file, name) for name in numeric}
         self.dimensions = {n: space_dimensions(file, n) for n in numeric if n not in bounds}
         described = {c for name in numeric for c in file.text(name, "coordinates").split()}
-        self._listed = frozenset(described)
+        self._listed = frozenset(() if as_in_0_3 else described)
         self.lons = [name for name in self.dimensions if self._is(name, "longitude")]
         self.lats = [name for name in self.dimensions if self._is(name, "latitude")]
         described.update(self.lons, self.lats, *map(file.dimensions, numeric))

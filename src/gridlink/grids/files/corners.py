@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.halo import surrounded
 from gridlink.grids.files.netcdf import File
@@ -64,7 +65,7 @@ def axis_edges(file: File, name: str, centres: Floats, bounds: Floats | None, lo
 
 def _jumps(steps: Floats) -> Bools:
     """Which steps, along the first axis, pass over points that were left out."""
-    if len(steps) < 2:
+    if len(steps) < 2 or as_in_0_3:
         return np.zeros(steps.shape, bool)
     before, after = np.insert(steps[:-1], 0, steps[1], 0), np.append(steps[1:], steps[-2:-1], 0)
     skips = steps > _SKIP * np.maximum(before, after)

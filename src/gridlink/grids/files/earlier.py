@@ -1,7 +1,8 @@
 """A file's grid as 0.3.0 read it. A run or recording that was begun on that grid keeps it.
 
 That release did not join inferred corners across a fold, measured every angle through the centres
-on either side, took a mask from the first record, and gave all polygons great circles for edges.
+on either side, and gave all polygons great circles for edges. The readers mark its other ways with
+`as_in_0_3`.
 """
 
 import os
@@ -9,29 +10,19 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files import open_outline
 from gridlink.grids.files.angles import read_angle
 from gridlink.grids.files.assemble import G, GridClass, assemble
 from gridlink.grids.files.corners import corners_amid, known_points
 from gridlink.grids.files.halo import surrounded
-from gridlink.grids.files.masks import moving_variable
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.polygons import tangents, vectors
 
 
 def earlier_grid(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, object]) -> G:
-    try:
-        return _read(cls, path, given)
-    except ConfigError as error:
-        if not moving_variable(error):
-            raise
-        return _read(cls, path, {**given, "mask": moving_variable(error)})
-
-
-def _read(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, object]) -> G:
-    with open_outline(path, given) as (file, options, outline):
+    with as_in_0_3(), open_outline(path, given) as (file, options, outline):
         outline.parallels = False
         if outline.inferred and outline.centres:
             points = known_points(*outline.centres)
@@ -43,7 +34,7 @@ def _read(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, o
 
 
 def _along_rows(outline: Outline) -> Floats | None:
-    if outline.edges is not None or outline.centres is None:
+    if outline.edges or not outline.centres or len(outline.shape) < 2 or outline.shape[-1] < 3:
         return None
     lon, lat = (values.reshape(outline.shape) for values in outline.centres)
     along = np.gradient(vectors(lon, lat), axis=-2, edge_order=2)

@@ -8,6 +8,7 @@ import numpy as np
 
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import per_cell
@@ -22,6 +23,7 @@ _ERROR_AT_AN_END = 0.02
 """The least value has only the second. A mesh's smallest areas may be less than half a step."""
 
 _MASK_NAMES = r"([itkuvf]_?|grid_i?)?mask(util)?|mask_(rho|u|v|psi)|wet(_[uvc])?"
+_MASK_NAMES_OF_0_3 = r"([itk]_?|grid_i?)?mask|mask_rho|wet"
 
 
 def moving_variable(error: ConfigError) -> str:
@@ -55,7 +57,10 @@ def implied_mask(file: File, variables: list[str], dimensions: tuple[str, ...]) 
     mask, witness, moving = None, "", ""
     ancillary = " ".join(file.text(name, "ancillary_variables") for name in variables).split()
     areas = set(measures(file, variables))
-    for name in sorted(variables, key=lambda name: name in areas):
+    compared = sorted(variables, key=lambda name: name in areas)
+    if as_in_0_3:
+        compared, ancillary, areas = variables[:32], [], set()
+    for name in compared:
         if 0 in file.shape(name) or name in ancillary:
             continue
         records = _records(file, name, dimensions)
@@ -173,7 +178,9 @@ def _is_area(file: File, name: str) -> bool:
 
 def _is_mask(file: File, name: str) -> bool:
     is_sea = file.text(name, "standard_name") == "sea_binary_mask"
-    return is_sea or bool(re.fullmatch(_MASK_NAMES, name.lower()))
+    return is_sea or bool(
+        re.fullmatch(_MASK_NAMES_OF_0_3 if as_in_0_3 else _MASK_NAMES, name.lower())
+    )
 
 
 def _other_sizes(file: File, name: str, dimensions: tuple[str, ...]) -> dict[str, int]:
@@ -186,6 +193,7 @@ def _records(file: File, name: str, dimensions: tuple[str, ...]) -> list[dict[st
     count = max(times.values(), default=1)
     chosen = {*range(min(count, _RECORDS // 2)), *np.geomspace(1, count, _RECORDS // 2).round() - 1}
     chosen = set(range(count)) if count <= _RECORDS else chosen
+    chosen = {0, count - 1} if as_in_0_3 else chosen
     return [{d: min(int(at), n - 1) for d, n in times.items()} for at in sorted(chosen)]
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.earlier_release import as_in_0_3
 
 Attribute = Callable[[str], Any]
 """One variable's attributes by name, with None for those that it lacks."""
@@ -52,7 +53,7 @@ def is_marked(stored: NDArray[Any], attribute: Attribute) -> Bools:
 
 
 def is_out_of_range(stored: NDArray[Any], attribute: Attribute) -> Bools:
-    if _may_be_unpacked(stored, attribute):
+    if _may_be_unpacked(stored, attribute) and not as_in_0_3:
         low, high = _stated_range(attribute)
         scale = np.append(as_numbers(attribute("scale_factor")), 1)[0]
         values = stored * scale + np.append(as_numbers(attribute("add_offset")), 0)[0]

@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridlink.grids.arrays import Floats
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.coordinates import is_rotated
 from gridlink.grids.files.corners import rectilinear_edges, to_degrees
 from gridlink.grids.files.netcdf import File
@@ -60,6 +61,8 @@ def applies(file: File, lon: str, variables: list[str]) -> bool:
         find_mapping(file, variables),
         " ".join(file.text(v, "grid_mapping") for v in variables),
     )
+    if as_in_0_3:
+        return bool(mapping) and mapping in named
     is_true = file.text(lon, "standard_name") == "longitude"
     if mapping and mapping in named:
         if is_true:  # Regridding tools leave the mapping behind, and other tools mislabel axes.
@@ -83,6 +86,6 @@ def required_mapping(file: File, lon: str, lat: str, variables: list[str]) -> st
 
 def true_points(file: File, names: tuple[str, str], variables: list[str], points: LonLat) -> LonLat:
     """Points in the coordinates that these variables use, which may be rotated."""
-    if not is_rotated(file, names[0]):
+    if as_in_0_3 or not is_rotated(file, names[0]):
         return points
     return unrotated(file, required_mapping(file, *names, variables), *points)

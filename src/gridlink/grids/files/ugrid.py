@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files import dual, rotated
 from gridlink.grids.files.cf import own_area
 from gridlink.grids.files.coordinates import Survey
@@ -92,6 +93,8 @@ def _describes(file: File, mesh: str, variable: str, nodes: tuple[str, str]) -> 
 
 def _location(file: File, options: Options, mesh: str, data: dict[str, list[str]]) -> str:
     """Whether the model's values are on the faces or the nodes."""
+    if as_in_0_3:
+        return "face"
     if options.variable:
         held = [location for location in data if data[location]]
         if not held or options.location not in (None, held[0]):

@@ -5,6 +5,7 @@ import re
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat
@@ -32,7 +33,7 @@ def angle_units(file: File, options: Options, *names: str) -> str:
         return options.units
     for name in names:
         units = spelling(file, name)
-        if re.fullmatch(r"deg(rees?)?(w|west|south)|degreess", units):
+        if re.fullmatch(r"deg(rees?)?(w|west|south)|degreess", units) and not as_in_0_3:
             raise file.error(
                 f'"{name}" is in "{file.text(name, "units")}". Convert it to degrees east or north.'
             )

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 
 from gridlink.grids.arrays import Floats, Ints
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files import nemo, rotated
 from gridlink.grids.files.coordinates import Coordinates, Survey, is_rotated, space_dimensions
@@ -75,12 +76,15 @@ def fitting_dimensions(file: File, name: str, outline: Outline, same_file: bool)
         return outline.dimensions
 
     own, shape = file.dimensions(name), file.shape(name)
-    options = [outline.dimensions] if is_named else []
+    options = [outline.dimensions] if is_named and not as_in_0_3 else []
     options += [own[start:] for start in reversed(range(len(own)))]
     options += [(d,) for d, n in zip(own, shape, strict=True) if n == outline.size]
     if grids := Survey(file).grids_of(name):
         spanned = [grid.dimensions[::way] for grid in grids for way in (1, -1)]
-        options = sorted(spanned, key=lambda dimensions: dimensions != outline.dimensions)
+        if not as_in_0_3:
+            options = sorted(spanned, key=lambda dimensions: dimensions != outline.dimensions)
+        elif len(grids) == 1:
+            options = spanned
     wanted = [n for n in outline.shape if n != 1]
     for dimensions in options:
         found = [sizes[d] for d in dimensions if sizes[d] != 1]
@@ -95,7 +99,7 @@ def check_place(
 ) -> None:
     """Refuse values whose own coordinates say that they are flipped, shifted or from elsewhere."""
     says_where = file.text(name, "coordinates") or nemo.point_of(file, name)
-    if same_file and dimensions == outline.dimensions and not says_where:
+    if as_in_0_3 or (same_file and dimensions == outline.dimensions and not says_where):
         return
     grids = [g for g in Survey(file).grids_of(name) if set(g.dimensions) == set(dimensions)]
     places = [found for grid in grids if (found := points_of(file, name, grid, dimensions))]

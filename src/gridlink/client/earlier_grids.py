@@ -1,0 +1,55 @@
+"""A run or recording keeps its first grids, which 0.3.0 may have made of the same input."""
+
+import logging
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+from gridlink.client import admin
+from gridlink.errors import ConfigError
+from gridlink.grids.grid import Grid
+from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, load
+from gridlink.wire.folder import RunFolder
+
+log = logging.getLogger(__name__)
+Grids = Mapping[str, Grid]
+
+
+def kept_grids(folder: RunFolder, component: str, rank: int, grids: Grids) -> Grids:
+    """Each as the run has it, for a component that needs to know before it joins."""
+    if not (grids and folder.manifest().begun_by_0_3):
+        return grids
+    kept = as_begun(grids, stored_digests(folder, component).__contains__)
+    tell(component, rank, grids, kept)
+    return kept
+
+
+def stored_digests(folder: RunFolder, component: str) -> set[str]:
+    if (carried := folder.inheritance_dir / component / COMPONENT_FILE).exists():
+        return set(load(carried, ComponentCarryover).digests.values())
+    view = admin.browse(folder, max(20, folder.manifest().run.lost))
+    shards = view.footprints.get(component, {}).values()
+    return {digest for shard in shards for each in shard.grids.values() for digest in each.digests}
+
+
+def as_begun(grids: Grids, is_stored: Callable[[str], bool]) -> Grids:
+    """Raises the refusal of a grid that the run was not begun on."""
+    kept = dict(grids)
+    for name, grid in grids.items():
+        with suppress(ConfigError):
+            earlier = grid.earlier()
+            if (grid.refusal or earlier.digest != grid.digest) and is_stored(earlier.digest):
+                kept[name] = earlier
+        if kept[name].refusal:
+            raise ConfigError(grid.refusal)
+    return kept
+
+
+def tell(component: str, rank: int, given: Grids, kept: Grids) -> None:
+    changed = [grid for name, grid in given.items() if kept[name] is not grid]
+    if changed and rank == 0:
+        refusal = max(grid.refusal for grid in changed)
+        log.warning(
+            "%s goes on with its grid as Gridlink 0.3.0 made it. A new run would %s",
+            component,
+            f"refuse it: {refusal}" if refusal else "correct its cells, angles or mask.",
+        )
