@@ -206,8 +206,8 @@ _FORGOTTEN = Failure(
 )
 _OTHER_GRID = Failure(
     "ConfigError",
-    "its grids or masks differ from those that the run was begun on. Join with the same ones, or "
-    "start the run in a new folder.",
+    "its grids or masks differ from those that this rank first joined with. Join with the same "
+    "ones. Others need a new run, or for a guest another name.",
 )
 _OTHER_CELLS = Failure(
     "ConfigError",
