@@ -7,6 +7,7 @@ clock is a model: it advances by the coordinator's own processor time, times `--
 
 import argparse
 import heapq
+import math
 import random
 import time
 from collections import Counter
@@ -22,7 +23,15 @@ from gridlink.cluster.coordinator import Coordinator
 from gridlink.cluster.metadata import unpack
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.fingerprint import fingerprint
-from gridlink.config.spec import MAIN_GRID, ComponentSpec, FieldSpec, OutputSpec, RunSpec
+from gridlink.config.spec import (
+    MAIN_GRID,
+    ComponentSpec,
+    FieldSpec,
+    InputSpec,
+    OutputSpec,
+    ReadField,
+    RunSpec,
+)
 from gridlink.plan import codec
 from gridlink.plan.footprint import COARSE, Footprint, Patch
 from gridlink.plan.registration import Tally, squeeze
@@ -104,6 +113,8 @@ class Broker:
     def send(self, message: Any, body: Body | None = None) -> None:
         self._world.outbox.setdefault(self, []).append((message, body))
         self._world.totals["bytes"] += len(body.data) if body else 0
+        if isinstance(message, m.Update):
+            self._world.totals["bytes"] += len(msgspec.msgpack.encode(message))
 
     def tell(self, message: Any, within: float = 0.0) -> None:
         self._world.later(
@@ -144,16 +155,19 @@ class Broker:
             elif isinstance(message, m.CollectWaits):
                 ranks = [RankReport(self._component, *each, 0) for each in self._lives.items()]
                 self.tell(m.WaitReport(message.round, _HEALTH, ranks, []), 0.1)
-            elif body:
-                self._update(body)
+            elif isinstance(message, m.Update):
+                self._update(*_digest(message.records))
+                if body and body.digest not in _digests:
+                    _digests[body.digest] = _digest(unpack(body))
+                if body:
+                    self._update(*_digests[body.digest])
             self.marked |= isinstance(message, m.CommitCheckpointReply)
 
     def _beat(self) -> None:
         self.tell(m.Heartbeat(_HEALTH, waiting=not self.can_plan))
         self._world.later(5, self._beat, charged=False)
 
-    def _update(self, body: Body) -> None:
-        sealed, placements = _digest(body)
+    def _update(self, sealed: set[str], placements: dict[int, list[Placement]]) -> None:
         self._sealed |= sealed
         for placement in placements.get(self.card.life, ()):
             epoch = placement.shard, placement.epoch
@@ -162,39 +176,52 @@ class Broker:
                 self.tell(m.Ready(*epoch, stored=False), 1)
             elif placement.active and placement.shard == self.name and not self.serves:
                 self.serves = True
-                self.tell(m.ReportFootprint(self._component, self.name, _footprint(self.name)), 2)
+                footprint = _footprint(self.name, self.card.machines)
+                self.tell(m.ReportFootprint(self._component, self.name, footprint), 2)
 
 
 _digests: dict[bytes, tuple[set[str], dict[int, list[Placement]]]] = {}
+"""All brokers share the work of reading a body."""
 
 
-def _digest(body: Body) -> tuple[set[str], dict[int, list[Placement]]]:
-    """The sealed components, and the placements by holder. All brokers share the work."""
-    if body.digest not in _digests:
-        sealed, placements = _digests[body.digest] = set(), {}
-        for key, value in unpack(body).items():
-            if key.startswith("placement/"):
-                placement = msgspec.msgpack.decode(value, type=Placement)
-                for holder in placement.holders:
-                    placements.setdefault(holder.life, []).append(placement)
-            elif key.startswith("component/"):
-                record = msgspec.msgpack.decode(value, type=ComponentRecord)
-                sealed |= {key} if record.registration == "sealed" else set()
-    return _digests[body.digest]
+def _digest(records: dict[str, bytes]) -> tuple[set[str], dict[int, list[Placement]]]:
+    """The sealed components, and the placements by holder."""
+    sealed, placements = set(), {}
+    for key, value in records.items():
+        if key.startswith("placement/"):
+            placement = msgspec.msgpack.decode(value, type=Placement)
+            for holder in placement.holders:
+                placements.setdefault(holder.life, []).append(placement)
+        elif key.startswith("component/"):
+            record = msgspec.msgpack.decode(value, type=ComponentRecord)
+            sealed |= {key} if record.registration == "sealed" else set()
+    return sealed, placements
 
 
-def _footprint(name: str) -> bytes:
+def _footprint(name: str, machines: int) -> bytes:
+    """The two components each tile the globe."""
     draw, cover = random.Random(name), np.zeros((COARSE, 2 * COARSE), bool)
-    row, column = draw.randrange(COARSE), draw.randrange(2 * COARSE)
-    cover[row : row + 3, column : column + 5] = True
+    side = math.isqrt(machines // 2 - 1) + 1
+    row, column = (place * COARSE / side for place in divmod(int(name[1:]) // 2, side))
+    rows = slice(int(row), int(row + COARSE / side) + 1)
+    cover[rows, int(2 * column) : int(2 * (column + COARSE / side)) + 1] = True
     patch = Patch(("grid",), squeeze(cover), 0.01, Tally(9999, draw.getrandbits(63)), None, True)
     return codec.encode(Footprint({MAIN_GRID: patch}, {"state": 4_000_000}))
 
 
 def job(options: argparse.Namespace, keys: dict[str, bytes], title: str) -> tuple[World, list[Any]]:
     outputs = {"state": OutputSpec(every=1, fields={"x": FieldSpec()})}
-    model = ComponentSpec(ranks=options.machines // 2 * _RANKS, outputs=outputs, checkpoint_every=1)
-    spec, world = RunSpec(components={"ocean": model, "air": model}), World(options, keys)
+
+    def model(partner: str) -> ComponentSpec:
+        fields = {
+            "x": ReadField(source="x", method="bilinear" if options.dense else "conservative")
+        }
+        read = InputSpec(producer=partner, output="state", fields=fields, every=1)
+        ranks = options.machines // 2 * _RANKS
+        return ComponentSpec(ranks=ranks, outputs=outputs, inputs={"in": read}, checkpoint_every=1)
+
+    spec = RunSpec(components={"ocean": model("air"), "air": model("ocean")})
+    world = World(options, keys)
     brokers = [Broker(world, spec, k, options.machines) for k in range(options.machines)]
     records = WriteBatcher(world, world, b"", dict(keys), lambda: None)
     coordinator = Coordinator(world, spec, brokers[0].card, records)
@@ -221,6 +248,7 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=1000)
     parser.add_argument("--slowness", type=float, default=3)
     parser.add_argument("--send-us", type=float, default=100)
+    parser.add_argument("--dense", action="store_true", help="every shard may need every other")
     options, keys = parser.parse_args(), {}
     random.seed(0)
     world, brokers = job(options, keys, "first job")
@@ -229,6 +257,8 @@ def main() -> None:
     for broker in brokers:
         broker.checkpoint()
     world.run("checkpoint", _all_of(brokers, "marked"))
+    told = world.now() + 2
+    world.run("its news", lambda: world.now() > told)
     brokers[0].tell(m.Restart(0, "ocean", 0, brokers[0].name, brokers[0].name))
     for broker in brokers[::2]:
         broker.claim(1)

@@ -59,8 +59,6 @@ first, and needs minutes for 200 brokers. Each cell has the seconds until all ca
 | At once only to those concerned; reviews and surveys rest | 6.5; 4.8 | 20,000; 115 MB | 4.4; 3.5 | 0.20; 0.17 |
 | And placing a shard looks at no other broker | 6.0; 4.4 | 21,500; 114 MB | 3.7; 2.8 | 0.19; 0.16 |
 
-The next job gained nothing beyond the noise. What is left grows too fast:
+The next job gained nothing beyond the noise. [Records](records.md) goes on from there.
 
-- Every broker still gets every active placement and footprint in the end, so those bytes grow with the square of the machines.
-- Each rank's claim is a message to the coordinator, and two in a next job.
-- A guest that has left keeps 0.55 kB of records for good. The thousandth cost the coordinator 4.5 ms, and the first ones 2.6.
+A guest that has left keeps 0.55 kB of records for good. The thousandth cost the coordinator 4.5 ms, and the first ones 2.6.

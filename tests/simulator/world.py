@@ -7,6 +7,7 @@ from itertools import count
 from random import Random
 
 from gridlink import errors
+from gridlink.cluster import membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.folder import Manifest
 from gridlink.wire.sockets import SILENCE
@@ -130,7 +131,15 @@ class World:
         raise Breach("unrepaired", f"{self.placements()}")
 
     def _all_know(self, placements):
-        return all(b.node.view.placements == placements for b in self.brokers.values() if b.alive)
+        """Whether each broker has the latest of every placement that it knows, or has a use for."""
+        for broker in (each for each in self.brokers.values() if each.alive):
+            known, me = broker.node.view.placements, broker.card.holder
+            own = [shard for shard, each in placements.items() if me in each.holders]
+            small = max(len(self.names), broker.card.machines) <= membership.FEW
+            shards = placements if small else [*known, *own]
+            if any(known.get(s) != placements.get(s) for s in [*shards, *broker.node.replicas]):
+                return False
+        return True
 
     def _over(self):
         """A rank that the brokers have turned away is started again, as by `gridlink run`."""

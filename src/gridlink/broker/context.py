@@ -2,10 +2,12 @@
 
 import gc
 import logging
+from functools import partial
 from typing import Literal
 
 from gridlink.broker.net.tunnel import Tunnels
 from gridlink.broker.state.blob import MemoryBudget
+from gridlink.broker.subscriptions import Subscriptions
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.messages import EpochFailed, Message
@@ -30,7 +32,9 @@ class Context:
         self.sweep = Timer(env, _collect)
         """An ended epoch's parts refer to each other, and would keep its pieces in memory."""
         self._peers: dict[tuple[int, bool], Peer] = {}
-        self.tunnels = Tunnels(env, view, me, lambda holder: self.peer(holder, control=True))
+        self.subscriptions = Subscriptions(env, view, self.tell)
+        probe = partial(self.peer, control=True)
+        self.tunnels = Tunnels(env, view, me, probe, self.subscriptions.follow)
 
     def peer(self, holder: Holder, control: bool = False) -> Peer:
         """Two brokers have a connection for control too, so that heartbeats never wait for data."""
@@ -42,9 +46,10 @@ class Context:
     def endpoint(self, shard: str, end: Literal["far", "near"]) -> ShardEndpoint | None:
         placement = self.view.serving(shard)
         if placement is None:
+            self.subscriptions.follow(shard)
             return None
         holder = getattr(placement, end)
-        return self.tunnels.choose(holder, self.peer(holder)), placement.epoch
+        return self.tunnels.choose(shard, holder, self.peer(holder)), placement.epoch
 
     def closed(self, peer: Peer) -> None:
         """If a broker's heartbeats have timed out, its other connection would wait in vain."""

@@ -53,8 +53,9 @@ class Node:
         self.view = ClusterMetadata(spec)
         self._context = Context(env, self.view, card.holder, card.cores)
         self._pipes = self._context.tunnels.pipes
+        self._subscriptions = self._context.subscriptions
         self._halting = False
-        self._stalls = StallDetector(self.view)
+        self._stalls = StallDetector(self.view, self._subscriptions)
         self._last_beat = m.Heartbeat(Health(), False, "none")
         self.replicas: dict[str, Replica] = {}
         for shard, files in disk.files().items():
@@ -79,7 +80,7 @@ class Node:
 
     def receive(self, peer: Peer, message: Any, body: Body | None) -> None:
         if peer in self._pipes:
-            self._pipes[peer].send(message, body)
+            self._pipes[peer](message, body)
         elif type(message) in _TO_SHARD:
             if self._lively < _LIVELY_TICKS:
                 self._stir()
@@ -94,7 +95,8 @@ class Node:
         elif isinstance(message, m.Ping):
             peer.send(m.Pong(self._card.life))
         elif self.candidate and self.candidate.receive(peer, message):
-            pass
+            if isinstance(message, m.FindLeader) and message.alone:
+                self.candidate.refer(self._coordinator.leader)
         elif isinstance(message, m.Pong):
             self._detector.heard(message.life)
             self._context.tunnels.heard(message.life)
@@ -112,10 +114,15 @@ class Node:
             self._coordinator.relay(peer, message)
         elif isinstance(message, m.Locate):
             self._watchers[peer] = message.shard
+            self._subscriptions.follow(message.shard)
             if placement := self.view.placements.get(message.shard):
                 peer.send(m.Moved(placement))
         elif isinstance(message, m.LeaderInfo):
             self._coordinator.follow(peer, message)
+            if self.candidate:
+                self.candidate.refer(self._coordinator.leader)
+        elif isinstance(message, m.LeaderHint):
+            self._coordinator.referred(message)
         elif peer is self._context.coordinator:
             self._obey(message, body)
 
@@ -136,7 +143,7 @@ class Node:
         self._halt(self._env.exit)
 
     def _glance(self, peer: Peer, glance: m.GetRestartCounts) -> None:
-        if self.view.placements and (counts := self.view.restarts()) != glance.seen:
+        if self._subscriptions.run_shards and (counts := self.view.restarts()) != glance.seen:
             peer.send(m.GetRestartCountsReply(glance.ticket, counts))
         elif glance.seen is None:
             peer.send(m.Okay(glance.ticket))
@@ -146,6 +153,7 @@ class Node:
     def _replica(self, shard: str, files: dict[int, int]) -> Replica:
         storage = ShardStore(self._env, self._disk, self._context.memory, shard, files)
         replica = self.replicas[shard] = Replica(self._context, storage)
+        self._subscriptions.follow(shard)
         if self._halting:
             replica.halt(lambda: None)
         elif placement := self.view.placements.get(shard):
@@ -153,8 +161,8 @@ class Node:
         return replica
 
     def _obey(self, message: m.Message, body: Body | None) -> None:
-        if isinstance(message, m.Update) and body:
-            self._update(unpack(body))
+        if isinstance(message, m.Update):
+            self._update(message, (unpack(body) if body else {}) | message.records)
         elif isinstance(message, m.Reply):
             self._coordinator.answer(message)
         elif isinstance(message, m.CollectWaits):
@@ -196,11 +204,12 @@ class Node:
         if not any(self._context.me in p.holders for p in self.view.placements.values()):
             self._env.exit()
 
-    def _update(self, records: dict[str, bytes]) -> None:
+    def _update(self, update: m.Update, records: dict[str, bytes]) -> None:
         view, me = self.view, self._context.me
         checkpoints = {name: record.checkpoint for name, record in view.components.items()}
         restarts, history = view.restarts(), view.run.history
-        view.apply(records)
+        self._subscriptions.apply(update, records)
+        self._context.tunnels.review()
         for replica in self.replicas.values() if view.run.history != history else ():
             replica.abandon()
         if "run" in records:
@@ -361,7 +370,7 @@ class Node:
 
     def _beat(self, waiting: bool, ticks: int) -> None:
         """In a large run, waits that come and go with each step cause no messages for each."""
-        last, shards = self._last_beat, len(self.view.placements)
+        last, shards = self._last_beat, self._subscriptions.run_shards
         news = shards <= membership.FEW and waiting != last.waiting
         pace, headway = last.pace, last.headway
         if self._ticks % _LOOK_TICKS < ticks:

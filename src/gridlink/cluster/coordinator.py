@@ -100,10 +100,14 @@ class Coordinator:
         self._brokers.hear(broker)
         if isinstance(message, m.Heartbeat):
             self._brokers.changed |= message.health.disk_error != broker.health.disk_error
+            if (broker.waiting, broker.pace) != (message.waiting, message.pace):
+                self._collector.stir()
             broker.health, broker.waiting = message.health, message.waiting
             broker.pace, broker.headway = message.pace, message.headway
         elif isinstance(message, m.Request):
             self._request(broker, message)
+        elif isinstance(message, m.Follow):
+            self._broadcaster.follow(broker, message)
         elif isinstance(message, m.WaitReport):
             self._collector.collect(broker, message)
         elif isinstance(message, m.Ready):
@@ -374,6 +378,7 @@ class Coordinator:
                 elif new.awaits:
                     log.warning("shard %s waits: %s", shard, not_back(new.awaits))
                 elif old.epoch:
+                    reason += f": {broken.cause}" if broken and broken.cause else ""
                     names = " and ".join(holder.name for holder in new.holders)
                     log.info("shard %s moves to %s, because %s", shard, names, reason)
                 self._place(new)

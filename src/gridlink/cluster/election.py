@@ -45,6 +45,8 @@ class Candidate:
         self._records: WriteBatcher | None = None
         self._seekers: dict[Peer, bool] = {}
         """For each, whether it is a seed."""
+        self._unreferred: dict[Peer, None] = {}
+        """The seekers that ask no other seed."""
         self._followers: dict[Peer, bool] = {}
         """The other seeds, and whether each has answered the last pulse."""
         self._seeds = 3
@@ -69,6 +71,8 @@ class Candidate:
             self._followers[peer] = True
         elif isinstance(message, m.FindLeader):
             self._seekers[peer] = message.seed
+            if message.alone:
+                self._unreferred[peer] = None
             if message.probe_every:
                 peer.probe_rarely(message.probe_every)
             if message.seed and message.life != self._card.life:
@@ -85,11 +89,19 @@ class Candidate:
         """`ended_term` is given if this broker's connection with that term's leader has ended."""
         self._seekers.pop(peer, None)
         self._followers.pop(peer, None)
+        self._unreferred.pop(peer, None)
         if self.coordinator:
             self.coordinator.closed(peer)
         elif ended_term is not None:
             self._ended_term, self._heard_at = ended_term, -inf
             self._alarm.set()
+
+    def refer(self, leader: int | None) -> None:
+        """This seed's own broker follows the seed in that place."""
+        if leader is not None:
+            seekers, self._unreferred = self._unreferred, {}
+            for peer in () if self.coordinator else seekers:
+                peer.send(m.LeaderHint(leader))
 
     @property
     def serves_others(self) -> bool:

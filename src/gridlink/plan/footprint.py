@@ -1,4 +1,4 @@
-"""A summary of one component's ranks in one shard, small enough for every broker to hold all."""
+"""A summary of one component's ranks in one shard, small enough for a broker to hold all."""
 
 from collections.abc import Mapping, Sequence
 
@@ -153,18 +153,24 @@ def may_need(coupling: Coupling, producer: Footprint, consumer: Footprint) -> bo
     read = coupling.input
     if not producer.grids or not consumer.grids:
         return False
-    if (
+    if reaches_anywhere(coupling):
+        return True
+    source, target = producer.grids[coupling.output.grid], consumer.grids[read.grid]
+    return bool(_bits(source.cover) & _bits(target.cover))
+
+
+def reaches_anywhere(coupling: Coupling) -> bool:
+    """Whether it takes all the producer's footprints to know how far the input reaches."""
+    read = coupling.input
+    return bool(
         read.weights
         or read.budget
         or read.strays == "nearest"
         or read.fills_nearest
         or any(field.method != "conservative" for field in read.fields.values())
-    ):
-        return True  # How far these reach is known only from all the producer's footprints.
-    source, target = producer.grids[coupling.output.grid], consumer.grids[read.grid]
-    return bool(_bits(source.cover) & _bits(target.cover))
+    )
 
 
 def _bits(cover: bytes) -> int:
-    """Quicker than `expand`, since every broker compares its own with every other shard's."""
+    """Quicker than `expand`, since a broker may compare its own with every other shard's."""
     return int.from_bytes(inflate(cover, COARSE * COARSE), "little")

@@ -1,4 +1,4 @@
-"""The coordinator's records that every broker follows."""
+"""The coordinator's records that brokers follow."""
 
 from collections.abc import Sequence
 from typing import Literal
@@ -23,6 +23,9 @@ RESTARTING = Failure(
 REWOUND = "the run was rewound to t="
 REWINDS = "(rewinds)"
 """Among the components' counts of restarts: those of the whole run."""
+
+CHECKPOINT = "checkpoint/"
+"""Begins the key under which a component's record travels without its list of shards."""
 
 Stamp = tuple[int, int]
 """How new a shard's state is: its epoch, and the count of writes in it."""

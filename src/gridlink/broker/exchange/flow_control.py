@@ -210,7 +210,9 @@ class FlowControl:
         """The consumer shards whose needs are not known; None if even they are not."""
         key = coupling.key
         if key not in self._expected:
-            if key not in self._view.couplings or not self._view.sealed(coupling):
+            if key not in self._view.couplings:
+                return None
+            if not self._epoch.context.subscriptions.has_neighbours(coupling, self._epoch.shard):
                 return None
             self._expected[key] = self._view.consumers_of(coupling, self._epoch.shard)
         known = self._consumers.get(key, {})

@@ -1,7 +1,8 @@
 """A broker's connection with the coordinator, whichever seed that is.
 
 It stays connected to all the seeds and follows the one that leads in the highest term, so it needs
-no timeout to learn of a change.
+no timeout to learn of a change. Until a large run first has a coordinator, a broker dials only one
+seed: the seeds have their own ranks to start, and a store to form.
 """
 
 from collections.abc import Callable
@@ -9,8 +10,9 @@ from copy import copy
 from itertools import count
 
 from gridlink.broker.context import Context
+from gridlink.cluster import membership
 from gridlink.wire import messages as m
-from gridlink.wire.env import Peer
+from gridlink.wire.env import Peer, Timer
 from gridlink.wire.folder import BrokerInfo
 
 _DIALS_A_TICK = 100
@@ -19,6 +21,12 @@ _PROBES_A_SECOND = 40
 """By all the brokers' kernels together, of their idle connections to one seed."""
 _LONGEST_REST = 10
 """In ticks. A seed that has started again must hear of old lives before it assumes a power cut."""
+_ALONE = 0.08, 0.1
+"""For each machine of the run: the ticks before the other seeds are dialled anyway, and up to how
+many more. So these brokers come at shorter intervals than a coordinator waits for."""
+_DIALS_ALONE = 4
+_CLAIMS_REST = 1e-4
+"""For each machine of the run: the seconds for which its ranks' claims are collected."""
 
 
 class CoordinatorClient:
@@ -31,30 +39,66 @@ class CoordinatorClient:
         self.term = 0
         self._tickets = count(1)
         self._relayed: dict[int, tuple[Peer, int, m.Request]] = {}
+        self._claims: list[m.Request] = []
+        self._claims_timer = Timer(context.env, self._send_claims)
+        self._large = card.machines > membership.FEW
+        self._alone = self._ticks_alone() if self._large and not card.seed else 0
+        """The ticks for which it keeps to one seed."""
+        self._dials_alone = 0
 
     def tick(self, ticks: int) -> None:
         self._rest -= ticks
+        self._alone = max(0, self._alone - ticks)
         lacking = len(self._seeds) < 3 or any(peer.closed for peer in self._seeds.values())
         if lacking and self._rest <= 0:
-            brokers = max(self._card.machines, len(self._context.view.placements))
-            self._rest = 0 if self._card.seed else min(brokers // _DIALS_A_TICK, _LONGEST_REST)
+            rest = min(self._brokers() // _DIALS_A_TICK, _LONGEST_REST)
+            self._rest = 0 if self._card.seed else rest
             self._seeds = {
                 address: peer for address, peer in self._seeds.items() if not peer.closed
             }
-            for address in self._context.env.seeds():
-                if address not in self._seeds:
-                    self._seek(address, 0 if self._card.seed else brokers // _PROBES_A_SECOND)
+            seeds = self._context.env.seeds()
+            if self._alone and seeds and not self._seeds:
+                self._dials_alone += 1
+                self._alone *= self._dials_alone <= _DIALS_ALONE
+                self._seek(seeds[self._card.life % len(seeds)])
+            for address in () if self._alone else seeds:
+                self._seek(address)
 
-    def _seek(self, address: str, probe_every: int) -> None:
+    def _brokers(self) -> int:
+        return max(self._card.machines, self._context.subscriptions.run_shards)
+
+    def _ticks_alone(self) -> int:
+        least, spread = _ALONE
+        return round(self._card.machines * (least + spread * (self._card.life % 1000) / 1000))
+
+    def _seek(self, address: str) -> None:
+        if address in self._seeds and not self._seeds[address].closed:
+            return
+        card = self._card
+        probe_every = 0 if card.seed else self._brokers() // _PROBES_A_SECOND
         peer = self._seeds[address] = self._context.env.dial(address)
-        peer.send(m.FindLeader(self._card.seed, self._card.life, probe_every))
+        alone = self._alone > 0 and len(self._seeds) == 1
+        peer.send(m.FindLeader(card.seed, card.life, probe_every, alone))
         if probe_every:
             peer.probe_rarely(probe_every)
+
+    @property
+    def leader(self) -> int | None:
+        """The coordinator's place among the seeds."""
+        coordinator = self._context.coordinator
+        places = enumerate(self._context.env.seeds()) if coordinator else ()
+        return next((at for at, address in places if self._seeds.get(address) is coordinator), None)
+
+    def referred(self, referral: m.LeaderHint) -> None:
+        for address in self._context.env.seeds()[referral.seed : referral.seed + 1]:
+            self._seek(address)
 
     def follow(self, peer: Peer, lead: m.LeaderInfo) -> None:
         if lead.term >= self.term and peer in self._seeds.values():
             self.term, self._context.coordinator = lead.term, peer
+            self._claims, self._alone = [], 0
             peer.send(self._enlistment())
+            self._context.subscriptions.renew()
             for message in self._context.standing.values():
                 peer.send(message)
             for _, _, request in self._relayed.values():
@@ -64,7 +108,18 @@ class CoordinatorClient:
         relayed = copy(request)
         relayed.ticket = next(self._tickets)
         self._relayed[relayed.ticket] = peer, request.ticket, relayed
-        self._context.tell(relayed)
+        if self._large and isinstance(relayed, m.RegisterRank):
+            # A machine's ranks start together. Their second claims follow one batch of answers.
+            self._claims.append(relayed)
+            rest = self._card.machines * _CLAIMS_REST
+            self._claims_timer.set(rest / 10 if relayed.after else rest)
+        else:
+            self._context.tell(relayed)
+
+    def _send_claims(self) -> None:
+        claims, self._claims = self._claims, []
+        for claim in claims:
+            self._context.tell(claim)
 
     def answer(self, reply: m.Reply) -> None:
         if found := self._relayed.pop(reply.ticket, None):

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession
+from gridlink.broker.subscriptions import Subscriptions
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.report import Pace, ProgressSummary
 
@@ -29,8 +30,8 @@ class _Rhythm:
 
 
 class StallDetector:
-    def __init__(self, view: ClusterMetadata) -> None:
-        self._view = view
+    def __init__(self, view: ClusterMetadata, subscriptions: Subscriptions) -> None:
+        self._view, self._subscriptions = view, subscriptions
         self._rhythms: dict[tuple[str, int], _Rhythm] = {}
 
     def look(self, replicas: Iterable[Replica], now: float) -> Pace:
@@ -52,7 +53,7 @@ class StallDetector:
         return "overdue" if overdue else "steady" if self._rhythms else "none"
 
     def _allowance(self, rhythm: _Rhythm) -> float:
-        usual = max(2 * min(rhythm.gaps), _SECONDS_A_SHARD * len(self._view.placements))
+        usual = max(2 * min(rhythm.gaps), _SECONDS_A_SHARD * self._subscriptions.run_shards)
         return min(usual + _SLACK, _LONGEST, self._view.spec.stalled / 3)
 
 

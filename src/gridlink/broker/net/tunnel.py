@@ -7,10 +7,11 @@ hop, and a tunnel that fails is one more broken connection.
 
 import logging
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire import messages as m
+from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer
 from gridlink.wire.records import Holder
 
@@ -21,7 +22,17 @@ PATIENCE = 10
 
 
 @dataclass
+class _Backlog:
+    """What comes through another's tunnel while this broker asks where that leads."""
+
+    tunnel: m.Tunnel
+    ticks: int = 0
+    messages: list[tuple[m.Message, Body | None]] = field(default_factory=list)
+
+
+@dataclass
 class _Doubt:
+    shard: str
     ticks: int = 0
     tries: int = 0
     via: int = 0
@@ -35,18 +46,26 @@ class _Doubt:
 
 class Tunnels:
     def __init__(
-        self, env: Env, view: ClusterMetadata, me: Holder, probe: Callable[[Holder], Peer]
+        self,
+        env: Env,
+        view: ClusterMetadata,
+        me: Holder,
+        probe: Callable[[Holder], Peer],
+        follow: Callable[[str], None],
     ) -> None:
         """`probe` gives a direct connection on which no data waits."""
         self._env, self._view, self._me, self._probe = env, view, me, probe
+        self._follow = follow
         self._direct: dict[Holder, Peer] = {}
         self._doubts: dict[Holder, _Doubt] = {}
-        self.pipes: dict[Peer, Peer] = {}
-        """Where this broker passes on what comes through others' tunnels."""
+        self.pipes: dict[Peer, Callable[[m.Message, Body | None], None]] = {}
+        """How this broker passes on what comes through others' tunnels."""
+        self._other_ends: dict[Peer, Peer] = {}
+        self._backlogs: dict[Peer, _Backlog] = {}
 
-    def choose(self, holder: Holder, direct: Peer) -> Peer:
+    def choose(self, shard: str, holder: Holder, direct: Peer) -> Peer:
         if self._direct.get(holder, direct).closed:
-            self._doubts.setdefault(holder, _Doubt())
+            self._doubts.setdefault(holder, _Doubt(shard))
         self._direct[holder] = direct
         doubt = self._doubts.get(holder)
         return (doubt and doubt.open_tunnel) or direct
@@ -57,10 +76,14 @@ class Tunnels:
 
     @property
     def in_doubt(self) -> bool:
-        return bool(self._doubts)
+        return bool(self._doubts or self._backlogs)
 
     def tick(self) -> bool:
         """True if there is a new tunnel."""
+        for peer, backlog in list(self._backlogs.items()):
+            backlog.ticks += 1
+            if backlog.ticks > PATIENCE:
+                peer.close()
         if not self._doubts:
             return False
         holders, dug = self._holders(), False
@@ -79,14 +102,30 @@ class Tunnels:
         return dug
 
     def pipe(self, peer: Peer, tunnel: m.Tunnel) -> None:
-        holder = self._holders().get(tunnel.life)
-        if holder is None:
-            return peer.close()
-        onward = self._env.dial(holder.address)
-        self.pipes[peer], self.pipes[onward] = onward, peer
+        if holder := self._holders().get(tunnel.life):
+            onward = self._env.dial(holder.address)
+            self._other_ends[peer], self._other_ends[onward] = onward, peer
+            self.pipes[peer], self.pipes[onward] = onward.send, peer.send
+        elif tunnel.shard and tunnel.shard not in self._view.placements:
+            self._follow(tunnel.shard)
+            backlog = self._backlogs[peer] = _Backlog(tunnel)
+            self.pipes[peer] = lambda *sent: backlog.messages.append(sent)
+        else:
+            peer.close()
+
+    def review(self) -> None:
+        """The coordinator's records have changed."""
+        for peer, backlog in list(self._backlogs.items()):
+            if backlog.tunnel.shard in self._view.placements and not peer.closed:
+                del self._backlogs[peer], self.pipes[peer]
+                self.pipe(peer, backlog.tunnel)
+                for message, body in backlog.messages if peer in self.pipes else ():
+                    self.pipes[peer](message, body)
 
     def closed(self, peer: Peer) -> None:
-        if other := self.pipes.pop(peer, None):
+        self.pipes.pop(peer, None)
+        self._backlogs.pop(peer, None)
+        if other := self._other_ends.pop(peer, None):
             other.close()
 
     def _dig(self, holder: Holder, doubt: _Doubt, thirds: list[Holder]) -> bool:
@@ -99,7 +138,7 @@ class Tunnels:
         if doubt.tunnel:
             doubt.tunnel.close()
         doubt.via, doubt.tunnel = via.life, self._env.dial(via.address)
-        doubt.tunnel.send(m.Tunnel(holder.life))
+        doubt.tunnel.send(m.Tunnel(holder.life, doubt.shard))
         return True
 
     def _settle(self, holder: Holder) -> None:

@@ -51,7 +51,8 @@ class CoverageJob:
         epoch, coupling, consumer = self._epoch, plain(self._input), self._input.consumer
         if self._done:
             return self._answer()
-        if self._tiles is None and epoch.view.sealed(coupling) and self._registry.whole(consumer):
+        sealed = epoch.context.subscriptions.has_neighbours(coupling, epoch.shard)
+        if self._tiles is None and sealed and self._registry.whole(consumer):
             self._tiles, self._found = [], {}
             self._producers = epoch.view.producers_for(coupling, epoch.shard)
 

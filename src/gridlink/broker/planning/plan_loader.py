@@ -65,7 +65,9 @@ class PlanLoader:
 
     def review(self) -> None:
         epoch, coupling = self._epoch, self._coupling
-        if self._loading or self.given_up or not epoch.view.sealed(coupling):
+        if self._loading or self.given_up:
+            return
+        if not epoch.context.subscriptions.has_neighbours(coupling, self._request.reader):
             return
         if blob := epoch.state.schedules.get(self._request.name):
             self._loading = True

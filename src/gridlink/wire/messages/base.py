@@ -40,6 +40,8 @@ class Tunnel(Message):
     """All that follows on this connection, both ways, is passed on to the broker of this life."""
 
     life: int
+    shard: str = ""
+    """One that it holds."""
 
 
 class ToShard(Message):

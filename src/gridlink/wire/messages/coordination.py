@@ -16,6 +16,13 @@ class FindLeader(Message):
     life: int = 0
     probe_every: int = 0
     """Seconds between the kernels' checks of this connection, in a large run."""
+    alone: bool = False
+    """It asks no other seed for now, and so wants a `LeaderHint`."""
+
+
+class LeaderHint(Message):
+    seed: int
+    """The place among the seeds of the coordinator that the sender follows."""
 
 
 class LeaderInfo(Message):
@@ -52,7 +59,22 @@ class RegisterBroker(Message):
 
 
 class Update(Message):
-    """Its body holds records, packed once for all the brokers."""
+    """Its body, if it has one, holds more records, packed once for many brokers."""
+
+    records: dict[str, bytes] = {}
+    shards: int = 0
+    """How many the run has."""
+    everything: bool = False
+    """Whether this broker gets every record."""
+    neighbourhoods: list[tuple[str, str]] = []
+    """Each is a coupling, and a shard whose neighbours' footprints this broker has from now on."""
+
+
+class Follow(Message):
+    """A broker wants the placements of these shards, and these neighbourhoods."""
+
+    shards: list[str]
+    neighbourhoods: list[tuple[str, str]]
 
 
 class Heartbeat(Message):
