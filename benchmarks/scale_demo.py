@@ -128,8 +128,11 @@ class _Share:
             self._await_loss()
         if options.until_recovered:
             return self._await_recovery()
+        if options.lose is None:
+            broker = int(self._await(lambda records: records["home_pid"] > 0)["home_pid"][0])
+            self._usage = Usage(broker, self._process.pid, self._ledger.path)
         if self._phases.holds:
-            self._stand_idle_and_stop()
+            self._stand_idle_and_stop(broker)
             self._begin_job("stored")
         self._await_exit()
         if self._process.returncode:
@@ -156,11 +159,8 @@ class _Share:
         note = [float(when + machine.behind) for when in (began, *latest)]
         return machine.meet(f"first frames, {plan}", self._count, note)
 
-    def _stand_idle_and_stop(self) -> None:
+    def _stand_idle_and_stop(self, broker: int) -> None:
         machine, hold = self._machine, self._phases.hold
-        records = self._await(lambda records: records["home_pid"] > 0)
-        broker = int(records["home_pid"][0])
-        self._usage = Usage(broker, self._process.pid, self._ledger.path)
         self._await(lambda records: records["ended"][:, hold] > 0)
         sleep_until(machine.meet("holding", self._count))
         idle, self._usage = self._usage.percent_over(self._options.idle_seconds), None
