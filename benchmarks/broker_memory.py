@@ -21,6 +21,7 @@ from gridlink.apps.demo.ledger import UNREAD
 from gridlink.apps.demo.scenario import LARGE, MODELS, Scenario
 from gridlink.apps.demo.summary import summarize
 from gridlink.launch import locks
+from gridlink.wire.folder import RunFolder
 
 
 def scenario(options: argparse.Namespace) -> Scenario:
@@ -54,15 +55,22 @@ class Watch:
             self.planned = _cpu_seconds(job)
         if not job.programs:
             self.seconds = _cpu_seconds(job)
-            self.peaks = {n: _peak(p.pid) for n, p in locks.processes(job.folder).items()}
-            self.viewer = job.folder.manifest().local[job.scenario.machine("viewer", 0)]
-            cards = map(job.folder.card, self.peaks)
+            self.peaks = {
+                n: _peak(p.pid) for n, p in locks.processes(RunFolder(job.handle.path)).items()
+            }
+            self.viewer = (
+                RunFolder(job.handle.path).manifest().local[job.scenario.machine("viewer", 0)]
+            )
+            cards = map(RunFolder(job.handle.path).card, self.peaks)
             self.seeds = [card.name for card in cards if card and card.seed]
             self.viewed -= max(records["resumed"].max() for records in job.records.values())
 
 
 def _cpu_seconds(job: driver.Job) -> dict[str, float]:
-    return {name: sum(p.cpu_times()[:2]) for name, p in locks.processes(job.folder).items()}
+    return {
+        name: sum(p.cpu_times()[:2])
+        for name, p in locks.processes(RunFolder(job.handle.path)).items()
+    }
 
 
 def _peak(pid: int) -> float:

@@ -25,6 +25,7 @@ from gridlink.apps.demo.ledger import Ledger
 from gridlink.apps.demo.scenario import HALVARD, MODELS
 from gridlink.apps.demo.summary import summarize
 from gridlink.client import admin
+from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import BrokerStatus, Status
 
 FAULTS = {
@@ -66,7 +67,7 @@ class Saboteur:
             self._hit(job, step)
 
     def _hit(self, job: driver.Job, step: int) -> None:
-        status = admin.status(job.folder)
+        status = admin.status(RunFolder(job.handle.path))
         victim = self._choose(status)
         chains = (rank.holders for rank in status.ranks if rank.holders[:1] == [victim.name])
         self._partner = next(chains, [""])[-1]
@@ -92,7 +93,7 @@ class Saboteur:
         self._asked_at = time.monotonic()
         lost = {loss.broker for loss in self.losses}
         with suppress(Timeout):
-            ranks = admin.status(job.folder, timeout=1).ranks
+            ranks = admin.status(RunFolder(job.handle.path), timeout=1).ranks
             if ranks and all(len(set(rank.holders) - lost) >= 2 for rank in ranks):
                 self.losses[-1].two_copies_s = round(time.monotonic() - self._hit_at, 2)
 

@@ -27,13 +27,14 @@ from gridlink.apps.demo.world import World
 from gridlink.client import admin
 from gridlink.config import runfile
 from gridlink.launch import local
+from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import Status
 
 _THREADS = 25
 
 
 def run_ranks(job: driver.Job, ranks: list[tuple[str, int]]) -> None:
-    world, directory = World(job.scenario), job.folder.path
+    world, directory = World(job.scenario), job.handle.path
     splits = {name: world.split(name) for name in MODELS}
 
     def run(name: str, rank: int) -> None:
@@ -100,11 +101,13 @@ def measure(job: driver.Job) -> None:
         joined = 0
         while joined < len(everyone) and programs[0].is_alive():
             time.sleep(3)
-            joined = sum(part.joined for part in admin.status(job.folder, 60).components)
+            joined = sum(
+                part.joined for part in admin.status(RunFolder(job.handle.path), 60).components
+            )
         say(f"{joined} ranks have joined, and one is late")
         time.sleep(3)
         for _ in range(3):
-            asked, status = time.monotonic(), admin.status(job.folder, 60)
+            asked, status = time.monotonic(), admin.status(RunFolder(job.handle.path), 60)
             waiting = sum(rank.state == "waiting" for rank in status.ranks)
             say(f"status took {time.monotonic() - asked:.2f} s with {waiting} ranks waiting")
         say(" ".join(cause.text for cause in status.causes))
@@ -114,7 +117,7 @@ def measure(job: driver.Job) -> None:
         say("all have their first frames")
         job.ledger.set_start(time.time())
 
-        status = admin.status(job.folder)
+        status = admin.status(RunFolder(job.handle.path))
         leader = psutil.Process(next(b.pid for b in status.brokers if b.coordinator))
         await_exchanges(2)
         leader.cpu_percent()
@@ -149,10 +152,12 @@ def main() -> None:
         job = driver.Job(directory)
         run = runfile.load(directory / driver.RUN_FILE)
         try:
-            local.up(run, job.folder, brokers=scenario.machines, simulate_machines=True)
+            local.up(
+                run, RunFolder(job.handle.path), brokers=scenario.machines, simulate_machines=True
+            )
             measure(job)
         finally:
-            local.down(job.folder)
+            local.down(RunFolder(job.handle.path))
         logs = "".join(file.read_text() for file in directory.glob("logs/*.log"))
         print(f"{logs.count('is the coordinator')} terms, {logs.count('moves to')} shard moves")
         summary = summarize(directory)

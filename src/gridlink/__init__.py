@@ -24,7 +24,9 @@ if TYPE_CHECKING:
     from gridlink.client.frame import Frame
     from gridlink.client.join import attach, join
     from gridlink.client.link import Link, Receipt
+    from gridlink.client.net.discovery import find_rank
     from gridlink.grids.grid import Grid
+    from gridlink.run_handle import RunHandle
 
 __all__ = [
     "ConfigError",
@@ -41,11 +43,13 @@ __all__ = [
     "PeerStalled",
     "Receipt",
     "ReplayMismatch",
+    "RunHandle",
     "RunStopped",
     "StepReleased",
     "Timeout",
     "UsageError",
     "attach",
+    "find_rank",
     "join",
 ]
 
@@ -55,7 +59,9 @@ _MODULES = {
     "Grid": "grids.grid",
     "Link": "client.link",
     "Receipt": "client.link",
+    "RunHandle": "run_handle",
     "attach": "client.join",
+    "find_rank": "client.net.discovery",
     "join": "client.join",
 }
 

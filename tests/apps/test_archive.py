@@ -11,6 +11,7 @@ import pytest
 import xarray
 
 import gridlink
+from gridlink import RunHandle
 from gridlink.apps.archive.archiver import archive
 from gridlink.apps.choices import regular_grid
 from gridlink.apps.consumer import Consumer
@@ -112,7 +113,7 @@ def archive_and_die_at_a_sync(rank, fatal):
         os.fsync = mortal
 
     folder = RunFolder(os.environ["GRIDLINK_RUN"])
-    consumer = Consumer(folder, "archiver", rank, regular_grid(6, 3))
+    consumer = Consumer(RunHandle(folder), "archiver", rank, regular_grid(6, 3))
     archive(consumer, folder.path / "archive", monthly=True, on_frame=arm)
 
 
@@ -247,7 +248,7 @@ def archive_onto_a_disk_that_is_full_while(flag):
         os.fsync = failing
 
     folder = RunFolder(os.environ["GRIDLINK_RUN"])
-    archive(Consumer(folder, "archiver"), folder.path / "archive", on_frame=arm)
+    archive(Consumer(RunHandle(folder), "archiver"), folder.path / "archive", on_frame=arm)
 
 
 def test_a_full_disk_holds_the_run_and_says_so(start_run):

@@ -10,13 +10,13 @@ import pytest
 from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.parser import text_string_to_metric_families
 
+from gridlink import RunHandle
 from gridlink.apps.monitor import history, metrics, report, timeline
 from gridlink.apps.monitor.balance import balance
 from gridlink.apps.monitor.overview import overview
 from gridlink.apps.monitor.screen import screen, watch
 from gridlink.apps.monitor.text import console
 from gridlink.config.runfile import parse
-from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import (
     BrokerStatus,
     Cause,
@@ -169,7 +169,7 @@ def test_the_timeline_shows_a_wait_and_survives_a_restart_and_a_torn_line(tmp_pa
         for n, timing in enumerate(timings)
     ]
     (tmp_path / history.FILE).write_bytes(msgspec.json.Encoder().encode_lines(samples) + b'{"at')
-    line = timeline.timeline(history.samples(RunFolder(tmp_path)))
+    line = timeline.timeline(history.samples(RunHandle(tmp_path)))
     assert lines(timeline.strips(line, columns=10))[-1].endswith("██▁▁▁▁  ██")
     titles = ElementTree.fromstring(timeline.svg(RUN, line)).findall(".//{*}title")
     assert "100% waiting. [red]<b>" in titles[1].text
@@ -208,14 +208,14 @@ def test_watchers_ask_a_run_of_ten_thousand_ranks_for_a_status_every_ten_seconds
     tmp_path, monkeypatch
 ):
     run = parse('components.a = { ranks = 10_000, outputs.out = { every = 1, fields = ["x"] } }')
-    folder = SimpleNamespace(manifest=lambda: SimpleNamespace(run=run), path=tmp_path)
-    folder.stopped_file = tmp_path / "stopped"
+    handle = RunHandle(tmp_path)
+    monkeypatch.setattr(handle, "spec", lambda: run)
     clock, asked = SimpleNamespace(now=0), []
 
     def sleep(seconds):
         clock.now += seconds
         if clock.now >= 30:
-            folder.stopped_file.touch()
+            (tmp_path / "stopped").touch()
 
     def answer(_, timeout):
         asked.append(clock.now)
@@ -224,5 +224,5 @@ def test_watchers_ask_a_run_of_ten_thousand_ranks_for_a_status_every_ten_seconds
     time = SimpleNamespace(sleep=sleep, monotonic=lambda: clock.now)
     monkeypatch.setattr("gridlink.client.admin.status", answer)
     monkeypatch.setattr("gridlink.apps.monitor.screen.time", time)
-    watch(folder, as_json=True)
+    watch(handle, as_json=True)
     assert asked == [0, 10, 20]

@@ -1,7 +1,6 @@
 from types import SimpleNamespace
 
 from gridlink.apps import pacer
-from gridlink.wire.folder import RunFolder
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import ComponentStatus, RankStatus, Status
 from tests.plan.exchange import couple
@@ -14,22 +13,25 @@ def status(unput):
     return Status(run="large", generation=1, ranks=ranks, components=[producer])
 
 
-def pauses_of(monkeypatch, tmp_path, headways, statuses):
+def pauses_of(monkeypatch, summaries, statuses):
     """Until the first put, with a coordinator that has just these answers."""
-    control = SimpleNamespace(headway=lambda _: headways.pop(0), status=lambda _: statuses.pop(0))
+    handle = SimpleNamespace(
+        progress=lambda: summaries.pop(0),
+        status=lambda: statuses.pop(0),
+        raise_if_stopped=lambda: None,
+    )
     pauses = []
-    monkeypatch.setattr(pacer, "admin", control)
     monkeypatch.setattr(pacer, "time", SimpleNamespace(sleep=pauses.append))
-    pacer.Pacer(RunFolder(tmp_path)).await_put(couple(), 0)
-    assert not headways and not statuses
+    pacer.Pacer(handle).await_put(couple(), 0)
+    assert not summaries and not statuses
     return pauses
 
 
-def test_a_rank_that_needs_nobody_asks_for_no_status_while_its_producer_runs(tmp_path, monkeypatch):
-    headways = [ProgressSummary(["a"], {"a.out": unput}) for unput in (0, 0, 1)]
-    assert len(pauses_of(monkeypatch, tmp_path, headways, [])) == 2
+def test_a_rank_that_needs_nobody_asks_for_no_status_while_its_producer_runs(monkeypatch):
+    summaries = [ProgressSummary(["a"], {"a.out": unput}) for unput in (0, 0, 1)]
+    assert len(pauses_of(monkeypatch, summaries, [])) == 2
 
 
-def test_it_never_asks_a_large_run_for_its_status_twice_in_quick_succession(tmp_path, monkeypatch):
-    pauses = pauses_of(monkeypatch, tmp_path, [ProgressSummary()] * 3, list(map(status, (0, 0, 1))))
+def test_it_never_asks_a_large_run_for_its_status_twice_in_quick_succession(monkeypatch):
+    pauses = pauses_of(monkeypatch, [ProgressSummary()] * 3, list(map(status, (0, 0, 1))))
     assert len(pauses) == 2 and min(pauses) >= 10

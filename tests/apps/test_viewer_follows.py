@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 
 import gridlink
+from gridlink import RunHandle
 from gridlink.apps.viewer.watcher import Watcher
 from gridlink.config.runfile import parse
 from gridlink.wire.status import Status
@@ -168,8 +169,9 @@ def test_detach_of_a_guest_that_has_left_fails_and_names_its_living_namesake(sta
 
 def test_many_tabs_ask_a_run_of_ten_thousand_ranks_as_one_would(tmp_path, monkeypatch):
     run = parse('components.a = { ranks = 10_000, outputs.out = { every = 1, fields = ["x"] } }')
-    folder = SimpleNamespace(manifest=lambda: SimpleNamespace(run=run), removed=False)
-    folder.stopped_file, asked = tmp_path / "stopped", []
+    handle = RunHandle(tmp_path)
+    monkeypatch.setattr(handle, "spec", lambda: run)
+    asked = []
 
     def answer(_, timeout):
         asked.append(clock.now)
@@ -189,7 +191,7 @@ def test_many_tabs_ask_a_run_of_ten_thousand_ranks_as_one_would(tmp_path, monkey
     faked = SimpleNamespace(Event=Event, Thread=threading.Thread)
     monkeypatch.setattr("gridlink.apps.viewer.watcher.threading", faked)
     monkeypatch.setattr("gridlink.client.admin.status", answer)
-    watcher = Watcher(folder)
+    watcher = Watcher(handle)
     with watcher.watching():
         wait_until(lambda: clock.now >= 30)
     assert asked == [0, 10, 20]

@@ -5,9 +5,10 @@ from contextlib import contextmanager
 
 import pytest
 
-from gridlink import ConfigError
-from gridlink.apps.stand_in.component import Forcing, stand_in
+from gridlink import ConfigError, RunHandle
+from gridlink.apps.stand_in import stand_in
 from gridlink.config.runfile import parse
+from gridlink.forcing import Forcing
 from gridlink.wire.folder import Manifest, RunFolder
 from tests.harness import gridlink_command
 
@@ -47,4 +48,4 @@ def refused(message, text, datasets, folder, **options):
     run = RunFolder(folder / "refused")
     run.create(Manifest(run=parse(text)))
     with pytest.raises(ConfigError, match=re.compile(message)):
-        stand_in(run, "files", Forcing(saved(datasets, folder), **options))
+        stand_in(RunHandle(run), "files", Forcing(saved(datasets, folder), **options))

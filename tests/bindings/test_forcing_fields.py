@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from gridlink import ConfigError, Grid, UsageError
-from gridlink.apps.stand_in import grid as stand_in_grid
-from gridlink.apps.stand_in.component import Forcing, stand_in
-from gridlink.wire.folder import RunFolder
+from gridlink import ConfigError, Grid, RunHandle, UsageError
+from gridlink.apps.stand_in import stand_in
+from gridlink.forcing import Forcing
+from gridlink.forcing import grid as stand_in_grid
 from tests.bindings.forced import DAY, forced, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 
@@ -49,7 +49,7 @@ def test_a_value_that_the_masks_sample_missed_is_not_dropped(start_run, tmp_path
     paths = saved([dataset(records, days=np.arange(32))], tmp_path)
     run = start_run(run_file())
     with pytest.raises(ConfigError, match='t=86400, "x" has values in cells'):
-        stand_in(RunFolder(run.folder.path), "files", Forcing(paths))
+        stand_in(RunHandle(run.folder.path), "files", Forcing(paths))
 
 
 def rotated(rlat=(0, 1, 2), rlon=(17, 18, 19, 20), **fields):

@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 
 from gridlink import Grid
-from gridlink.apps.stand_in.cycle import Years
-from gridlink.apps.stand_in.series import Series, find_records
 from gridlink.client.offline.stored_field import GridCheck
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
+from gridlink.forcing.cycle import Years
+from gridlink.forcing.series import Series, find_records
 from tests.bindings.forced import DAY, forced, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 

@@ -2,12 +2,13 @@ import cftime
 import numpy as np
 import pytest
 
-from gridlink import ConfigError, EndOfStream
-from gridlink.apps.stand_in.component import Forcing, stand_in
-from gridlink.apps.stand_in.series import Series, find_records
+from gridlink import ConfigError, EndOfStream, RunHandle
+from gridlink.apps.stand_in import stand_in
 from gridlink.client.offline.stored_field import GridCheck
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
+from gridlink.forcing import Forcing
+from gridlink.forcing.series import Series, find_records
 from gridlink.wire.folder import Manifest, RunFolder
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.harness import gridlink_command, results
@@ -173,4 +174,4 @@ def test_files_that_cannot_serve_the_run_are_refused_before_joining(
     folder = RunFolder(tmp_path / "run")
     folder.create(Manifest(run=parse(RUN.replace("ranks = 3", "ranks = 1"))))
     with pytest.raises(ConfigError, match=message):
-        stand_in(folder, "ocean", Forcing(saved(datasets, tmp_path), **options))
+        stand_in(RunHandle(folder), "ocean", Forcing(saved(datasets, tmp_path), **options))

@@ -17,7 +17,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from gridlink.apps.embedding.calls import STATUS
-from gridlink.wire.orphans import die_with
+from gridlink.util.orphans import die_with
 from tests.chaos.meshes import Lattice
 
 _PROGRAM = "puppet"

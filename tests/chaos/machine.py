@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import gridlink
-from gridlink.wire.orphans import die_with
+from gridlink.util.orphans import die_with
 from tests.chaos import rank as model
 from tests.chaos.workload import Workload
 

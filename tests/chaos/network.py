@@ -10,7 +10,7 @@ import shutil
 import subprocess
 from functools import partial
 
-from gridlink.wire.orphans import die_with
+from gridlink.util.orphans import die_with
 
 _CLONE_NEWNET = 0x40000000
 _SWITCH = 253

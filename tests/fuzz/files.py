@@ -10,7 +10,6 @@ from types import SimpleNamespace
 import numpy as np
 
 from gridlink.apps.archive.months import Month
-from gridlink.apps.dates import DAY
 from gridlink.broker.disk import FolderDisk
 from gridlink.broker.state.blob import Blob, MemoryBudget
 from gridlink.broker.state.shard_state import freeze
@@ -25,6 +24,7 @@ from gridlink.cluster.store import sqlite_worker
 from gridlink.config.coupling import couplings
 from gridlink.config.description import describe
 from gridlink.config.runfile import load, parse
+from gridlink.dates import DAY
 from gridlink.errors import ConfigError, DataLost, GridlinkError
 from gridlink.launch.redecompose.export import carry_over
 from gridlink.plan.registration import register

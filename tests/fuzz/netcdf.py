@@ -6,11 +6,11 @@ from typing import get_args
 import netCDF4
 import numpy as np
 
-from gridlink.apps.stand_in.series import Series, find_records
 from gridlink.client.offline.stored_field import GridCheck
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec, Method
 from gridlink.errors import ConfigError
+from gridlink.forcing.series import Series, find_records
 from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
 from gridlink.regrid.mapfile import needed, read_rows

@@ -5,7 +5,7 @@ import sys
 
 BROKER = """
 import logging, pathlib
-from gridlink.launch.logs import log_as_broker
+from gridlink.util.logs import log_as_broker
 log_as_broker(pathlib.Path("/dev/full"))
 logging.error("no room")
 """

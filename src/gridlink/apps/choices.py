@@ -7,9 +7,9 @@ from typing import Any
 import numpy as np
 
 from gridlink import Grid
-from gridlink.config.spec import RunSpec
-from gridlink.config.wording import shown, suggestion
 from gridlink.errors import ConfigError
+from gridlink.spec import RunSpec
+from gridlink.util.wording import shown, suggestion
 
 MOST_CELLS = 1 << 28
 _GLOBE = 0.0, 360.0, -90.0, 90.0

@@ -12,19 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 import gridlink
-from gridlink import EndOfStream, Frame, Grid, Link, RunStopped, StepReleased
+from gridlink import EndOfStream, Frame, Grid, Link, RunHandle, RunStopped, StepReleased, find_rank
 from gridlink.apps.pacer import Pacer
-from gridlink.client.earlier_grids import kept_grids
-from gridlink.client.net.discovery import find_rank
-from gridlink.config import runfile
-from gridlink.config.coupling import Coupling, inputs_of
-from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec
-from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError, PeerLost, PeerStalled
-from gridlink.grids.earlier_release import refusals_deferred
-from gridlink.plan.registration import scalar_grid
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import REWOUND
+from gridlink.geometry import scalar_grid
+from gridlink.spec import SCALARS, ComponentSpec, Coupling, RunSpec, inputs_of
+from gridlink.status import REWOUND
+from gridlink.util.wording import suggestion
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +44,7 @@ OnEnd = Callable[[str, int], None]
 class Consumer:
     """One rank of a component that only reads: of the run file's, or with `inputs`, of a guest."""
 
-    folder: RunFolder
+    handle: RunHandle
     name: str
     rank: int | None = None
     grid: Grid | Mapping[str, Grid] | None = None
@@ -60,12 +54,12 @@ class Consumer:
 
     @cached_property
     def run(self) -> RunSpec:
-        return self.folder.manifest().run
+        return self.handle.spec()
 
     @cached_property
     def spec(self) -> ComponentSpec:
         if self.inputs is not None:
-            return runfile.guest(self.run, self.name, self.ranks, self.inputs)
+            return self.handle.guest_spec(self.name, self.inputs, self.ranks)
         if self.name not in self.run.components:
             hint = suggestion(self.name, self.run.components)
             raise ConfigError(f'The run has no component "{self.name}". {hint}')
@@ -88,13 +82,13 @@ class Consumer:
         """Each grid by its name: as given, or the run file's, or the default for its inputs."""
         names = dict.fromkeys(each.input.grid for each in self.couplings.values())
         named = {}
-        with refusals_deferred(self.folder.manifest().begun_by_0_3):
+        with self.handle.reading_grids():
             for name in names:
                 if grid := self.grid.get(name) if isinstance(self.grid, Mapping) else self.grid:
                     named[name] = grid
                 elif source := self.spec.grids.get(name):
                     named[name] = Grid.from_file(source.file, **source.options)
-        given, found = kept_grids(self.folder, self.name, self.own_rank, named), {}
+        given, found = self.handle.kept_grids(self.name, self.own_rank, named), {}
         for name in names:
             users = [each for each in self.couplings.values() if each.input.grid == name]
             found[name] = scalar_grid() if name == SCALARS else given.get(name) or default(users)
@@ -124,7 +118,7 @@ class Consumer:
         """
         shares = {name: self.share(grid) for name, grid in grids.items()}
         cells = {name: np.arange(share.start, share.stop) for name, share in shares.items()}
-        where: dict[str, Any] = {"grid": dict(grids), "cells": cells, "run": self.folder.path}
+        where: dict[str, Any] = {"grid": dict(grids), "cells": cells, "run": self.handle.path}
         if self.inputs is None:
             link = gridlink.join(self.name, rank=self.own_rank, **where)
         else:
@@ -134,7 +128,7 @@ class Consumer:
 
         def each_read() -> Iterator[Read]:
             on_join(link)
-            for name, t, frame, repeated in _frames(link, patient, on_end):
+            for name, t, frame, repeated in _frames(link, self.handle, patient, on_end):
                 grid = self.couplings[name].input.grid
                 yield Read(link, name, t, frame, grids[grid], cells[grid], repeated)
 
@@ -148,7 +142,7 @@ class Consumer:
 
 
 def _frames(
-    link: Link, patient: bool, on_end: OnEnd | None
+    link: Link, handle: RunHandle, patient: bool, on_end: OnEnd | None
 ) -> Iterator[tuple[str, int, Frame, bool]]:
     inputs = link.couplings
     try:
@@ -158,7 +152,7 @@ def _frames(
             for name, t in unread.items()
         }
         interval, marked = link.spec.checkpoint_every, link.restart_time
-        pacer = Pacer(link.folder)
+        pacer = Pacer(handle)
         first: dict[str, Frame] = {}
 
         def turn(name: str) -> tuple[int, bool]:

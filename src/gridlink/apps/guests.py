@@ -2,27 +2,26 @@
 
 import re
 
-from gridlink.client import admin
+from gridlink import RunHandle
 from gridlink.errors import ConfigError
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import Status
+from gridlink.status import Status
 
 
-def detach(folder: RunFolder, name: str) -> list[str]:
+def detach(handle: RunHandle, name: str) -> list[str]:
     """Detach a consumer, and every dead guest that asked for its name. Gives their names.
 
     Raises ConfigError rather than leave the impression that a living namesake has gone.
     """
-    if name in folder.manifest().run.components:
-        admin.detach(folder, name)
+    if name in handle.spec().components:
+        handle.detach(name)
         return [name]
-    status = admin.status(folder)
+    status = handle.status()
     guests = [each.name for each in status.components if each.guest]
     chosen = sorted({*dead(status, name), *({name} & set(guests))})
     if guests and not chosen:
         raise ConfigError(f"The run has no consumer {name} now. Its guests: {', '.join(guests)}.")
     for each in chosen or [name]:
-        admin.detach(folder, each)
+        handle.detach(each)
     for cause in status.causes:
         if cause.component in _namesakes(status, name).difference(chosen):
             raise ConfigError(f"Detached {', '.join(chosen)}, but {cause.text}")

@@ -6,19 +6,17 @@ Its gets return at once and without end, so it asks the coordinator about the pr
 import time
 from contextlib import suppress
 
+from gridlink import RunHandle
 from gridlink.apps.polling import IN_BACKGROUND
-from gridlink.client import admin
-from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.errors import EndOfStream, Timeout
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import STOPPED
+from gridlink.spec import Coupling, MergedCoupling
 
 _LONGEST_PAUSE = 2.0
 
 
 class Pacer:
-    def __init__(self, folder: RunFolder) -> None:
-        self._folder = folder
+    def __init__(self, handle: RunHandle) -> None:
+        self._handle = handle
         self._unput: dict[str, int] = {}
         """For each input, the first step that no producer rank was known to have put."""
 
@@ -30,8 +28,7 @@ class Pacer:
             return
         last, pause = coupling.window(t)[1], 0.02
         while self._unput.get(coupling.name, 0) <= last:
-            if self._folder.stopped_file.exists():
-                raise STOPPED.error()
+            self._handle.raise_if_stopped()
             with suppress(Timeout):
                 rest = self._look(coupling, last)
                 if self._unput[coupling.name] <= last:
@@ -40,11 +37,11 @@ class Pacer:
 
     def _look(self, coupling: Coupling, last: int) -> float:
         """Gives the seconds that the coordinator should now be left alone."""
-        headway, output = admin.headway(self._folder), coupling.input.output
-        self._unput[coupling.name] = headway.unput.get(f"{coupling.producer}.{output}", 0)
-        if coupling.producer in headway.running or self._unput[coupling.name] > last:
+        progress, output = self._handle.progress(), coupling.input.output
+        self._unput[coupling.name] = progress.unput.get(f"{coupling.producer}.{output}", 0)
+        if coupling.producer in progress.running or self._unput[coupling.name] > last:
             return 0
-        status = admin.status(self._folder)
+        status = self._handle.status()
         ranks = [rank for rank in status.ranks if rank.component == coupling.producer]
         self._unput[coupling.name] = max((rank.outputs.get(output, 0) for rank in ranks), default=0)
         producer = next(each for each in status.components if each.name == coupling.producer)

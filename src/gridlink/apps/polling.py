@@ -3,7 +3,7 @@
 A status takes the coordinator's whole attention, for a time that grows with the ranks.
 """
 
-from gridlink.config.spec import RunSpec
+from gridlink.spec import RunSpec
 
 ON_SCREEN, IN_BACKGROUND = 1000, 300
 """Ranks a second."""

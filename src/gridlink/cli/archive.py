@@ -39,21 +39,21 @@ def command(
     name: options.Name = "",
 ) -> None:
     """Write a run's fields as CF NetCDF: by default, daily means of them all."""
+    from gridlink import RunHandle
     from gridlink.apps.archive.archiver import archive
     from gridlink.apps.choices import chosen_grid, guest_inputs
     from gridlink.apps.consumer import Consumer
-    from gridlink.apps.dates import DAY
-    from gridlink.wire.folder import RunFolder
+    from gridlink.dates import DAY
 
     keys = {"every": every, "reduce": reduce, "lag": lag}
     others = {"from": sources, "fields": fields, "ranks": ranks, "name": name}
     options.refuse_for_component(component, **keys, **others)
-    folder = RunFolder(directory)
+    handle = RunHandle(directory)
     inputs = None
     if not component:
         keys["reduce"] = reduce or "mean"
-        run = folder.manifest().run
+        run = handle.spec()
         inputs = guest_inputs(run, sources or [], options.names(fields), DAY, **keys)
     name = component or name or "guest_archiver"
-    consumer = Consumer(folder, name, rank, chosen_grid(grid, region), inputs, ranks or 1)
-    archive(consumer, out or folder.path / "archive", monthly)
+    consumer = Consumer(handle, name, rank, chosen_grid(grid, region), inputs, ranks or 1)
+    archive(consumer, out or handle.path / "archive", monthly)

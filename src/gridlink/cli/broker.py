@@ -56,8 +56,8 @@ def command(
     from gridlink.config.runfile import load
     from gridlink.launch import machines, supervisor
     from gridlink.launch.broker_config import BrokerConfig
-    from gridlink.launch.logs import log_as_broker
     from gridlink.launch.per_machine import SPARE, PerMachineLauncher, parse_share, stand_by
+    from gridlink.util.logs import log_as_broker
     from gridlink.wire.folder import RunFolder
 
     run, place = load(run_file), RunFolder(folder)

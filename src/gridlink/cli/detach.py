@@ -9,7 +9,7 @@ def command(
     component: Annotated[str, typer.Argument(help="The consumer.")], folder: Folder
 ) -> None:
     """End a consumer's subscriptions, so that it no longer holds up its producers."""
+    from gridlink import RunHandle
     from gridlink.apps.guests import detach
-    from gridlink.wire.folder import RunFolder
 
-    typer.echo(f"Detached {', '.join(detach(RunFolder(folder), component))}.")
+    typer.echo(f"Detached {', '.join(detach(RunHandle(folder), component))}.")

@@ -17,10 +17,10 @@ def command(
     """Give the run's status as Prometheus metrics."""
     from prometheus_client import generate_latest, start_http_server
 
+    from gridlink import RunHandle
     from gridlink.apps.monitor.metrics import registry
-    from gridlink.wire.folder import RunFolder
 
-    metrics = registry(RunFolder(directory))
+    metrics = registry(RunHandle(directory))
     if port is None:
         typer.echo(generate_latest(metrics), nl=False)
         return

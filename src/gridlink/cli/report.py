@@ -18,10 +18,10 @@ def command(
     as_json: Annotated[bool, typer.Option("--json", help="For programs.")] = False,
 ) -> None:
     """Tell where a live or stopped run's time went, and how to balance its ranks."""
+    from gridlink import RunHandle
     from gridlink.apps.monitor import history, report
-    from gridlink.wire.folder import RunFolder
 
-    folder = RunFolder(directory)
+    handle = RunHandle(directory)
     if follow:
-        history.follow(folder)
-    report.show(folder, as_json, plot)
+        history.follow(handle)
+    report.show(handle, as_json, plot)

@@ -71,6 +71,7 @@ def command(
     import tempfile
     import time
 
+    from gridlink import RunHandle
     from gridlink.apps.monitor.history import recording
     from gridlink.config.quantities import wall_duration
     from gridlink.config.runfile import load
@@ -96,7 +97,7 @@ def command(
     else:
         launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose)
     typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
-    with recording(place):
+    with recording(RunHandle(place)):
         status = supervisor.run(
             launcher, cwd=run_file.parent, restarts=restarts, echo=None if quiet else typer.echo
         )

@@ -41,9 +41,9 @@ def command(
     ] = None,
 ) -> None:
     """Put a netCDF time series as a component's outputs, for a forced run."""
-    from gridlink.apps.stand_in.component import Forcing, stand_in
-    from gridlink.apps.stand_in.cycle import parse_cycle
-    from gridlink.wire.folder import RunFolder
+    from gridlink import RunHandle
+    from gridlink.apps.stand_in import stand_in
+    from gridlink.forcing import Forcing, parse_cycle
 
     pairs = [entry.partition("=") for entry in variable or []]
     if not all(all(pair) for pair in pairs):
@@ -56,4 +56,4 @@ def command(
             f"{error} Whole years are 1y, 2y and so on.", param_hint="--cycle"
         ) from None
     forcing = Forcing(files, names, between, period, until, stamped, max_gap or 0)
-    stand_in(RunFolder(folder), component, forcing)
+    stand_in(RunHandle(folder), component, forcing)

@@ -11,7 +11,7 @@ def command(
     watch: Annotated[bool, typer.Option("--watch", help="Refresh until the run stops.")] = False,
 ) -> None:
     """Show who holds up the run, each component's progress and lag, and the brokers."""
+    from gridlink import RunHandle
     from gridlink.apps.monitor import screen
-    from gridlink.wire.folder import RunFolder
 
-    (screen.watch if watch else screen.show)(RunFolder(directory), as_json)
+    (screen.watch if watch else screen.show)(RunHandle(directory), as_json)

@@ -36,19 +36,19 @@ def command(
     name: options.Name = "",
 ) -> None:
     """Serve a page with live maps of a run's fields, and the state of the run."""
+    from gridlink import RunHandle
     from gridlink.apps.choices import chosen_grid, guest_inputs
     from gridlink.apps.consumer import Consumer
     from gridlink.apps.viewer.viewer import view
-    from gridlink.wire.folder import RunFolder
 
     options.refuse_for_component(
         component,
         **{"from": sources, "fields": fields, "every": every, "method": method, "name": name},
     )
-    folder = RunFolder(directory)
+    handle = RunHandle(directory)
     inputs = None
     if not component:
-        run = folder.manifest().run
+        run = handle.spec()
         inputs = guest_inputs(run, sources or [], options.names(fields), 1, method=method)
         for keys in inputs.values() if every else ():
             keys["every"] = max(keys["every"], duration(every))
@@ -58,5 +58,5 @@ def command(
         if signal.getsignal(ending) is signal.SIG_DFL:
             signal.signal(ending, signal.default_int_handler)
     name = component or name or "guest_viewer"
-    consumer = Consumer(folder, name, grid=chosen_grid(grid, region), inputs=inputs)
+    consumer = Consumer(handle, name, grid=chosen_grid(grid, region), inputs=inputs)
     view(consumer, port, history=history << 20, stay=stay)

@@ -23,9 +23,10 @@ from gridlink.plan.footprint import expand
 from gridlink.plan.registration_set import unpack_registrations, whole_grid
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.summary import summarize, worst_disk
+from gridlink.util.durable import write_whole
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder, write_whole
+from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder
 from gridlink.wire.plan_report import PlanReport
 from gridlink.wire.records import Placement
 from gridlink.wire.report import ProgressSummary
@@ -78,6 +79,15 @@ def stop(
 def keep(folder: RunFolder, last: Status) -> None:
     """For `gridlink report`, once the run has stopped."""
     write_whole(folder.path / _LAST_STATUS, msgspec.json.encode(last))
+
+
+def last_status(folder: RunFolder) -> Status:
+    try:
+        return msgspec.json.decode((folder.path / _LAST_STATUS).read_bytes(), type=Status)
+    except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise ConfigError(
+            f"The run in {folder.path} stopped without leaving its last status ({error})."
+        ) from None
 
 
 def detach(folder: RunFolder, component: str, timeout: float = 10) -> None:

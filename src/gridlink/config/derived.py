@@ -12,7 +12,7 @@ from gridlink.config.levels import axis_of
 from gridlink.config.measures import is_amount
 from gridlink.config.spec import FieldSpec
 from gridlink.config.units import has_offset, same_units, step_of
-from gridlink.config.wording import shown
+from gridlink.util.wording import shown
 
 
 class _Quantity(NamedTuple):

@@ -9,7 +9,7 @@ from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.cuts import cut_period
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, Conversion, FieldSpec, Levels, RunSpec, Vectors
-from gridlink.config.wording import shown
+from gridlink.util.wording import shown
 
 
 def describe(run: RunSpec) -> str:

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
-from gridlink.config.wording import shown, suggestion
 from gridlink.errors import ConfigError
+from gridlink.util.wording import shown, suggestion
 
 MAX_BYTES = 256 << 10
 MAX_DEPTH = 16

@@ -16,8 +16,8 @@ from gridlink.config.levels import axis_of
 from gridlink.config.spec import Conversion, FieldSpec, InputSpec, ReadField, Version
 from gridlink.config.units import conversion, same_units
 from gridlink.config.versions import explicit_fields
-from gridlink.config.wording import shown
 from gridlink.errors import ConfigError
+from gridlink.util.wording import shown
 
 _UNCONVERTED = Conversion("", 1, 0)
 

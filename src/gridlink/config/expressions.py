@@ -5,7 +5,7 @@ import re
 from collections.abc import Collection, Iterator
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
-from gridlink.config.wording import shown, suggestion
+from gridlink.util.wording import shown, suggestion
 
 if TYPE_CHECKING:
     import ast

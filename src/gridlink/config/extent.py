@@ -9,7 +9,7 @@ from functools import partial
 from gridlink.config import quantities
 from gridlink.config.document import Table
 from gridlink.config.spec import ComponentSpec
-from gridlink.config.wording import shown
+from gridlink.util.wording import shown
 
 
 def read_extent(run: Table, start: str, calendar: str) -> tuple[int, int]:

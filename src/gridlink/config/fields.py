@@ -9,7 +9,7 @@ from gridlink.config.document import Table, as_text
 from gridlink.config.expressions import parse
 from gridlink.config.spec import Conversion, FieldSpec, Fill, Method, OutputSpec, ReadField
 from gridlink.config.units import conversion, same_units
-from gridlink.config.wording import shown, suggestion
+from gridlink.util.wording import shown, suggestion
 
 MAX_FIELDS = 1024
 

@@ -21,7 +21,7 @@ from gridlink.config.spec import (
     Reduction,
 )
 from gridlink.config.vectors import read_vectors, vectors_of
-from gridlink.config.wording import shown, suggestion
+from gridlink.util.wording import shown, suggestion
 
 _NEED_A_GRID = ("weights", "fill", "strays", "areas", "vectors", "budget", "initial")
 

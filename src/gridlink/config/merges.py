@@ -15,7 +15,7 @@ from gridlink.config.levels import axis_of
 from gridlink.config.measures import whole_in
 from gridlink.config.spec import SCALARS, ComponentSpec, InputSpec, MergeSpec, part_name
 from gridlink.config.units import same_units
-from gridlink.config.wording import shown
+from gridlink.util.wording import shown
 
 MAX_PARTS = 32
 _SHARED = ("every", "normalize", "max_behind", "grid", "vectors", "delivery")

@@ -5,7 +5,7 @@ import re
 from fractions import Fraction
 
 from gridlink.config.spec import LONGEST
-from gridlink.config.wording import shown
+from gridlink.util.wording import shown
 
 _SECONDS = {
     spelling: seconds

@@ -31,8 +31,8 @@ from gridlink.config.spec import (
     RunSpec,
 )
 from gridlink.config.vectors import read_vectors
-from gridlink.config.wording import shown, suggestion
 from gridlink.errors import ConfigError
+from gridlink.util.wording import shown, suggestion
 
 MAX_COMPONENTS = 256
 MAX_PER_COMPONENT = 128

@@ -12,7 +12,7 @@ import zlib
 from functools import lru_cache
 from typing import Any
 
-from gridlink.config.wording import shown
+from gridlink.util.wording import shown
 
 _NAMES = {
     name: meaning

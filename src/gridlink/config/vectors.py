@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from gridlink.config.document import Table
 from gridlink.config.spec import FieldSpec, InputSpec, OutputSpec, Vectors
 from gridlink.config.units import same_units
-from gridlink.config.wording import shown, suggestion
+from gridlink.util.wording import shown, suggestion
 
 
 def read_vectors(table: Table, fields: Mapping[str, FieldSpec], verb: str) -> Vectors:

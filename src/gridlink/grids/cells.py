@@ -100,6 +100,10 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
             return edges.areas(self.lon, self.lat, *self.rows_and_columns())
         return self.measures.area.copy()
 
+    def area_by(self, areas: str) -> Floats:
+        """The areas by which an input with this `areas` setting conserves."""
+        return self.model_area if areas == "model" and self.model_area is not None else self.area()
+
     def moments(self) -> Floats:
         """The integral of the position vector over each cell: (cells, 3)."""
         if not self.rectilinear:

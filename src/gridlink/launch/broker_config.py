@@ -17,9 +17,10 @@ from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import locks
 from gridlink.launch.liveness import ended
-from gridlink.launch.logs import log_as_broker
+from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.logs import log_as_broker
 from gridlink.wire import stamp
-from gridlink.wire.folder import Manifest, RunFolder, sync_folder, write_whole
+from gridlink.wire.folder import Manifest, RunFolder
 from gridlink.wire.identity import Identity
 
 LOOPBACK = "127.0.0.1"

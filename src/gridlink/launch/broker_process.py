@@ -13,7 +13,8 @@ from gridlink.launch import local
 from gridlink.launch.broker_config import BrokerConfig
 from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.launcher import RestartLimiter
-from gridlink.launch.logs import open_log, tail
+from gridlink.util.logs import open_log, tail
+from gridlink.util.threads import ONE_THREAD
 from gridlink.wire.folder import RunFolder
 
 
@@ -76,6 +77,6 @@ class BrokerProcess:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=os.environ | local.ONE_THREAD,
+                env=os.environ | ONE_THREAD,
                 start_new_session=True,
             )

@@ -18,7 +18,7 @@ from typing import NoReturn
 
 from gridlink.launch import locks
 from gridlink.launch.broker_config import BrokerConfig, local_config
-from gridlink.launch.logs import log_as_broker, open_log
+from gridlink.util.logs import log_as_broker, open_log
 from gridlink.wire.folder import RunFolder
 
 

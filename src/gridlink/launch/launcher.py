@@ -14,8 +14,8 @@ from gridlink.client.net.discovery import STARTED_TWICE
 from gridlink.config.spec import RunSpec
 from gridlink.launch import local, locks
 from gridlink.launch.crash_report import Crash, RunFailed, failure
-from gridlink.launch.logs import tail
 from gridlink.launch.tasks import Task, tasks_of
+from gridlink.util.logs import tail
 from gridlink.wire.folder import RunFolder
 
 log = logging.getLogger(__name__)

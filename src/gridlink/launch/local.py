@@ -15,10 +15,12 @@ from gridlink.client import admin
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, Timeout
 from gridlink.launch import locks
-from gridlink.launch.logs import tail
 from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
-from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder, write_whole
+from gridlink.util.durable import write_whole
+from gridlink.util.logs import tail
+from gridlink.util.threads import ONE_THREAD
+from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder
 
 log = logging.getLogger(__name__)
 
@@ -27,7 +29,6 @@ START_TIMEOUT = 120.0
 STOP_TIMEOUT = 60.0
 _SEEING_OFF = 15.0
 """A seed stays until the other machines' brokers have left, and SIGTERM would cut that short."""
-ONE_THREAD = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 
 def up(

@@ -16,7 +16,8 @@ from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
 from gridlink.launch.redecompose.export import complete, prepare
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.wire.folder import RunFolder, sync_folder
+from gridlink.util.durable import sync_folder
+from gridlink.wire.folder import RunFolder
 
 _WITHOUT_PROCESS = ("absent", "closed", "lost")
 

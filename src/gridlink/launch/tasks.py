@@ -14,7 +14,7 @@ from gridlink.client.net.discovery import ONE_RANK, RANK_VARIABLES, STARTED_BY, 
 from gridlink.config.spec import ComponentSpec
 from gridlink.grids import earlier_release
 from gridlink.launch.commands import starts
-from gridlink.launch.logs import open_log, tail
+from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import RunFolder
 
 GRACE = 10.0

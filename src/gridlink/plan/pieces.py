@@ -9,7 +9,6 @@ from numpy.typing import ArrayLike, NDArray
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import FieldSpec, OutputSpec
-from gridlink.config.wording import suggestion
 from gridlink.errors import UsageError
 from gridlink.plan.field_groups import piece_order, planes_of, totals, width_of
 from gridlink.plan.ranges import Ranges
@@ -19,6 +18,7 @@ from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.derivation import derive
 from gridlink.regrid.preparation import fold_planes, valid_together
 from gridlink.regrid.sparse_operator import Arithmetic, Pick, SparseOperator
+from gridlink.util.wording import suggestion
 
 
 def field_shape(field: FieldSpec, cells: tuple[int, ...]) -> tuple[int, ...]:

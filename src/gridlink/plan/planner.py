@@ -19,7 +19,7 @@ from gridlink.plan.registration import LocalCells, Registration
 from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
-from gridlink.plan.weighting import Weighting, areas, budget_areas, weighting
+from gridlink.plan.weighting import Weighting, budget_areas, weighting
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.sparse_operator import SparseOperator
 
@@ -115,7 +115,9 @@ def _totals(
     piece = sources.piece[sources.number(counted.index)]
     order = np.argsort(piece, kind="stable")
     counts = np.bincount(piece)
-    weights = np.ones(len(counted)) if field_group.extensive else areas(coupling, counted)
+    weights = (
+        np.ones(len(counted)) if field_group.extensive else counted.area_by(coupling.input.areas)
+    )
     rows = Rows(starts_of(counts[counts > 0]), counted.index[order], weights[order])
     return Weighting(rows, rows.sums())
 

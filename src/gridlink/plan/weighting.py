@@ -73,18 +73,13 @@ def weighting(
     return Weighting(rows, cover)
 
 
-def areas(coupling: Coupling, cells: Cells) -> Floats:
-    """The areas by which this input conserves."""
-    if coupling.input.areas == "model" and cells.model_area is not None:
-        return cells.model_area
-    return cells.area()
-
-
 def budget_areas(coupling: Coupling, share: LocalCells) -> Floats | None:
     """For an input with a budget: each position's area, or 0 if it does not count at this rank."""
     if not coupling.input.budget:
         return None
-    counted = areas(coupling, share.cells) * (1 if share.repeats is None else ~share.repeats)
+    counted = share.cells.area_by(coupling.input.areas) * (
+        1 if share.repeats is None else ~share.repeats
+    )
     return np.where(share.owned, counted[share.places.ravel()], 0)
 
 

@@ -5,6 +5,7 @@ from msgspec import structs
 
 from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
 from gridlink.grids.cells import Cells
+from gridlink.grids.polygons import EARTH_RADIUS
 from gridlink.regrid.nearest import closest
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.weights import weights
@@ -18,8 +19,6 @@ def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: 
 
     What is more than `within` metres from that, centre to centre, is dropped.
     """
-    from gridlink.grids.files.units import EARTH_RADIUS
-
     if not len(source) or not target.mask.any():
         return rows
     near = whole.take(whole.touching(source.cover(180)))

@@ -15,8 +15,8 @@ from msgspec import Struct
 from gridlink.config.spec import ComponentSpec, OutputSpec
 from gridlink.errors import DataLost
 from gridlink.grids.arrays import Ints
+from gridlink.util.durable import write_whole
 from gridlink.wire.body import Body, Buffer
-from gridlink.wire.folder import write_whole
 from gridlink.wire.messages import Time
 
 T = TypeVar("T")

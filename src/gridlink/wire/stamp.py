@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from gridlink.errors import ConfigError
-from gridlink.wire.durable import sync_folder, write_whole
+from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire.identity import Identity
 
 FILE = "stamp.json"

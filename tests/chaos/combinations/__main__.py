@@ -22,10 +22,11 @@ from importlib import import_module
 from pathlib import Path
 from subprocess import CompletedProcess
 
+from gridlink.wire.orphans import die_with
+
 import gridlink
 from gridlink.cli.main import build
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.orphans import die_with
 from tests.chaos import interrupts
 from tests.chaos.combinations import oracle
 from tests.chaos.combinations.model import Model

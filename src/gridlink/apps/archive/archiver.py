@@ -13,9 +13,8 @@ from gridlink.apps.archive.shelf import Shelf
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.unfinished import unfinished
 from gridlink.apps.consumer import Consumer, OnEnd, OnFrame, Read
-from gridlink.client import admin
-from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.errors import ConfigError, RunStopped, Timeout
+from gridlink.spec import Coupling, MergedCoupling
 
 log = logging.getLogger(__name__)
 _FULL = errno.ENOSPC, errno.EDQUOT
@@ -26,8 +25,8 @@ def archive(
     consumer: Consumer, out: Path, monthly: bool = False, on_frame: OnFrame | None = None
 ) -> None:
     """Write every read into `out`, until the streams end or the run stops."""
-    consumer.folder.hold()
-    grid_of = cache(partial(admin.grid, consumer.folder))
+    consumer.handle.hold()
+    grid_of = cache(consumer.handle.grid)
     defaults: list[Grid] = []
 
     def default(couplings: Sequence[Coupling]) -> Grid:
@@ -39,13 +38,13 @@ def archive(
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        shelves[name] = Shelf(consumer.folder, target, consumer.share(grid), out, monthly=monthly)
+        shelves[name] = Shelf(consumer.handle, target, consumer.share(grid), out, monthly=monthly)
 
     def ended(name: str, t: int) -> None:
         coupling = consumer.couplings[name]
         if consumer.own_rank == 0 and coupling.span and not isinstance(coupling, MergedCoupling):
             with suppress(Timeout, RunStopped):
-                if why := unfinished(consumer.folder, consumer.run, coupling, t):
+                if why := unfinished(consumer.handle, consumer.run, coupling, t):
                     log.warning(
                         "%s: %s is not written. %s", coupling.key, shelves[name].file_of(t), why
                     )

@@ -8,10 +8,9 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from gridlink import Grid
-from gridlink.apps.dates import time_units
-from gridlink.config.levels import Axis, attributes
-from gridlink.config.spec import RunSpec
-from gridlink.grids.polygons import vectors
+from gridlink.dates import time_units
+from gridlink.geometry import vectors
+from gridlink.spec import Axis, RunSpec, attributes
 
 FILL = 9.969209968386869e36
 """NetCDF's default, which float32 holds exactly."""

@@ -19,13 +19,9 @@ import xxhash
 from gridlink import Frame, Grid
 from gridlink.apps.archive.coordinates import FILL, define_grid, define_levels, define_time
 from gridlink.apps.archive.target import Target
-from gridlink.config.coupling import Coupling, MergedCoupling
-from gridlink.config.levels import axis_of, dimension_names
-from gridlink.config.quantities import duration_text
-from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.grids.files.units import EARTH_RADIUS
-from gridlink.plan.weighting import areas
+from gridlink.geometry import EARTH_RADIUS
+from gridlink.spec import Coupling, MergedCoupling, RunSpec, axis_of, dimension_names, duration_text
 
 MOST_BYTES = (1 << 32) - 4
 """Of one field in one file."""
@@ -162,7 +158,8 @@ def _define_measures(
 
     area = define(
         "cell_area",
-        np.where(target.copies, 0, areas(target.coupling, target.grid.cells())) * EARTH_RADIUS**2,
+        np.where(target.copies, 0, target.grid.cells().area_by(target.coupling.input.areas))
+        * EARTH_RADIUS**2,
         standard_name="cell_area",
         units="m2",
         comment=f"On a sphere of radius {EARTH_RADIUS:.0f} m. 0 for a copy of another cell.",

@@ -7,7 +7,7 @@ import hashlib
 from functools import cached_property
 
 from gridlink.apps.archive.target import Target
-from gridlink.config.coupling import Coupling
+from gridlink.spec import Coupling
 
 
 def quantities(coupling: Coupling) -> dict[str, str]:

@@ -17,14 +17,12 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from gridlink import Frame
 from gridlink.apps.archive.meaning import Meaning, quantities
-from gridlink.apps.dates import date_of, month_around
-from gridlink.client.frame import Frame
-from gridlink.config.coupling import Coupling
-from gridlink.config.cuts import PENDING
-from gridlink.config.spec import RunSpec
-from gridlink.grids.arrays import Floats
-from gridlink.wire.folder import sync_folder, write_whole
+from gridlink.dates import date_of, month_around
+from gridlink.geometry import Floats
+from gridlink.spec import PENDING, Coupling, RunSpec
+from gridlink.util.durable import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
 

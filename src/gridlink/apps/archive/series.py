@@ -24,8 +24,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from gridlink.errors import ConfigError
-from gridlink.wire.exclusive import unused
-from gridlink.wire.folder import sync_folder
+from gridlink.util.durable import sync_folder
+from gridlink.util.exclusive import unused
 
 log = logging.getLogger(__name__)
 _MARK = re.compile(r"(\d+)-(\d+)(?:\.(\w+))?\.(?:re)?written")

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from gridlink import Frame, Grid, Link
+from gridlink import Frame, Grid, Link, RunHandle
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.meaning import Meaning
 from gridlink.apps.archive.months import Month, months, take_back
@@ -19,14 +19,10 @@ from gridlink.apps.archive.series import Series, order
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.writers import Writers
 from gridlink.apps.consumer import Read
-from gridlink.apps.dates import DAY, date_of, month_around
-from gridlink.client import admin
-from gridlink.config.cuts import cut_period
-from gridlink.config.spec import InputSpec
-from gridlink.config.versions import version_at
+from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, RunStopped, Timeout
-from gridlink.wire.exclusive import alongside, exclusively
-from gridlink.wire.folder import RunFolder
+from gridlink.spec import InputSpec, cut_period, version_at
+from gridlink.util.exclusive import alongside, exclusively
 
 log = logging.getLogger(__name__)
 HIDDEN = ".gridlink"
@@ -34,11 +30,11 @@ HIDDEN = ".gridlink"
 
 class Shelf:
     def __init__(
-        self, folder: RunFolder, target: Target, cells: range, out: Path, *, monthly: bool
+        self, handle: RunHandle, target: Target, cells: range, out: Path, *, monthly: bool
     ) -> None:
-        run, token = folder.manifest().run, folder.token()
-        self._folder, self._run, self._cells, self._out = folder, run, cells, out
-        self._in_run_folder = out.resolve().is_relative_to(folder.path.resolve())
+        run, token = handle.spec(), handle.token()
+        self._handle, self._run, self._cells, self._out = handle, run, cells, out
+        self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
         self._target, self._coupling = target, target.coupling
         self._whole_days = self._coupling.input.every % DAY == 0
         self._versions: dict[int | None, tuple[Layout, Callable[[Frame], Frame]]] = {}
@@ -126,7 +122,7 @@ class Shelf:
         )
 
     def _ends_at_cuts(self) -> list[int]:
-        cuts = admin.browse(self._folder, self._run.lost).cuts()
+        cuts = self._handle.cuts(self._run.lost)
         return [self.bounds(self._coupling.first_forgotten(cut))[0] for cut in cuts]
 
     def store(self, read: Read) -> None:
@@ -206,7 +202,7 @@ class Shelf:
 
     def _check_place(self) -> None:
         """Another experiment may take the name of a run folder that has gone."""
-        if self._in_run_folder and (fate := self._folder.displacement()):
+        if self._in_run_folder and (fate := self._handle.displacement()):
             raise RunStopped(f"{fate}, with the archive in it.")
 
     def _check_months(self) -> None:

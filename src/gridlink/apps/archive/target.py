@@ -8,11 +8,9 @@ import numpy as np
 from msgspec import structs
 
 from gridlink import Frame, Grid
-from gridlink.config.coupling import Coupling
-from gridlink.config.meaning import component_of
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.cells import Cells
+from gridlink.geometry import Bools, Cells, Floats
+from gridlink.spec import Coupling, component_of
 
 _ALONG_AXES = ("x", "y")
 _IRREGULAR = {

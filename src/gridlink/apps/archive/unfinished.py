@@ -1,17 +1,14 @@
 """What to tell users when a stream ends inside a window, whose puts then reach no file."""
 
-from gridlink.apps.dates import time_label
-from gridlink.client import admin
-from gridlink.config.coupling import Coupling
-from gridlink.config.quantities import duration_text
-from gridlink.config.spec import RunSpec
-from gridlink.wire.folder import RunFolder
+from gridlink import RunHandle
+from gridlink.dates import time_label
+from gridlink.spec import Coupling, RunSpec, duration_text
 
 
-def unfinished(folder: RunFolder, run: RunSpec, coupling: Coupling, t: int) -> str:
+def unfinished(handle: RunHandle, run: RunSpec, coupling: Coupling, t: int) -> str:
     """What the read at `t` lacks; empty if none of its puts was made."""
     read, period = coupling.input, coupling.output.every
-    ranks = [rank for rank in admin.status(folder).ranks if rank.component == coupling.producer]
+    ranks = [rank for rank in handle.status().ranks if rank.component == coupling.producer]
     unput = min(
         (rank.outputs[read.output] for rank in ranks if read.output in rank.outputs), default=0
     )

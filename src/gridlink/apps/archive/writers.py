@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridlink.apps.archive.series import make_folder
-from gridlink.wire.folder import sync_folder
+from gridlink.util.durable import sync_folder
 
 
 class Entry(NamedTuple):

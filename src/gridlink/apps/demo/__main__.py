@@ -39,12 +39,12 @@ def main(directory: Path, component: str, alone: bool, model: type[Model] = Mode
         work(ranks.start)
         return True
 
+    from gridlink import RunHandle
     from gridlink.apps.demo.processes import fork_ranks
-    from gridlink.wire.folder import RunFolder
-    from gridlink.wire.orphans import die_with
+    from gridlink.util.orphans import die_with
 
     die_with(os.getppid())
-    brokers = RunFolder(directory).manifest().local
+    brokers = RunHandle(directory).local_brokers()
 
     def work_at_home(rank: int) -> None:
         os.environ["GRIDLINK_BROKER"] = brokers[scenario.machine(component, rank)]

@@ -3,27 +3,27 @@
 from collections.abc import Callable
 from pathlib import Path
 
+from gridlink import RunHandle
 from gridlink.apps.consumer import Consumer, Read
 from gridlink.apps.demo.answers import Answer
 from gridlink.apps.demo.audit import check_read
 from gridlink.apps.demo.ledger import Records
 from gridlink.apps.demo.wiring import FEEDS
 from gridlink.apps.demo.world import World
-from gridlink.wire.folder import RunFolder
 
 
 def run_consumer(world: World, component: str, rank: int, record: Records, directory: Path) -> None:
-    folder, check = RunFolder(directory), _checker(world, component, record)
+    handle, check = RunHandle(directory), _checker(world, component, record)
     if component == "archiver":
         from gridlink.apps.archive.archiver import archive
 
         grids = {name: world.domains[name].grid for name in FEEDS[component]}
-        consumer = Consumer(folder, component, rank=rank, grid=grids)
+        consumer = Consumer(handle, component, rank=rank, grid=grids)
         archive(consumer, directory / "archive", on_frame=check)
     else:
         from gridlink.apps.viewer.viewer import view
 
-        consumer = Consumer(folder, component, rank=rank, grid=world.domains[component].grid)
+        consumer = Consumer(handle, component, rank=rank, grid=world.domains[component].grid)
         view(consumer, port=0, on_frame=check)
 
 

@@ -10,16 +10,15 @@ from pathlib import Path
 
 import numpy as np
 
+from gridlink import RunHandle
 from gridlink.apps.demo.ledger import Ledger, Records
 from gridlink.apps.demo.scenario import CONSUMERS, MODELS, Scenario
 from gridlink.apps.demo.wiring import run_file
 from gridlink.apps.demo.world import World
 from gridlink.apps.monitor.history import recording
-from gridlink.config import runfile
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import local
-from gridlink.launch.logs import tail
-from gridlink.wire.folder import RunFolder
+from gridlink.util.logs import tail
+from gridlink.util.threads import ONE_THREAD
 
 log = logging.getLogger(__name__)
 
@@ -30,7 +29,7 @@ _POLL_SECONDS = 0.1
 
 def prepare(scenario: Scenario, directory: Path) -> None:
     """Write what the programs and the brokers need to know."""
-    if (directory / "results").exists() or RunFolder(directory).manifest_file.exists():
+    if (directory / "results").exists() or RunHandle(directory).exists:
         raise ConfigError(f"{directory} already holds a run. Delete it, or give another --dir.")
     if scenario.ocean_file or scenario.atmosphere_file:
         World(scenario)  # A bad grid file is refused before anything starts.
@@ -42,13 +41,12 @@ def prepare(scenario: Scenario, directory: Path) -> None:
 def run_here(directory: Path, watch: "Callable[[Job], None]") -> None:
     """Run a prepared demo on this host, with a broker for each simulated machine."""
     job = Job(directory)
-    run = runfile.load(directory / RUN_FILE)
     try:
-        local.up(run, job.folder, brokers=job.scenario.machines, simulate_machines=True)
-        with recording(job.folder):
+        job.handle.up(directory / RUN_FILE, brokers=job.scenario.machines, simulate_machines=True)
+        with recording(job.handle):
             job.run(watch)
     finally:
-        local.down(job.folder)
+        job.handle.down()
 
 
 class Job:
@@ -56,7 +54,7 @@ class Job:
 
     def __init__(self, directory: Path) -> None:
         self.scenario = Scenario.load(directory)
-        self.folder = RunFolder(directory)
+        self.handle = RunHandle(directory)
         self.ledger = Ledger(directory)
         self.records: dict[str, Records] = {}
         self.programs: dict[str, subprocess.Popen[bytes]] = {}
@@ -89,9 +87,9 @@ class Job:
         return min((int(np.count_nonzero(times, axis=1).min()) for times in ended), default=0)
 
     def _start(self, component: str) -> None:
-        directory = str(self.folder.path)
+        directory = str(self.handle.path)
         command = [sys.executable, "-P", "-m", "gridlink.apps.demo", directory, component]
-        file = self.folder.log_file(component)
+        file = self.handle.log_file(component)
         file.parent.mkdir(exist_ok=True)
         with file.open("ab") as output:
             self.programs[component] = subprocess.Popen(
@@ -99,7 +97,7 @@ class Job:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                env=os.environ | local.ONE_THREAD,
+                env=os.environ | ONE_THREAD,
                 process_group=0,
             )
 
@@ -112,7 +110,7 @@ class Job:
                 continue
             can_restart = component in CONSUMERS or self.scenario.checkpoint_steps
             if not can_restart or self._restarts[component] == _RESTARTS:
-                file = self.folder.log_file(component)
+                file = self.handle.log_file(component)
                 raise GridlinkError(f"The {component} failed. {file} ends with:\n{tail(file)}")
             self._restarts[component] += 1
             log.warning("the %s crashed; starting it again", component)

@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Callable, Iterable
 from typing import NoReturn
 
-from gridlink.wire.orphans import die_with
+from gridlink.util.orphans import die_with
 
 
 def fork_ranks(work: Callable[[int], None], ranks: Iterable[int]) -> bool:

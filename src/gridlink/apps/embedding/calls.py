@@ -18,8 +18,8 @@ from gridlink.apps.embedding.corners import fortran_polygons
 from gridlink.apps.embedding.joined import Field, Joined
 from gridlink.apps.embedding.views import FROM_C, indices, set_truths, shaped, truths, view
 from gridlink.apps.embedding.wording import for_fortran
-from gridlink.config.spec import MAIN_GRID
 from gridlink.errors import ConfigError, GridlinkError, UsageError
+from gridlink.spec import MAIN_GRID
 
 Domain = tuple[str, Grid | None, bytes | None, bytes | None]
 """gridlink_domain: name, grid, cells, halo."""

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from gridlink import Grid
 from gridlink.errors import ConfigError
-from gridlink.grids import polygons
+from gridlink.geometry import MAX_CORNERS, measure
 
 Array = NDArray[Any]
 
@@ -34,12 +34,12 @@ def fortran_polygons(
     if not 0 <= dim <= lon.ndim:
         raise ConfigError(f"corner_dim is {dim}, but the corners have {lon.ndim} dimensions.")
     axes = [lon.ndim - dim] if dim else [lon.ndim - 1, 0]
-    axes = [axis for axis in axes if 3 <= lon.shape[axis] <= polygons.MAX_CORNERS]
+    axes = [axis for axis in axes if 3 <= lon.shape[axis] <= MAX_CORNERS]
     if not axes:
         where = f"dimension {dim}" if dim else "its first or its last dimension"
         raise ConfigError(
             f"lon_corners has shape {lon.shape}, but {where} must hold each cell's 3 to "
-            f"{polygons.MAX_CORNERS} corners."
+            f"{MAX_CORNERS} corners."
         )
     axes = [axis for axis in axes if lon.size // lon.shape[axis] == cells] or axes
     grids: list[Grid] = []
@@ -74,6 +74,6 @@ def _build(grid: Grid) -> tuple[float, float]:
     cells = grid.cells()
     if not cells.mask.any():
         return math.nan, math.nan
-    measures = polygons.measure(cells.lon[cells.mask], cells.lat[cells.mask])
+    measures = measure(cells.lon[cells.mask], cells.lat[cells.mask])
     roundness = measures.area / measures.diameter**2
     return float(np.median(measures.diameter)), float(np.median(roundness))

@@ -11,10 +11,9 @@ from numpy.typing import NDArray
 from gridlink import Frame, Link
 from gridlink.apps.embedding import receipts
 from gridlink.apps.embedding.views import set_truths, shaped, view
-from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
-from gridlink.grids.arrays import Floats
-from gridlink.plan.pieces import field_shape
+from gridlink.geometry import Floats
+from gridlink.spec import FieldSpec, field_shape
 
 Field = tuple[str, bytes | None, bytes | None, bytes | None, float | None]
 """gridlink_field: name, values, valid, fraction, fill."""

@@ -7,11 +7,11 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from gridlink.apps.dates import DAY
 from gridlink.apps.monitor.overview import by_component, counted, wall
 from gridlink.apps.monitor.text import figure
-from gridlink.config.spec import RunSpec
-from gridlink.wire.status import RankStatus, Status
+from gridlink.dates import DAY
+from gridlink.spec import RunSpec
+from gridlink.status import RankStatus, Status
 
 WORTHWHILE = 0.05
 """The least share of the run's time that a move must save to be advised."""

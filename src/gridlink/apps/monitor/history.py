@@ -10,13 +10,12 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
+from gridlink import RunHandle
 from gridlink.apps.monitor.overview import by_component, delaying_causes, total_timing
 from gridlink.apps.polling import IN_BACKGROUND, interval
-from gridlink.client import admin
-from gridlink.config.spec import Duration, RunSpec
 from gridlink.errors import GridlinkError
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import Status, Timing
+from gridlink.spec import Duration, RunSpec
+from gridlink.status import Status, Timing
 
 log = logging.getLogger(__name__)
 FILE = "history.jsonl"
@@ -43,43 +42,43 @@ def sample_of(run: RunSpec, status: Status, at: float) -> Sample:
     return Sample(at, readings, next((cause.text for cause in delaying_causes(run, status)), ""))
 
 
-def record(folder: RunFolder, enough: threading.Event) -> None:
+def record(handle: RunHandle, enough: threading.Event) -> None:
     """Sample until `enough` is set: each second at first, if the run is small, then each minute."""
     began, least = time.monotonic(), 1.0
     while not enough.wait(max(least, min((time.monotonic() - began) / 100, 60.0))):
         try:
-            run = folder.manifest().run
+            run = handle.spec()
             least = interval(run, IN_BACKGROUND)
-            sample = sample_of(run, admin.status(folder, 2 * least), time.time())
-            with (folder.path / FILE).open("ab") as file:
+            sample = sample_of(run, handle.status(2 * least), time.time())
+            with (handle.path / FILE).open("ab") as file:
                 file.write(msgspec.json.encode(sample) + b"\n")
         except (GridlinkError, OSError) as error:
             log.debug("No sample for the timeline: %s", error)
 
 
 @contextmanager
-def recording(folder: RunFolder) -> Iterator[None]:
+def recording(handle: RunHandle) -> Iterator[None]:
     """Sample in the background, whenever the run's brokers answer."""
     enough = threading.Event()
-    threading.Thread(target=record, args=(folder, enough), name="history", daemon=True).start()
+    threading.Thread(target=record, args=(handle, enough), name="history", daemon=True).start()
     try:
         yield
     finally:
         enough.set()
 
 
-def follow(folder: RunFolder) -> None:
+def follow(handle: RunHandle) -> None:
     """Sample until the run stops or the user interrupts."""
-    folder.manifest()
-    with recording(folder), suppress(KeyboardInterrupt):
-        while not folder.stopped_file.exists():
+    handle.spec()  # Raises if there is no run.
+    with recording(handle), suppress(KeyboardInterrupt):
+        while not handle.stopped:
             time.sleep(0.2)
 
 
-def samples(folder: RunFolder) -> list[Sample]:
+def samples(handle: RunHandle) -> list[Sample]:
     """In order of time. A line that a crash cut short is left out."""
     found = []
-    with suppress(FileNotFoundError), (folder.path / FILE).open("rb") as file:
+    with suppress(FileNotFoundError), (handle.path / FILE).open("rb") as file:
         for line in file:
             with suppress(msgspec.DecodeError, ValueError, RecursionError):
                 found.append(msgspec.json.decode(line, type=Sample))

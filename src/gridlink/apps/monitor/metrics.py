@@ -9,12 +9,12 @@ from prometheus_client import CollectorRegistry
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from gridlink import RunHandle
 from gridlink.apps.monitor.overview import by_component, delaying_causes, overview, total_timing
 from gridlink.apps.monitor.screen import live_status
-from gridlink.config.spec import RunSpec
 from gridlink.errors import RunStopped, Timeout
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import CauseKind, RankState, Status
+from gridlink.spec import RunSpec
+from gridlink.status import CauseKind, RankState, Status
 
 log = logging.getLogger(__name__)
 Rows = Iterable[tuple[Sequence[str], float | None]]
@@ -23,22 +23,22 @@ Rows = Iterable[tuple[Sequence[str], float | None]]
 class RunCollector(Collector):
     """Asks the coordinator at each scrape."""
 
-    def __init__(self, folder: RunFolder) -> None:
-        self._folder = folder
-        self._run = folder.manifest().run
+    def __init__(self, handle: RunHandle) -> None:
+        self._handle = handle
+        self._run = handle.spec()
 
     def collect(self) -> Iterator[Metric]:
         try:
-            status = live_status(self._folder, timeout=5)
+            status = live_status(self._handle, timeout=5)
         except (RunStopped, Timeout) as error:
             log.debug("%s", error)
             status = None
         yield from families(self._run, status)
 
 
-def registry(folder: RunFolder) -> CollectorRegistry:
+def registry(handle: RunHandle) -> CollectorRegistry:
     made = CollectorRegistry()
-    made.register(RunCollector(folder))
+    made.register(RunCollector(handle))
     return made
 
 

@@ -6,10 +6,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gridlink.apps.dates import DAY, time_label, year_seconds
-from gridlink.config.spec import RunSpec
-from gridlink.wire.records import not_back
-from gridlink.wire.status import (
+from gridlink.dates import DAY, time_label, year_seconds
+from gridlink.spec import RunSpec
+from gridlink.status import (
     SEEDS,
     BrokerStatus,
     Cause,
@@ -18,6 +17,7 @@ from gridlink.wire.status import (
     RankStatus,
     Status,
     Timing,
+    not_back,
 )
 
 Severity = Literal["well", "slow", "fault"]

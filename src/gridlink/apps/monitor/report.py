@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 from rich.console import Group, RenderableType
 
+from gridlink import RunHandle
 from gridlink.apps.monitor.balance import Balance, balance, pace
 from gridlink.apps.monitor.history import samples
 from gridlink.apps.monitor.overview import (
@@ -21,11 +22,9 @@ from gridlink.apps.monitor.overview import (
 )
 from gridlink.apps.monitor.text import console, figure, plain, table
 from gridlink.apps.monitor.timeline import strips, svg, timeline
-from gridlink.client import admin
-from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError, UsageError
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import BrokerStatus, RankStatus, Status, Timing
+from gridlink.errors import UsageError
+from gridlink.spec import RunSpec
+from gridlink.status import BrokerStatus, RankStatus, Status, Timing
 
 SLOWEST = 3
 
@@ -58,9 +57,10 @@ class Report(Struct):
     """The brokers whose machines are slow, or were at some time in the job."""
 
 
-def show(folder: RunFolder, as_json: bool, plot: Path | None) -> None:
-    run = folder.manifest().run
-    told, line = report(run, latest_status(folder)), timeline(samples(folder))
+def show(handle: RunHandle, as_json: bool, plot: Path | None) -> None:
+    run = handle.spec()
+    status = handle.last_status() if handle.stopped else handle.status()
+    told, line = report(run, status), timeline(samples(handle))
     unsampled = (
         "There is no timeline. `gridlink run` samples one from its first second on, and "
         "`gridlink report --follow` does for a run that was started otherwise."
@@ -73,18 +73,6 @@ def show(folder: RunFolder, as_json: bool, plot: Path | None) -> None:
         if not line:
             raise UsageError(unsampled)
         plot.write_bytes(svg(run, line))
-
-
-def latest_status(folder: RunFolder) -> Status:
-    """The status of a live run, or the one that was saved when it stopped."""
-    if not folder.stopped_file.exists():
-        return admin.status(folder)
-    try:
-        return msgspec.json.decode((folder.path / "status.json").read_bytes(), type=Status)
-    except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
-        raise ConfigError(
-            f"The run in {folder.path} stopped without leaving its last status ({error})."
-        ) from None
 
 
 def report(run: RunSpec, status: Status) -> Report:

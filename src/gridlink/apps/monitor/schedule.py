@@ -5,7 +5,7 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.table import Column, Table
 
-from gridlink.wire.plan_report import PlanReport
+from gridlink.status import PlanReport
 
 
 def show(report: PlanReport) -> None:

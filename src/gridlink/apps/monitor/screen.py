@@ -9,46 +9,45 @@ from rich.filesize import decimal
 from rich.live import Live
 from rich.text import Text
 
+from gridlink import RunHandle
 from gridlink.apps.monitor.overview import Overview, Progress, overview
 from gridlink.apps.monitor.text import console, figure, plain, table
 from gridlink.apps.polling import ON_SCREEN, interval
-from gridlink.client import admin
 from gridlink.errors import RunStopped, Timeout
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import SEEDS, BrokerStatus, Status
+from gridlink.status import SEEDS, BrokerStatus, Status
 
 _STYLES = {"well": "green", "slow": "yellow", "fault": "bold red"}
 
 
-def live_status(folder: RunFolder, timeout: float = 10) -> Status:
-    if folder.stopped_file.exists():
+def live_status(handle: RunHandle, timeout: float = 10) -> Status:
+    if handle.stopped:
         raise RunStopped(
-            f"The run in {folder.path} is stopped. `gridlink report` tells how it went, "
+            f"The run in {handle.path} is stopped. `gridlink report` tells how it went, "
             "and `gridlink up` resumes it."
         )
-    return admin.status(folder, timeout=timeout)
+    return handle.status(timeout=timeout)
 
 
-def show(folder: RunFolder, as_json: bool) -> None:
-    run = folder.manifest().run
-    status = live_status(folder)
+def show(handle: RunHandle, as_json: bool) -> None:
+    run = handle.spec()
+    status = live_status(handle)
     if as_json:
         print(msgspec.json.encode(status).decode())
     else:
         console().print(screen(overview(run, status)))
 
 
-def watch(folder: RunFolder, as_json: bool) -> None:
+def watch(handle: RunHandle, as_json: bool) -> None:
     """Show the status until the run stops. As JSON, that is one line each time."""
-    run = folder.manifest().run
+    run = handle.spec()
     if as_json:
-        for answer in _answers(folder):
+        for answer in _answers(handle):
             if isinstance(answer, Status):
                 print(msgspec.json.encode(answer).decode(), flush=True)
         return
     out = console()
     with Live(console=out, auto_refresh=False, vertical_overflow="crop") as live:
-        for answer in _answers(folder):
+        for answer in _answers(handle):
             if isinstance(answer, Status):
                 page: RenderableType = screen(overview(run, answer))
             else:
@@ -60,11 +59,11 @@ def watch(folder: RunFolder, as_json: bool) -> None:
     out.print("The run has stopped.")
 
 
-def _answers(folder: RunFolder) -> Iterator[Status | Timeout]:
-    rest = interval(folder.manifest().run, ON_SCREEN)
+def _answers(handle: RunHandle) -> Iterator[Status | Timeout]:
+    rest = interval(handle.spec(), ON_SCREEN)
     while True:
         try:
-            yield live_status(folder, timeout=3 * rest)
+            yield live_status(handle, timeout=3 * rest)
         except Timeout as silence:
             yield silence
         except RunStopped:

@@ -9,12 +9,12 @@ from msgspec.structs import astuple
 from rich.console import Group
 from rich.text import Text
 
-from gridlink.apps.dates import time_label
 from gridlink.apps.monitor.history import Reading, Sample
 from gridlink.apps.monitor.overview import Shares, shares_of, wall
 from gridlink.apps.monitor.text import plain, table
-from gridlink.config.spec import RunSpec
-from gridlink.wire.status import Timing
+from gridlink.dates import time_label
+from gridlink.spec import RunSpec
+from gridlink.status import Timing
 
 COLOURS = {"computing": "#2a9d8f", "waiting": "#e9a23b", "inside Gridlink": "#7c6bd6"}
 _BARS = "▁▂▃▄▅▆▇█"

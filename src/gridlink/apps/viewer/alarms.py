@@ -5,7 +5,7 @@ from msgspec import Struct
 
 from gridlink import Grid
 from gridlink.apps.viewer.snapshot import Picture, Snapshot
-from gridlink.grids.arrays import Ints
+from gridlink.geometry import Ints
 
 
 class Timer(Struct, frozen=True, kw_only=True):

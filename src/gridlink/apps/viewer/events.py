@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from gridlink.apps.monitor.overview import Finding, counted
-from gridlink.wire.status import Status
+from gridlink.status import Status
 
 _MOST_BROKERS = 4
 

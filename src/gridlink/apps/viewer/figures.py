@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from gridlink.grids.arrays import Bools, Floats
+from gridlink.geometry import Bools, Floats
 
 _SHOWN = 1e7
 """The page shows a mean to one part in this, at most."""

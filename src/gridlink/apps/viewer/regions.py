@@ -9,9 +9,8 @@ import numpy as np
 from gridlink import Grid
 from gridlink.apps.choices import regular_grid
 from gridlink.apps.consumer import Consumer
-from gridlink.client import admin
-from gridlink.config.coupling import Coupling
-from gridlink.grids.arrays import Bools
+from gridlink.geometry import Bools
+from gridlink.spec import Coupling
 
 COLUMNS, ROWS = 360, 180
 _MOST_OWN_CELLS = 1 << 18
@@ -29,18 +28,18 @@ class Regions:
     """
 
     def __init__(self, consumer: Consumer) -> None:
-        self._folder = consumer.folder
+        self._handle = consumer.handle
         self._component = consumer.name if consumer.inputs is None else ""
         patience = min(_PATIENCE, consumer.run.stalled / 4) if self._component else 0
         self._deadline = time.monotonic() + patience
 
     def map_for(self, couplings: Sequence[Coupling]) -> Grid:
-        folder, own = self._folder, (self._component, couplings[0].input.grid)
+        handle, own = self._handle, (self._component, couplings[0].input.grid)
         sources = list(dict.fromkeys((each.producer, each.output.grid) for each in couplings))
         while True:
-            covers = admin.covers(folder)
+            covers = handle.covers()
             if own in covers:  # A component's grid is fixed by its first join.
-                return admin.grid(folder, *own)
+                return handle.grid(*own)
             if covers.keys() >= set(sources):
                 break
             if time.monotonic() > self._deadline:
@@ -51,7 +50,7 @@ class Regions:
         if not len(rows) or (np.ptp(rows) + 1) * (cover.shape[1] - width) > cover.size / 2:
             return globe()
         cut = (gap + width / 2) * 360 / cover.shape[1] if width else None
-        return _around([admin.grid(folder, *source) for source in sources], cut)
+        return _around([handle.grid(*source) for source in sources], cut)
 
 
 def _widest_gap(columns: Bools) -> tuple[int, int]:

@@ -15,7 +15,7 @@ from gridlink.apps.viewer.alarms import Alarms
 from gridlink.apps.viewer.album import Album
 from gridlink.apps.viewer.snapshot import Picture
 from gridlink.apps.viewer.watcher import Watcher
-from gridlink.config.coupling import Coupling
+from gridlink.spec import Coupling
 
 Query = Mapping[str, str]
 _PAGE_TURN = 1.5

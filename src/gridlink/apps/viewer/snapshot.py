@@ -8,11 +8,10 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from gridlink import Frame
-from gridlink.apps.dates import time_label
 from gridlink.apps.viewer.figures import Figures, figures_of
-from gridlink.config.coupling import Coupling
-from gridlink.config.spec import RunSpec
-from gridlink.grids.arrays import Floats
+from gridlink.dates import time_label
+from gridlink.geometry import Floats
+from gridlink.spec import Coupling, RunSpec
 
 _FIGURES_BYTES = 160
 _REDUCTIONS = {"mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}

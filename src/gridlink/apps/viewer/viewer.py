@@ -16,11 +16,9 @@ from gridlink.apps.viewer.server import serving
 from gridlink.apps.viewer.site import Edition, Site
 from gridlink.apps.viewer.snapshot import snapshot_of
 from gridlink.apps.viewer.watcher import Watcher
-from gridlink.client import admin
-from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import staying
-from gridlink.wire.folder import write_whole
+from gridlink.spec import Coupling
+from gridlink.util.durable import write_whole
 
 log = logging.getLogger(__name__)
 _START_PATIENCE = 20.0
@@ -41,14 +39,14 @@ def view(
     """
     if consumer.spec.ranks != 1:
         raise ConfigError(f"The viewer is one process. Give {consumer.name} ranks = 1.")
-    consumer.folder.hold()  # Another run may take its name.
-    folder, watcher = consumer.folder, Watcher(consumer.folder)
+    consumer.handle.hold()  # Another run may take its name.
+    handle, watcher = consumer.handle, Watcher(consumer.handle)
     site = Site(consumer.run.name, watcher, history)
     site.present(consumer, _grids(consumer, globe))
-    with watcher.watching(), serving(site, folder.token(), port) as address, _closing(site):
-        write_whole(folder.path / f"{consumer.name}.url", f"{address}\n".encode())
+    with watcher.watching(), serving(site, handle.token(), port) as address, _closing(site):
+        write_whole(handle.path / f"{consumer.name}.url", f"{address}\n".encode())
         if stay and consumer.inputs is None:
-            staying.marker(folder, consumer.name).touch()
+            handle.declare_staying(consumer.name)
         print(f"The viewer is at {address}", flush=True)
         reader = _Reader(site, on_frame, stay)
         while True:
@@ -86,11 +84,11 @@ class _Reader:
     def read(self, consumer: Consumer) -> None:
         guest = consumer.inputs is not None
         if guest or self._stay or consumer.grid is None:
-            status = live_status(consumer.folder, max(_START_PATIENCE, consumer.run.lost))
+            status = live_status(consumer.handle, max(_START_PATIENCE, consumer.run.lost))
             self._generation = status.generation
             if guest:  # A killed viewer would hold the run.
                 for name in guests.dead(status, consumer.name):
-                    admin.detach(consumer.folder, name)
+                    consumer.handle.detach(name)
         grids = _grids(consumer, Regions(consumer).map_for)
         if guest:
             consumer, grids = _with_grids_named_by_content(consumer, grids)

@@ -8,15 +8,13 @@ from contextlib import contextmanager, suppress
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gridlink import RunHandle
 from gridlink.apps.monitor.overview import Finding, Overview, delaying_causes, overview
-from gridlink.apps.monitor.report import latest_status
 from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.apps.viewer.events import changes, closed
-from gridlink.client import admin
-from gridlink.config.spec import RunSpec
 from gridlink.errors import GridlinkError, Timeout
-from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import Status
+from gridlink.spec import RunSpec
+from gridlink.status import Status
 
 _UNWATCHED = 30
 """How much less often the run is asked while no page is open, for the log's sake."""
@@ -52,9 +50,9 @@ class Sighting(Struct, frozen=True, kw_only=True):
 
 
 class Watcher:
-    def __init__(self, folder: RunFolder) -> None:
-        self._folder = folder
-        self._rest = interval(folder.manifest().run, ON_SCREEN)
+    def __init__(self, handle: RunHandle) -> None:
+        self._handle = handle
+        self._rest = interval(handle.spec(), ON_SCREEN)
         self._wanted = threading.Event()
         self._status: Status | None = None
         self._sighting = Sighting()
@@ -86,19 +84,19 @@ class Watcher:
             self._wanted.set()
 
     def _look(self) -> Sighting:
-        folder, last = self._folder, self._sighting
+        handle, last = self._handle, self._sighting
         seen, earlier = replace(last, old=True), self._status
         try:
-            if folder.removed:
-                gone = Finding("fault", f"The run is over: {folder.displacement()}.")
+            if handle.removed:
+                gone = Finding("fault", f"The run is over: {handle.displacement()}.")
                 seen = replace(seen, standstill=gone, over=True, held=[])
-            elif folder.stopped_file.exists():
+            elif handle.stopped:
                 seen = self._stopped(seen)
             else:
-                self._status = _with_unreachable(admin.status(folder, 3 * self._rest), earlier)
-                seen = _sighting(folder.manifest().run, self._status)
+                self._status = _with_unreachable(handle.status(3 * self._rest), earlier)
+                seen = _sighting(handle.spec(), self._status)
         except Timeout:
-            if folder.stopped_file.exists():
+            if handle.stopped:
                 seen = self._stopped(seen)
             elif not last.over:
                 held = [each.name for each in earlier.components] if earlier else []
@@ -113,8 +111,8 @@ class Watcher:
     def _stopped(self, seen: Sighting) -> Sighting:
         if not (seen.over and self._sighting.old):
             with suppress(GridlinkError):
-                self._status = latest_status(self._folder)
-                seen = _sighting(self._folder.manifest().run, self._status)
+                self._status = self._handle.last_status()
+                seen = _sighting(self._handle.spec(), self._status)
         ending = _FINISHED if seen.standstill == _FINISHED else _STOPPED
         return replace(seen, standstill=ending, over=True, old=True, held=[])
 

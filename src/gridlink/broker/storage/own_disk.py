@@ -7,8 +7,9 @@ from pathlib import Path
 
 from gridlink.broker.disk import Chunk, FolderDisk
 from gridlink.errors import ConfigError
+from gridlink.util.durable import write_whole
 from gridlink.wire import stamp
-from gridlink.wire.folder import RunFolder, write_whole
+from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
 
 

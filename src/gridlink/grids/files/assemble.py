@@ -10,8 +10,8 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline
-from gridlink.grids.files.units import EARTH_RADIUS, all_on_sphere, on_sphere
-from gridlink.grids.polygons import MAX_CORNERS
+from gridlink.grids.files.units import all_on_sphere, on_sphere
+from gridlink.grids.polygons import EARTH_RADIUS, MAX_CORNERS
 
 _OTHER_UNITS = (1e6, 1e-4, (np.pi / 180 * EARTH_RADIUS) ** 2)
 """A square kilometre, centimetre and degree, in square metres."""

@@ -14,11 +14,11 @@ import netCDF4
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files import classic, hdf5
 from gridlink.grids.files.missing import as_numbers, is_marked, is_out_of_range, with_its_sign
+from gridlink.util.wording import suggestion
 
 MAX_CELLS = 50_000_000
 MAX_VALUES = 300_000_000

@@ -7,8 +7,8 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
-from gridlink.config.wording import suggestion
 from gridlink.errors import ConfigError
+from gridlink.util.wording import suggestion
 
 Format = Literal["scrip", "map", "esmf", "ugrid", "mpas", "fms", "oasis", "cice", "cf"]
 

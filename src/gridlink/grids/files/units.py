@@ -9,9 +9,7 @@ from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat
-
-EARTH_RADIUS = 6_371_000.0
-"""Metres."""
+from gridlink.grids.polygons import EARTH_RADIUS
 
 _POLE_ROUNDING = 1e-3
 """Degrees by which a rounded latitude may pass a pole."""

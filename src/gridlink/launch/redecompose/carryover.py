@@ -22,6 +22,7 @@ from gridlink.plan import codec
 from gridlink.plan.carryover import as_graft, fold_grafting
 from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import LocalCells, Registration
+from gridlink.util.durable import write_whole
 from gridlink.wire.carryover import (
     COMPONENT_FILE,
     UNCHECKED,
@@ -34,7 +35,6 @@ from gridlink.wire.carryover import (
     load,
     save,
 )
-from gridlink.wire.folder import write_whole
 
 _EMPTY = memoryview(b"")
 

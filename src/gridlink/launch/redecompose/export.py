@@ -24,7 +24,8 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.ownership import require_own
-from gridlink.wire.folder import RunFolder, sync_folder, write_whole
+from gridlink.util.durable import sync_folder, write_whole
+from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER, ComponentRecord, Placement, RunRecord
 
 if TYPE_CHECKING:

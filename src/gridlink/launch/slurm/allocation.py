@@ -29,7 +29,6 @@ from gridlink.launch.broker_config import LOOPBACK
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import Crash, RunFailed, failure
 from gridlink.launch.launcher import Launcher
-from gridlink.launch.logs import open_log, tail
 from gridlink.launch.per_machine import parse_share
 from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
@@ -38,6 +37,7 @@ from gridlink.launch.slurm import node as slurm_node
 from gridlink.launch.slurm.job import Job, unbind
 from gridlink.launch.slurm.layout import Layout, lay_out, shares_a_node
 from gridlink.launch.tasks import Task, launcher_task
+from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import Manifest, RunFolder
 
 log = logging.getLogger(__name__)

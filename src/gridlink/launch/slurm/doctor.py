@@ -23,7 +23,8 @@ from gridlink.launch import locks
 from gridlink.launch.slurm import networks
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.tasks import TaskProcess, end
-from gridlink.wire.folder import Manifest, RunFolder, write_whole
+from gridlink.util.durable import write_whole
+from gridlink.wire.folder import Manifest, RunFolder
 from gridlink.wire.shared_memory import SharedMemory
 
 _PORT_SECONDS = 10.0

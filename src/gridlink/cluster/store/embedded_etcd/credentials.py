@@ -3,8 +3,8 @@
 from pathlib import Path
 
 from gridlink.cluster.store.etcd_http import Login
+from gridlink.util.durable import write_whole
 from gridlink.wire import certificate
-from gridlink.wire.folder import write_whole
 
 NAME = "seed.gridlink.invalid"
 

@@ -21,7 +21,7 @@ from gridlink.cluster.store.embedded_etcd.supervisor import Orders, Report
 from gridlink.cluster.store.etcd_store import EtcdStore
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import ConfigError
-from gridlink.wire.folder import write_whole
+from gridlink.util.durable import write_whole
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

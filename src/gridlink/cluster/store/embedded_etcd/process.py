@@ -12,8 +12,8 @@ import msgspec
 
 from gridlink.cluster.store.embedded_etcd.bootstrap import Answer, Mark
 from gridlink.cluster.store.embedded_etcd.proxy import CLIENT_SOCKET, peer_socket
-from gridlink.wire.folder import write_whole
-from gridlink.wire.orphans import die_with
+from gridlink.util.durable import write_whole
+from gridlink.util.orphans import die_with
 
 SETTINGS = {
     # A lost leader is replaced within the 1.4 s that it takes to find a machine silent, and a

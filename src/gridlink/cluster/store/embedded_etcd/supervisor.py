@@ -38,7 +38,7 @@ from gridlink.cluster.store.embedded_etcd.proxy import Address, TlsProxy
 from gridlink.cluster.store.etcd_http import Gateway, Json, first_value
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import ConfigError
-from gridlink.wire.orphans import die_with
+from gridlink.util.orphans import die_with
 
 HISTORY_KEY = b"history"
 POLL = 0.1

@@ -1,4 +1,4 @@
-"""Model time as dates and as text."""
+"""Public: model time as dates and as text."""
 
 from typing import Any
 

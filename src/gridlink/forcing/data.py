@@ -1,8 +1,7 @@
-"""Joins as a component of the run file, and makes that component's calls from files."""
+"""A component's grids and fields, from the files that stand in for its model."""
 
-import heapq
 import logging
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -12,16 +11,6 @@ from typing import Any
 
 import numpy as np
 
-import gridlink
-from gridlink import Grid, Link
-from gridlink.apps.dates import time_label
-from gridlink.apps.stand_in.cycle import Years, refuse_drift
-from gridlink.apps.stand_in.grid import Variable, grid_for
-from gridlink.apps.stand_in.records import Record, Stamped
-from gridlink.apps.stand_in.region import cells_read
-from gridlink.apps.stand_in.series import Between, Series, files_with, find_records
-from gridlink.client import admin
-from gridlink.client.earlier_grids import kept_grids
 from gridlink.client.grid_check import NoGrid
 from gridlink.client.net.discovery import find_rank
 from gridlink.client.offline.stored_field import (
@@ -34,22 +23,26 @@ from gridlink.config.meaning import put_vectors
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Vectors
 from gridlink.config.units import is_rate
-from gridlink.config.wording import suggestion
-from gridlink.errors import ConfigError, EndOfStream, Timeout
+from gridlink.dates import time_label
+from gridlink.errors import ConfigError, Timeout
+from gridlink.forcing.cycle import Years, refuse_drift
+from gridlink.forcing.grid import Variable, grid_for
+from gridlink.forcing.records import Record, Stamped
+from gridlink.forcing.region import cells_read
+from gridlink.forcing.series import Between, Series, files_with, find_records
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.earlier_release import as_in_0_3, refusals_deferred
 from gridlink.grids.files.netcdf import open_file
+from gridlink.grids.grid import Grid
 from gridlink.plan.registration import scalar_grid
-from gridlink.wire.folder import RunFolder
+from gridlink.run_handle import RunHandle
+from gridlink.util.wording import suggestion
 
 log = logging.getLogger(__name__)
 Files = Mapping[str, Sequence[Path]]
 """By variable."""
 Narrow = Callable[[str, Floats, Floats], Ints | None]
 """From a rectilinear grid's name and edges to the only cells that need be put, or None."""
-
-_CHECKPOINT, _PUT, _GET = range(3)
-"""The order of the calls at one time."""
 
 
 @dataclass(frozen=True)
@@ -67,92 +60,87 @@ class Forcing:
         return self.variables.get(name, name)
 
 
-def stand_in(folder: RunFolder, component: str, forcing: Forcing) -> None:
-    run = folder.manifest().run
-    producers = [name for name, spec in run.components.items() if spec.outputs]
-    if component not in producers:
-        raise ConfigError(
-            f'No component "{component}" has outputs. {suggestion(component, producers)}'
-        )
-    spec = run.components[component]
-    names = [name for output in spec.outputs.values() for name in output.fields]
-    for name in forcing.variables.keys() - names:
-        raise ConfigError(f'--variable: {component} has no "{name}". {suggestion(name, names)}')
-    served = None
-    with suppress(_BegunWhole):
-        if not folder.manifest().begun_by_0_3:
-            served = _joined(folder, component, forcing, partial(cells_read, folder, component))
-    served = served or _joined(folder, component, forcing, lambda *_: None)
-    with served[0]:
-        _serve(*served)
+class ForcingData:
+    """One rank's share of a component's outputs, read from files.
 
+    Join with its `grids` and `cells`. With `narrow`, they hold only the region that the run reads,
+    if that is a small part of a large grid; `narrowed` then says so.
+    """
 
-class _BegunWhole(Exception):
-    """The run has refused a region. A rank's cells are fixed by its first join."""
-
-
-def _joined(
-    folder: RunFolder, component: str, forcing: Forcing, narrow: Narrow
-) -> tuple[Link, Mapping[str, Mapping[str, Series]], Mapping[str, Bools], int]:
-    run = folder.manifest().run
-    spec = run.components[component]
-    names = [name for output in spec.outputs.values() for name in output.fields]
-    rank = find_rank(component, spec.ranks)
-    vectors = {key: put_vectors(run, component, key) for key in spec.outputs}
-    files = files_with(map(forcing.variable, names), forcing.files)
-    with refusals_deferred(folder.manifest().begun_by_0_3):
-        made, regions = _grids(spec, forcing, files, vectors, narrow)
-    grids = kept_grids(folder, component, rank, made)
-    earlier = {name for name, grid in made.items() if grids[name] is not grid}
-    cells = regions | {
-        name: np.arange(grid.size * rank // spec.ranks, grid.size * (rank + 1) // spec.ranks)
-        for name, grid in grids.items()
-        if name not in regions
-    }
-    checks = {
-        name: (NoGrid if name == SCALARS else GridCheck)(grids[name])
-        for name in {output.grid for output in spec.outputs.values()}
-    }
-    records = {}
-    for key, output in spec.outputs.items():
-        with as_in_0_3(output.grid in earlier):  # The files must lie as their grid was taken to.
-            records[key] = _records(run, output, vectors[key], forcing, files, checks[output.grid])
-    for key, fields in records.items():
-        _check_zeros(folder, f"{component}.{key}", fields, grids[spec.outputs[key].grid])
-    dated = [found for fields in records.values() for found in fields.values() if found[0].calendar]
-    origin = 0 if run.start else _origin(dated)
-    series = {
-        key: {
-            name: Series(
-                found,
-                cells[spec.outputs[key].grid],
-                origin,
-                forcing.between,
-                forcing.cycle,
-                run=run,
-                max_gap=forcing.max_gap,
+    def __init__(
+        self, handle: RunHandle, component: str, forcing: Forcing, narrow: bool = True
+    ) -> None:
+        run = handle.spec()
+        producers = [name for name, spec in run.components.items() if spec.outputs]
+        if component not in producers:
+            raise ConfigError(
+                f'No component "{component}" has outputs. {suggestion(component, producers)}'
             )
-            for name, found in fields.items()
+        spec = run.components[component]
+        names = [name for output in spec.outputs.values() for name in output.fields]
+        for name in forcing.variables.keys() - names:
+            raise ConfigError(f'--variable: {component} has no "{name}". {suggestion(name, names)}')
+        rank = find_rank(component, spec.ranks)
+        vectors = {key: put_vectors(run, component, key) for key in spec.outputs}
+        files = files_with(map(forcing.variable, names), forcing.files)
+        narrow = narrow and not handle.begun_by_0_3
+        region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
+        with handle.reading_grids():
+            made, regions = _grids(spec, forcing, files, vectors, region)
+        grids = dict(handle.kept_grids(component, rank, made))
+        earlier = {name for name, grid in made.items() if grids[name] is not grid}
+        cells = regions | {
+            name: np.arange(grid.size * rank // spec.ranks, grid.size * (rank + 1) // spec.ranks)
+            for name, grid in grids.items()
+            if name not in regions
         }
-        for key, fields in records.items()
-    }
-    last = _last_time(run, [one for fields in series.values() for one in fields.values()], forcing)
-    if forcing.cycle and not isinstance(forcing.cycle, Years):
-        for found in dated:
-            refuse_drift(run, forcing.cycle, found[0].time, last)
-    sampled = checks.keys() - spec.grids.keys() - earlier
-    masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
-    try:
-        link = gridlink.join(component, rank=rank, run=folder.path, grid=grids, cells=cells)
-    except ConfigError:
-        if regions:
-            raise _BegunWhole from None
-        raise
-    if link.rank == 0 and link.run_id and not link.spec.checkpoint_every:
-        admin.timeless(folder, component)
-    if regions:
-        log.warning("%s puts only the region that the run reads. The rest is masked.", component)
-    return link, series, masked, last
+        checks = {
+            name: (NoGrid if name == SCALARS else GridCheck)(grids[name])
+            for name in {output.grid for output in spec.outputs.values()}
+        }
+        records = {}
+        for key, output in spec.outputs.items():
+            with as_in_0_3(output.grid in earlier):  # The files must lie as their grid was read.
+                records[key] = _records(run, output, vectors[key], forcing, files, checks[output.grid])
+        for key, fields in records.items():
+            _check_zeros(handle, f"{component}.{key}", fields, grids[spec.outputs[key].grid])
+        dated = [
+            found for fields in records.values() for found in fields.values() if found[0].calendar
+        ]
+        origin = 0 if run.start else _origin(dated)
+        series = {
+            key: {
+                name: Series(
+                    found,
+                    cells[spec.outputs[key].grid],
+                    origin,
+                    forcing.between,
+                    forcing.cycle,
+                    run=run,
+                    max_gap=forcing.max_gap,
+                )
+                for name, found in fields.items()
+            }
+            for key, fields in records.items()
+        }
+        last = _last_time(
+            run, [one for fields in series.values() for one in fields.values()], forcing
+        )
+        if forcing.cycle and not isinstance(forcing.cycle, Years):
+            for found in dated:
+                refuse_drift(run, forcing.cycle, found[0].time, last)
+        sampled = checks.keys() - spec.grids.keys() - earlier
+        masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
+        self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
+        self.last = last
+        """The last time for which there is a put."""
+        self._outputs, self._series, self._masked = spec.outputs, series, masked
+
+    def at(self, output: str, t: int) -> dict[str, "np.ma.MaskedArray[Any, Any]"]:
+        """The fields to put."""
+        fields = {name: one.at(t) for name, one in self._series[output].items()}
+        _refuse_unforeseen(fields, self._masked.get(self._outputs[output].grid), t)
+        return fields
 
 
 def _grids(
@@ -220,7 +208,7 @@ def _records(
 
 
 def _check_zeros(
-    folder: RunFolder, output: str, records: Mapping[str, list[Record]], grid: Grid
+    handle: RunHandle, output: str, records: Mapping[str, list[Record]], grid: Grid
 ) -> None:
     """A run that is under way can no longer change its mask, so it is only told."""
     try:
@@ -228,7 +216,7 @@ def _check_zeros(
             first.field.refuse_zeros_over_land(first.number, np.flatnonzero(grid.mask))
     except ConfigError as error:
         with suppress(Timeout):
-            ranks = admin.status(folder).ranks
+            ranks = handle.status().ranks
             puts = (f"{r.component}.{name}" for r in ranks for name, t in r.outputs.items() if t)
             if output in puts:
                 return log.warning("%s That takes a new run.", error)
@@ -284,35 +272,3 @@ def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools | None, t: int) 
                 "in all the records that were sampled. Name the grid in the run file, with a mask "
                 "or with mask = false, and begin a new run."
             )
-
-
-def _serve(
-    link: Link, series: Mapping[str, Mapping[str, Series]], masked: Mapping[str, Bools], last: int
-) -> None:
-    spec, ended = link.spec, set()
-    reads = {name: coupling.input for name, coupling in link.couplings.items()}
-
-    def calls(kind: int, name: str, first: int, every: int) -> Iterator[tuple[int, int, str]]:
-        return ((t, kind, name) for t in range(first, last + 1, every))
-
-    streams = [
-        calls(kind, name, link.next_time(name), entry.every)
-        for kind, entries in ((_PUT, spec.outputs), (_GET, reads))
-        for name, entry in entries.items()
-    ]
-    if every := spec.checkpoint_every:
-        streams.append(calls(_CHECKPOINT, "", (link.restart_time // every + 1) * every, every))
-        if link.run.end == last + 1 and not link.run.end % every:
-            streams.append(iter([(link.run.end, _CHECKPOINT, "")]))
-    for t, kind, name in heapq.merge(*streams):
-        if kind == _CHECKPOINT:
-            link.checkpoint(t)
-        elif kind == _PUT:
-            fields = {field: one.at(t) for field, one in series[name].items()}
-            _refuse_unforeseen(fields, masked.get(spec.outputs[name].grid), t)
-            link.put(name, t, fields)
-        elif name not in ended:
-            try:
-                link.get(name, t)
-            except EndOfStream:
-                ended.add(name)

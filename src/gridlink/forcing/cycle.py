@@ -10,11 +10,11 @@ from typing import Any
 
 import cftime
 
-from gridlink.apps.dates import DAY, time_units
-from gridlink.apps.stand_in.time_axis import UNDATED
 from gridlink.config.quantities import model_duration
 from gridlink.config.spec import RunSpec
+from gridlink.dates import DAY, time_units
 from gridlink.errors import ConfigError
+from gridlink.forcing.time_axis import UNDATED
 
 Marks = tuple[Sequence[int], Sequence[int]]
 """Ascending times, and the number of the record at each."""

@@ -10,9 +10,13 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.apps.dates import time_units
-from gridlink.apps.stand_in.cycle import FixedCycle, Marks, YearlyCycle, Years
-from gridlink.apps.stand_in.records import (
+from gridlink.client.offline.stored_field import GridCheck, StoredField
+from gridlink.config.quantities import duration_text
+from gridlink.config.spec import FieldSpec, RunSpec
+from gridlink.dates import time_units
+from gridlink.errors import ConfigError
+from gridlink.forcing.cycle import FixedCycle, Marks, YearlyCycle, Years
+from gridlink.forcing.records import (
     Record,
     Stamped,
     first_gap,
@@ -21,13 +25,9 @@ from gridlink.apps.stand_in.records import (
     refuse_repeats,
     with_intervals,
 )
-from gridlink.apps.stand_in.time_axis import UNDATED, read_axis
-from gridlink.client.offline.stored_field import GridCheck, StoredField
-from gridlink.config.quantities import duration_text
-from gridlink.config.spec import FieldSpec, RunSpec
-from gridlink.config.wording import suggestion
-from gridlink.errors import ConfigError
+from gridlink.forcing.time_axis import UNDATED, read_axis
 from gridlink.grids.files.netcdf import open_file
+from gridlink.util.wording import suggestion
 
 Between = Literal["linear", "hold"]
 

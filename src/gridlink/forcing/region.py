@@ -8,12 +8,11 @@ import time
 
 import numpy as np
 
-from gridlink.client import admin
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
 from gridlink.grids import cover, edges
 from gridlink.grids.arrays import Bools, Floats, Ints
-from gridlink.wire.folder import RunFolder
+from gridlink.run_handle import RunHandle
 
 LARGE = 1 << 20
 """A grid of fewer cells is put whole."""
@@ -23,13 +22,13 @@ _PATIENCE = 30.0
 
 
 def cells_read(
-    folder: RunFolder, component: str, grid: str, lon: Floats, lat: Floats
+    handle: RunHandle, component: str, grid: str, lon: Floats, lat: Floats
 ) -> Ints | None:
     """Of a rectilinear grid with these edges, ascending. None if much of it may be needed."""
-    run, size = folder.manifest().run, (len(lon) - 1) * (len(lat) - 1)
+    run, size = handle.spec(), (len(lon) - 1) * (len(lat) - 1)
     if size < LARGE or run.components[component].ranks > 1:  # Ranks might not agree on it.
         return None
-    bins = _readers_bins(folder, run, component, grid)
+    bins = _readers_bins(handle, run, component, grid)
     if bins is None or not bins.any():
         return None
     (west, east), (south, north) = edges.intervals(lon), edges.intervals(lat)
@@ -40,7 +39,7 @@ def cells_read(
     return (j[:, None] * len(west) + i).ravel() if 0 < 4 * len(i) * len(j) < size else None
 
 
-def _readers_bins(folder: RunFolder, run: RunSpec, component: str, grid: str) -> Bools | None:
+def _readers_bins(handle: RunHandle, run: RunSpec, component: str, grid: str) -> Bools | None:
     """Where the readers' cells are. That is known once they have joined."""
     inputs = couplings(run.components).values()
     readers = [c for c in inputs if (c.producer, c.output.grid) == (component, grid)]
@@ -48,7 +47,7 @@ def _readers_bins(folder: RunFolder, run: RunSpec, component: str, grid: str) ->
         return None
     places = {(each.consumer, each.input.grid) for each in readers}
     deadline = time.monotonic() + min(_PATIENCE, run.stalled / 4)
-    while not places <= (covers := admin.covers(folder)).keys():
+    while not places <= (covers := handle.covers()).keys():
         if time.monotonic() > deadline:
             return None
         time.sleep(0.1)

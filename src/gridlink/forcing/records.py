@@ -8,9 +8,9 @@ from typing import Any, Literal
 import cftime
 import numpy as np
 
-from gridlink.apps.stand_in.time_axis import TimeAxis
 from gridlink.client.offline.stored_field import StoredField
 from gridlink.errors import ConfigError
+from gridlink.forcing.time_axis import TimeAxis
 
 Stamped = Literal["start", "middle", "end"]
 

@@ -9,8 +9,8 @@ from typing import Any
 import cftime
 import numpy as np
 
-from gridlink.apps.dates import DAY, time_units
 from gridlink.config.spec import RunSpec
+from gridlink.dates import DAY, time_units
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files.coordinates import bounds_of
 from gridlink.grids.files.netcdf import File

@@ -1,0 +1,61 @@
+"""Joins as a component of the run file, and makes that component's calls from files."""
+
+import heapq
+import logging
+from collections.abc import Iterator
+
+from gridlink import ConfigError, EndOfStream, Link, RunHandle, join
+from gridlink.forcing import Forcing, ForcingData
+
+log = logging.getLogger(__name__)
+
+_CHECKPOINT, _PUT, _GET = range(3)
+"""The order of the calls at one time."""
+
+
+def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
+    def joined(data: ForcingData) -> Link:
+        return join(component, rank=data.rank, run=handle.path, grid=data.grids, cells=data.cells)
+
+    data = ForcingData(handle, component, forcing)
+    try:
+        link = joined(data)
+    except ConfigError:
+        if not data.narrowed:
+            raise
+        # A rank's cells are fixed by its first join, and this run was begun on the whole grid.
+        link = joined(data := ForcingData(handle, component, forcing, narrow=False))
+    if link.rank == 0 and link.run_id and not link.spec.checkpoint_every:
+        handle.declare_timeless(component)
+    if data.narrowed:
+        log.warning("%s puts only the region that the run reads. The rest is masked.", component)
+    with link:
+        _serve(link, data)
+
+
+def _serve(link: Link, data: ForcingData) -> None:
+    spec, last, ended = link.spec, data.last, set()
+    reads = {name: coupling.input for name, coupling in link.couplings.items()}
+
+    def calls(kind: int, name: str, first: int, every: int) -> Iterator[tuple[int, int, str]]:
+        return ((t, kind, name) for t in range(first, last + 1, every))
+
+    streams = [
+        calls(kind, name, link.next_time(name), entry.every)
+        for kind, entries in ((_PUT, spec.outputs), (_GET, reads))
+        for name, entry in entries.items()
+    ]
+    if every := spec.checkpoint_every:
+        streams.append(calls(_CHECKPOINT, "", (link.restart_time // every + 1) * every, every))
+        if link.run.end == last + 1 and not link.run.end % every:
+            streams.append(iter([(link.run.end, _CHECKPOINT, "")]))
+    for t, kind, name in heapq.merge(*streams):
+        if kind == _CHECKPOINT:
+            link.checkpoint(t)
+        elif kind == _PUT:
+            link.put(name, t, data.at(name, t))
+        elif name not in ended:
+            try:
+                link.get(name, t)
+            except EndOfStream:
+                ended.add(name)

@@ -1,0 +1,6 @@
+"""Public: netCDF time series as the outputs of a component, at any model time."""
+
+from gridlink.forcing.cycle import Years, parse_cycle
+from gridlink.forcing.data import Forcing, ForcingData
+
+__all__ = ["Forcing", "ForcingData", "Years", "parse_cycle"]

@@ -1,0 +1,153 @@
+"""A run, as a program outside it sees it. `gridlink.RunHandle` is public."""
+
+import os
+from collections.abc import Mapping
+from contextlib import AbstractContextManager
+from math import inf
+from pathlib import Path
+from typing import Any
+
+from gridlink.client import admin
+from gridlink.client.earlier_grids import kept_grids
+from gridlink.config import runfile
+from gridlink.grids.earlier_release import refusals_deferred
+from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.grids.arrays import Bools
+from gridlink.grids.grid import Grid
+from gridlink.launch import staying
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.records import STOPPED
+from gridlink.wire.report import ProgressSummary
+from gridlink.wire.status import Status
+
+
+class RunHandle:
+    """The run in a folder. A question for its brokers raises `Timeout` if they do not answer."""
+
+    def __init__(self, folder: str | os.PathLike[str] | RunFolder) -> None:
+        self._folder = folder if isinstance(folder, RunFolder) else RunFolder(folder)
+
+    @property
+    def path(self) -> Path:
+        return self._folder.path
+
+    @property
+    def exists(self) -> bool:
+        """Whether a run has ever been started in the folder."""
+        return self._folder.manifest_file.exists()
+
+    @property
+    def stopped(self) -> bool:
+        return self._folder.stopped_file.exists()
+
+    def raise_if_stopped(self) -> None:
+        """Raises `RunStopped`, as a rank's call would."""
+        if self.stopped:
+            raise STOPPED.error()
+
+    def spec(self) -> RunSpec:
+        """The resolved run file."""
+        return self._folder.manifest().run
+
+    def guest_spec(
+        self, name: str, inputs: Mapping[str, Mapping[str, Any]], ranks: int = 1
+    ) -> ComponentSpec:
+        """What `link.spec` would be after `attach` with these arguments."""
+        return runfile.guest(self.spec(), name, ranks, inputs)
+
+    def token(self) -> str:
+        """The run's secret."""
+        return self._folder.token()
+
+    def log_file(self, name: str) -> Path:
+        """Of a broker or a component."""
+        return self._folder.log_file(name)
+
+    def hold(self) -> None:
+        """From now on `path` follows this run, even if another takes its folder's name."""
+        self._folder.hold()
+
+    @property
+    def removed(self) -> bool:
+        """Whether a held folder has been deleted or emptied."""
+        return self._folder.removed
+
+    def displacement(self) -> str:
+        """What has become of a held folder, in words, unless it is where it was."""
+        return self._folder.displacement()
+
+    def status(self, timeout: float = 10) -> Status:
+        """What `gridlink status --json` prints. Every broker is asked, so poll it gently."""
+        return admin.status(self._folder, timeout)
+
+    def last_status(self) -> Status:
+        """The status that was saved when the run stopped."""
+        return admin.last_status(self._folder)
+
+    def progress(self, timeout: float = 10) -> ProgressSummary:
+        """How far each output has been put. It may be some seconds old, but is cheap."""
+        return admin.headway(self._folder, timeout)
+
+    def cuts(self, timeout: float = 10) -> list[int]:
+        """The times to which the run can be rewound."""
+        return list(admin.browse(self._folder, timeout).cuts())
+
+    def grid(self, component: str, name: str = "", timeout: float = inf) -> Grid:
+        """A component's grid. It waits until all its ranks have joined."""
+        return admin.grid(self._folder, component, name, timeout)
+
+    @property
+    def begun_by_0_3(self) -> bool:
+        """Such a run keeps its grids as that release read them."""
+        return self._folder.manifest().begun_by_0_3
+
+    def reading_grids(self) -> AbstractContextManager[None]:
+        """Within this, a grid that the run may have been begun on is made, not refused.
+
+        Pass what is made to `kept_grids`, which refuses it if the run was not.
+        """
+        return refusals_deferred(self.begun_by_0_3)
+
+    def kept_grids(self, component: str, rank: int, grids: Mapping[str, Grid]) -> Mapping[str, Grid]:
+        """The grids as `join` will take them, for a program that must know before it joins."""
+        return kept_grids(self._folder, component, rank, grids)
+
+    def covers(self, timeout: float = 10) -> dict[tuple[str, str], Bools]:
+        """By component and grid, a coarse longitude-latitude map of where its cells lie.
+
+        A component is left out until all its ranks have joined.
+        """
+        return admin.covers(self._folder, timeout)
+
+    def detach(self, consumer: str, timeout: float = 10) -> None:
+        """Ends its reads, so that it no longer holds up its producers."""
+        admin.detach(self._folder, consumer, timeout)
+
+    def declare_timeless(self, component: str) -> None:
+        """Says that it keeps no state, so that the run may be rewound without its checkpoints."""
+        admin.timeless(self._folder, component)
+
+    def declare_staying(self, component: str) -> None:
+        """Asks `gridlink run` to leave this consumer running if the run fails."""
+        staying.marker(self._folder, component).touch()
+
+    def up(
+        self,
+        run_file: str | os.PathLike[str],
+        brokers: int | None = None,
+        simulate_machines: bool = False,
+    ) -> None:
+        """As `gridlink up`."""
+        from gridlink.launch import local
+
+        local.up(runfile.load(Path(run_file)), self._folder, brokers, simulate_machines)
+
+    def local_brokers(self) -> list[str]:
+        """The names of the brokers that `up` has started, for `GRIDLINK_BROKER`."""
+        return self._folder.manifest().local
+
+    def down(self) -> None:
+        """As `gridlink down`."""
+        from gridlink.launch import local
+
+        local.down(self._folder)

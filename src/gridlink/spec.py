@@ -1,0 +1,41 @@
+"""Public: the run file as data, and the arithmetic of its times."""
+
+from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.cuts import PENDING, cut_period
+from gridlink.config.levels import Axis, attributes, axis_of, dimension_names
+from gridlink.config.meaning import component_of
+from gridlink.config.quantities import duration_text
+from gridlink.config.spec import (
+    MAIN_GRID,
+    SCALARS,
+    ComponentSpec,
+    Duration,
+    FieldSpec,
+    InputSpec,
+    RunSpec,
+)
+from gridlink.config.versions import version_at
+from gridlink.plan.pieces import field_shape
+
+__all__ = [
+    "MAIN_GRID",
+    "PENDING",
+    "SCALARS",
+    "Axis",
+    "ComponentSpec",
+    "Coupling",
+    "Duration",
+    "FieldSpec",
+    "InputSpec",
+    "MergedCoupling",
+    "RunSpec",
+    "attributes",
+    "axis_of",
+    "component_of",
+    "cut_period",
+    "dimension_names",
+    "duration_text",
+    "field_shape",
+    "inputs_of",
+    "version_at",
+]

@@ -1,0 +1,1 @@
+"""Small tools for files, processes and messages, which know nothing of coupling."""
