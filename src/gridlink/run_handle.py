@@ -10,9 +10,9 @@ from typing import Any
 from gridlink.client import admin
 from gridlink.client.earlier_grids import kept_grids
 from gridlink.config import runfile
-from gridlink.grids.earlier_release import refusals_deferred
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.grids.arrays import Bools
+from gridlink.grids.earlier_release import refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.launch import staying
 from gridlink.wire.folder import RunFolder
@@ -108,7 +108,9 @@ class RunHandle:
         """
         return refusals_deferred(self.begun_by_0_3)
 
-    def kept_grids(self, component: str, rank: int, grids: Mapping[str, Grid]) -> Mapping[str, Grid]:
+    def kept_grids(
+        self, component: str, rank: int, grids: Mapping[str, Grid]
+    ) -> Mapping[str, Grid]:
         """The grids as `join` will take them, for a program that must know before it joins."""
         return kept_grids(self._folder, component, rank, grids)
 

@@ -21,9 +21,9 @@ from pathlib import Path
 
 import msgspec
 import psutil
-from gridlink.wire.orphans import die_with
 
 from gridlink.launch.local import ONE_THREAD
+from gridlink.util.orphans import die_with
 from tests.chaos import fortran, interrupts, record
 from tests.chaos.judge import PORT, Tiding
 from tests.chaos.workload import Workload

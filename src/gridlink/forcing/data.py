@@ -31,7 +31,7 @@ from gridlink.forcing.records import Record, Stamped
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records
 from gridlink.grids.arrays import Bools, Floats, Ints
-from gridlink.grids.earlier_release import as_in_0_3, refusals_deferred
+from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import open_file
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import scalar_grid
@@ -101,7 +101,9 @@ class ForcingData:
         records = {}
         for key, output in spec.outputs.items():
             with as_in_0_3(output.grid in earlier):  # The files must lie as their grid was read.
-                records[key] = _records(run, output, vectors[key], forcing, files, checks[output.grid])
+                records[key] = _records(
+                    run, output, vectors[key], forcing, files, checks[output.grid]
+                )
         for key, fields in records.items():
             _check_zeros(handle, f"{component}.{key}", fields, grids[spec.outputs[key].grid])
         dated = [

@@ -4,22 +4,19 @@ import logging
 import math
 import os
 import re
-from typing import NamedTuple
 
 import numpy as np
 
-from gridlink.grids import polygons
-from gridlink.grids.arrays import Bools, Floats, Ints, distinct, dot, locate, sums, unit
+from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.grids.files.netcdf import File, open_file
 from gridlink.regrid.map_checks import REMAKE, refuse_double_counts, refuse_far_links
+from gridlink.regrid.map_grids import Side, check_grid, has_places, per_cell, side_of
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.weights import weights
 
 log = logging.getLogger(__name__)
 
-_ASTRAY = 0.25
-"""A centre that is further from the grid's than this share of the cell's diameter is another's."""
 
 _ROUNDING = 1e-14
 """A negative weight that is no larger than this stands for 0."""
@@ -33,49 +30,24 @@ _FRACTIONS_UNKNOWN = "fracarea, with false fractions"
 """CDO states 1 on the rim of a source grid. OASIS's FRACNNEI states anything beside a mask."""
 
 
-class _Side(NamedTuple):
-    """The variables that describe one of a map's grids."""
-
-    role: str
-    address: str
-    size: str
-    dims: str
-    centres: tuple[str, str]
-    corners: tuple[str, str]
-    area: str
-    fraction: str
-
-
-def _side(file: File, role: str) -> _Side:
-    p, s, address = ("src", "a", "col") if role == "source" else ("dst", "b", "row")
-    if "S" in file:
-        places = (f"xc_{s}", f"yc_{s}"), (f"xv_{s}", f"yv_{s}")
-        return _Side(role, address, f"n_{s}", f"{p}_grid_dims", *places, f"area_{s}", f"frac_{s}")
-    if "remap_matrix" not in file:
-        raise file.error('this is not a map file: it has neither "S" nor "remap_matrix".')
-    centres, corners = ((f"{p}_grid_{k}_lon", f"{p}_grid_{k}_lat") for k in ("center", "corner"))
-    size, dims, area, fraction = (f"{p}_grid_{name}" for name in ("size", "dims", "area", "frac"))
-    return _Side(role, f"{p}_address", size, dims, centres, corners, area, fraction)
-
-
 def needed(path: str | os.PathLike[str], target: Cells) -> Ints:
     """The global source indices, ascending, that the rows of these target cells use."""
     with open_file(path) as file:
-        _check_grid(file, _side(file, "target"), target)
+        check_grid(file, side_of(file, "target"), target)
         return distinct(_entries(file, target)[1])
 
 
 def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Rows:
     """The rows of `target`'s cells, without the sources that are masked or not in `source`."""
     with open_file(path) as file:
-        _check_grid(file, _side(file, "target"), target)
-        _check_grid(file, _side(file, "source"), source)
+        check_grid(file, side_of(file, "target"), target)
+        check_grid(file, side_of(file, "source"), source)
         cell, index, weight = _entries(file, target, math.prod(source.shape))
         if note := _unused(file):
             log.warning("%s: %s", path, note)
         rows = collect(len(target), cell, index, weight)
         rows = _bounded(file, rows, locate(source.index[source.mask], rows.sources)[1], target)
-        if not all(_has_places(file, _side(file, role)) for role in ("source", "target")):
+        if not all(has_places(file, side_of(file, role)) for role in ("source", "target")):
             refuse_far_links(file, rows, source, target)
         if _normalization(file) == _FRACTIONS_UNKNOWN:
             rows = _with_true_fractions(rows, source, target)
@@ -115,7 +87,7 @@ def _unused(file: File) -> str:
 
 
 def _weights_name(file: File) -> str:
-    return "S" if _side(file, "target").address == "row" else "remap_matrix"
+    return "S" if side_of(file, "target").address == "row" else "remap_matrix"
 
 
 def conserved_areas(
@@ -131,10 +103,10 @@ def conserved_areas(
                 f'a map of the method "{method}" would not keep the sum of an extensive field. '
                 "Use a conservative map, or none."
             )
-        names = _side(file, "source").area, _side(file, "target").area
+        names = side_of(file, "source").area, side_of(file, "target").area
         if all(name in file for name in names):
             theirs, ours = (
-                _per_cell(file, name, math.prod(cells.shape))[cells.index, 0]
+                per_cell(file, name, math.prod(cells.shape))[cells.index, 0]
                 for name, cells in zip(names, (source, target), strict=True)
             )
             if (theirs > 0).any():
@@ -176,14 +148,14 @@ def _with_true_fractions(rows: Rows, source: Cells, target: Cells) -> Rows:
 
 def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints, Ints, Floats]:
     """Of the unmasked target cells: places in `target`, global source indices and weights."""
-    side = _side(file, "target")
+    side = side_of(file, "target")
     weight = _weights(file)
     if not len(weight):
         return target.index[:0], target.index[:0], weight
     used = ~(abs(weight) < 1 / _ABSURD)  # OASIS fills unused links with address 0
     weight = weight[used]
     row = _addresses(file, side.address, used, math.prod(target.shape))
-    column = _addresses(file, _side(file, "source").address, used, sources)
+    column = _addresses(file, side_of(file, "source").address, used, sources)
     place, wanted = locate(target.index[target.mask], row)
     weight = weight[wanted] * _rescaling(file, side, math.prod(target.shape))[row[wanted]]
     if (wrong := ~(abs(weight) < _ABSURD)).any():
@@ -234,72 +206,10 @@ def _normalization(file: File) -> str:
     return _FRACTIONS_UNKNOWN if stated == "fracarea" and suspect else stated
 
 
-def _rescaling(file: File, side: _Side, cells: int) -> Floats:
+def _rescaling(file: File, side: Side, cells: int) -> Floats:
     """For each target cell, what turns its weights into shares of its whole area."""
     if _normalization(file) == "fracarea":
-        return _per_cell(file, side.fraction, cells)[:, 0]
+        return per_cell(file, side.fraction, cells)[:, 0]
     if _normalization(file) == "none":
-        return 1 / _per_cell(file, side.area, cells)[:, 0]
+        return 1 / per_cell(file, side.area, cells)[:, 0]
     return np.ones(cells)
-
-
-def _per_cell(file: File, name: str, cells: int) -> Floats:
-    values = file.numbers(name)
-    if values.shape[:1] != (cells,):
-        raise file.error(f'"{name}" has shape {values.shape}, but its grid has {cells} cells.')
-    return values.reshape(cells, -1)
-
-
-def _check_grid(file: File, side: _Side, cells: Cells) -> None:
-    size = math.prod(cells.shape)
-    described = [name for name in (side.centres[0], side.corners[0], side.area) if name in file]
-    dims = tuple(map(int, file.integers(side.dims).ravel()[::-1])) if side.dims in file else ()
-    if not dims and (length := file.length(side.size)) is not None:
-        dims = (length,)
-    if not described and not dims:
-        raise file.error(f"this map does not describe its {side.role} grid. {REMAKE}")
-    stated = math.prod(file.shape(described[0])[:1] if described else dims)
-    if stated != size or (
-        len(dims) == len(cells.shape) == 2 and min(dims) > 1 and dims != cells.shape
-    ):
-        raise file.error(
-            f"this map's {side.role} grid has {stated} cells, shaped {dims or (stated,)}, but the "
-            f"run's has {size}, shaped {cells.shape}. Is it the map for the other direction?"
-        )
-    _check_places(file, side, cells.unmasked())
-
-
-def _has_places(file: File, side: _Side) -> bool:
-    return side.centres[0] in file or side.corners[0] in file
-
-
-def _check_places(file: File, side: _Side, cells: Cells) -> None:
-    """Models differ on what a centre is, so it is enough if the corners agree instead."""
-    if not _has_places(file, side):
-        return
-    found = None
-    for names in (side.centres, side.corners):
-        if not len(cells) or names[0] not in file:
-            continue
-        lon, lat = (_degrees(file, name, math.prod(cells.shape))[cells.index] for name in names)
-        allowed = _ASTRAY * np.radians(cells.diameters())
-        if names is side.centres:
-            apart = polygons.vectors(lon[:, 0], lat[:, 0]) - cells.points()
-            allowed[np.abs(lat[:, 0]) > 89.999] /= _ASTRAY  # half cells centred on a pole
-        else:
-            polygons.tidy(lon, lat)
-            apart = unit(polygons.measure(lon, lat).moment) - unit(cells.moments())
-        astray = ~(dot(apart, apart) <= allowed**2)
-        cells, found = cells.take(astray), (lon[astray], lat[astray])
-    if len(cells) and found is not None:
-        lon, lat = cells.centres()
-        raise file.error(
-            f"cell {cells.index[0]} of this map's {side.role} grid is near ({found[0][0, 0]:.6g}, "
-            f"{found[1][0, 0]:.6g}), but the run's is centred on ({lon[0]:.6g}, {lat[0]:.6g}). "
-            f"The map is for another grid, or another order of cells. {REMAKE}"
-        )
-
-
-def _degrees(file: File, name: str, cells: int) -> Floats:
-    values = _per_cell(file, name, cells)
-    return np.degrees(values) if file.text(name, "units").lower().startswith("rad") else values

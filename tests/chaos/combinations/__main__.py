@@ -22,10 +22,9 @@ from importlib import import_module
 from pathlib import Path
 from subprocess import CompletedProcess
 
-from gridlink.wire.orphans import die_with
-
 import gridlink
 from gridlink.cli.main import build
+from gridlink.util.orphans import die_with
 from gridlink.wire.folder import RunFolder
 from tests.chaos import interrupts
 from tests.chaos.combinations import oracle

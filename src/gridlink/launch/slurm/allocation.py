@@ -7,7 +7,6 @@ node's ranks and brokers move to a spare, long before Slurm notices the loss.
 
 import logging
 import os
-import re
 import secrets
 import signal
 import subprocess
@@ -21,22 +20,20 @@ from queue import SimpleQueue
 import msgspec
 
 from gridlink.client import admin
-from gridlink.client.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError, Timeout
 from gridlink.launch import local, locks
 from gridlink.launch.broker_config import LOOPBACK
-from gridlink.launch.commands import starts
-from gridlink.launch.crash_report import Crash, RunFailed, failure
+from gridlink.launch.crash_report import Crash, RunFailed
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.per_machine import parse_share
 from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import refuse_memory_only, resumed
 from gridlink.launch.slurm import networks
 from gridlink.launch.slurm import node as slurm_node
-from gridlink.launch.slurm.job import Job, unbind
-from gridlink.launch.slurm.layout import Layout, lay_out, shares_a_node
-from gridlink.launch.tasks import Task, launcher_task
+from gridlink.launch.slurm.job import Job
+from gridlink.launch.slurm.steps import ComponentSteps, refuse_known_causes
+from gridlink.launch.tasks import Task
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import Manifest, RunFolder
 
@@ -44,12 +41,8 @@ log = logging.getLogger(__name__)
 
 STOP_BEFORE = 180.0
 ASK_EVERY = 30.0
-LEAST_PATIENCE = 10
-"""Seconds for which a step waits for its CPUs, if `timeouts.lost` is shorter."""
 _LISTEN_SECONDS = 0.25
 _PARTING_SECONDS = 2.0
-_WRONG_PLUGIN = "unsupported PMI version|not built with SLURM's PMI"
-"""The words of MPICH and of Open MPI."""
 
 
 class Allocation(Launcher):
@@ -81,82 +74,14 @@ class Allocation(Launcher):
             raise ConfigError(
                 f"The job has {seconds:.0f} s left, which is less than --stop-before."
             )
-        self._specs = {name: spec for name, spec in run.components.items() if spec.command}
-        self._layout = self._lay_out(spares)
-        if counted := self._why_slurm_places():
-            if spares:
-                raise ConfigError(f"Gridlink cannot move ranks to a spare, since {counted}.")
-            self._refuse_competing_for_gpus()
-        self._placed = not counted
-        self._tasks = {name: self._task(name) for name in self._specs}
+        self._steps = ComponentSteps(run, self._job, spares)
 
     def tasks(self) -> list[Task]:
-        return list(self._tasks.values())
-
-    def _lay_out(self, spares: int) -> Layout:
-        job = self._job
-        if spares and len(job.nodes) < spares + 2:
-            raise ConfigError(f"--spares {spares} needs a job of {spares + 2} nodes or more.")
-        nodes = job.nodes[: len(job.nodes) - spares]
-        ranks = {n: s.ranks for n, s in self._specs.items() if starts(s) != "and places its ranks"}
-        room = {node: job.cpus[node] // job.threads for node in nodes}
-        asked = {node: min(job.tasks.get(node, 0), room[node]) for node in nodes}
-        if (needed := sum(ranks.values())) > sum(room.values()):
-            raise ConfigError(
-                f"The components need {needed * job.threads} CPUs, and the job has "
-                f"{sum(room.values()) * job.threads}{' without its spares' if spares else ''}. "
-                "Ask Slurm for more tasks."
-            )
-        return lay_out(ranks, asked if needed <= sum(asked.values()) else room)
-
-    def _why_slurm_places(self) -> str:
-        """Only Slurm knows which CPUs such a command has taken, or which GPUs are free."""
-        for name in self._specs.keys() - self._layout.keys():
-            return f"the command of {name} chooses its own nodes or CPUs"
-        crowded = any(shares_a_node(self._layout, name) for name in self._layout)
-        if len(self._specs) > 1 and self._job.has_gpus("job"):
-            return "the job's GPUs were asked for with --gpus, and not for each node or task"
-        if crowded and any(map(self._job.has_gpus, ("node", "task"))):
-            return "components would share a node's GPUs, unless the job has more nodes"
-        return ""
-
-    def _refuse_competing_for_gpus(self) -> None:
-        """Each step, on so many nodes, asks again for the job's --gpus and its --gres."""
-        job = self._job
-        steps = [spec.ranks for spec in self._specs.values() if starts(spec) == "one rank"]
-        if len(steps) < 2 or "SLURM_STEP_GRES" in os.environ or "SLURM_OVERLAP" in os.environ:
-            return
-        if job.has_gpus("job") or (sum(steps) > len(job.nodes) and job.has_gpus("node")):
-            raise ConfigError(
-                "Slurm gives a step all the job's GPUs on its nodes, so one component would keep "
-                "the others from starting. Ask for them with --gpus-per-task. Or ask with --gres, "
-                "set SLURM_STEP_GRES=none, and give each component that uses GPUs a command with "
-                "its own `srun --exact --gres=...`."
-            )
-
-    def _task(self, name: str) -> Task:
-        spec, how = self._specs[name], starts(self._specs[name])
-        if how == "and places its ranks":
-            return launcher_task(name, spec.command)
-        if how == "one rank" and not self._placed:
-            patience = max(LEAST_PATIENCE, round(self.run.lost))
-            return self._job.counted_step(name, spec.command, spec.ranks, patience)
-        task = self._job.placed_step(name, spec.command, self._layout[name], how == "its ranks")
-        if shares_a_node(self._layout, name) or not self._placed:
-            unbind(task)
-        return task
+        return list(self._steps.tasks.values())
 
     def check_first_start(self, crash: Crash) -> None:
         super().check_first_start(crash)
-        if re.search("Unable to create step.* busy", crash.words):
-            raise failure(
-                crash,
-                "The other components' steps left no room for it. Slurm may give a step whole "
-                "cores, so ask for one more core a node for each component, or for "
-                "--hint=nomultithread.",
-            )
-        if re.search(_WRONG_PLUGIN, crash.words):
-            raise failure(crash, f"Its MPI could not start under Slurm. {NAME_A_PLUGIN}.")
+        refuse_known_causes(crash)
 
     def start(self) -> None:
         if threading.current_thread() is threading.main_thread():
@@ -270,28 +195,17 @@ class Allocation(Launcher):
         found = self._removed | {self._silent.get() for _ in range(self._silent.qsize())}
         new, self._lost = sorted(found - self._lost), self._lost | found
         for node in new:
-            running = (name for name, task in self._tasks.items() if not task.finished)
-            struck = [n for n in running if not self._placed or node in self._layout[n]]
+            struck = self._steps.running_on(node)
             if node == self._job.nodes[0]:  # Under salloc this process outlives the coordinator.
                 self._unreplaced[node] = -inf
             elif not struck:
                 log.warning("%s is lost. It ran no ranks.", node)
-            elif spare := self._spare_for(node, struck):
+            elif spare := self._steps.spare_for(node, struck, self._lost):
                 log.warning("%s is lost. %s takes its place.", node, spare)
                 self._move(node, spare, struck)
             else:
                 log.warning("%s does not answer, and no spare can take its place.", node)
                 self._unreplaced[node] = time.monotonic() + self.run.lost
-
-    def _spare_for(self, node: str, struck: list[str]) -> str:
-        specs = [self._specs[name] for name in struck]
-        if not self._placed or any(spec.outputs and not spec.checkpoint_every for spec in specs):
-            return ""
-        seats = [seat for hosts in self._layout.values() for seat in hosts]
-        needed, taken = seats.count(node) * self._job.threads, self._lost.union(seats)
-        return next(
-            (n for n, cpus in self._job.cpus.items() if n not in taken and cpus >= needed), ""
-        )
 
     def _move(self, node: str, spare: str, struck: list[str]) -> None:
         """A shard follows its broker's name, so the ranks find theirs beside them again."""
@@ -300,13 +214,9 @@ class Allocation(Launcher):
         place = self._job.nodes.index(spare)
         orders = msgspec.structs.replace(self._orders, heir_to=brokers, node=place)
         self._start_brokers([spare], len(brokers), orders)
-        for name, hosts in self._layout.items():
-            self._layout[name] = [spare if host == node else host for host in hosts]
         for name in struck:
             self._end_lives(name)
-            task, moved = self._tasks[name], self._task(name)
-            task.argv, task.variables, task.files = moved.argv, moved.variables, moved.files
-            task.doomed = True
+        self._steps.move(node, spare, struck)
         self._struck.update(struck)
 
     def _end_lives(self, component: str) -> None:

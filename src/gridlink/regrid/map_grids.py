@@ -1,0 +1,102 @@
+"""How a map file describes its two grids, and whether they are the run's."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gridlink.grids import polygons
+from gridlink.grids.arrays import Floats, dot, unit
+from gridlink.grids.cells import Cells
+from gridlink.grids.files.netcdf import File
+from gridlink.regrid.map_checks import REMAKE
+
+_ASTRAY = 0.25
+"""A centre that is further from the grid's than this share of the cell's diameter is another's."""
+
+
+class Side(NamedTuple):
+    """The variables that describe one of a map's grids."""
+
+    role: str
+    address: str
+    size: str
+    dims: str
+    centres: tuple[str, str]
+    corners: tuple[str, str]
+    area: str
+    fraction: str
+
+
+def side_of(file: File, role: str) -> Side:
+    p, s, address = ("src", "a", "col") if role == "source" else ("dst", "b", "row")
+    if "S" in file:
+        places = (f"xc_{s}", f"yc_{s}"), (f"xv_{s}", f"yv_{s}")
+        return Side(role, address, f"n_{s}", f"{p}_grid_dims", *places, f"area_{s}", f"frac_{s}")
+    if "remap_matrix" not in file:
+        raise file.error('this is not a map file: it has neither "S" nor "remap_matrix".')
+    centres, corners = ((f"{p}_grid_{k}_lon", f"{p}_grid_{k}_lat") for k in ("center", "corner"))
+    size, dims, area, fraction = (f"{p}_grid_{name}" for name in ("size", "dims", "area", "frac"))
+    return Side(role, f"{p}_address", size, dims, centres, corners, area, fraction)
+
+
+def per_cell(file: File, name: str, cells: int) -> Floats:
+    values = file.numbers(name)
+    if values.shape[:1] != (cells,):
+        raise file.error(f'"{name}" has shape {values.shape}, but its grid has {cells} cells.')
+    return values.reshape(cells, -1)
+
+
+def check_grid(file: File, side: Side, cells: Cells) -> None:
+    size = math.prod(cells.shape)
+    described = [name for name in (side.centres[0], side.corners[0], side.area) if name in file]
+    dims = tuple(map(int, file.integers(side.dims).ravel()[::-1])) if side.dims in file else ()
+    if not dims and (length := file.length(side.size)) is not None:
+        dims = (length,)
+    if not described and not dims:
+        raise file.error(f"this map does not describe its {side.role} grid. {REMAKE}")
+    stated = math.prod(file.shape(described[0])[:1] if described else dims)
+    if stated != size or (
+        len(dims) == len(cells.shape) == 2 and min(dims) > 1 and dims != cells.shape
+    ):
+        raise file.error(
+            f"this map's {side.role} grid has {stated} cells, shaped {dims or (stated,)}, but the "
+            f"run's has {size}, shaped {cells.shape}. Is it the map for the other direction?"
+        )
+    _check_places(file, side, cells.unmasked())
+
+
+def has_places(file: File, side: Side) -> bool:
+    return side.centres[0] in file or side.corners[0] in file
+
+
+def _check_places(file: File, side: Side, cells: Cells) -> None:
+    """Models differ on what a centre is, so it is enough if the corners agree instead."""
+    if not has_places(file, side):
+        return
+    found = None
+    for names in (side.centres, side.corners):
+        if not len(cells) or names[0] not in file:
+            continue
+        lon, lat = (_degrees(file, name, math.prod(cells.shape))[cells.index] for name in names)
+        allowed = _ASTRAY * np.radians(cells.diameters())
+        if names is side.centres:
+            apart = polygons.vectors(lon[:, 0], lat[:, 0]) - cells.points()
+            allowed[np.abs(lat[:, 0]) > 89.999] /= _ASTRAY  # half cells centred on a pole
+        else:
+            polygons.tidy(lon, lat)
+            apart = unit(polygons.measure(lon, lat).moment) - unit(cells.moments())
+        astray = ~(dot(apart, apart) <= allowed**2)
+        cells, found = cells.take(astray), (lon[astray], lat[astray])
+    if len(cells) and found is not None:
+        lon, lat = cells.centres()
+        raise file.error(
+            f"cell {cells.index[0]} of this map's {side.role} grid is near ({found[0][0, 0]:.6g}, "
+            f"{found[1][0, 0]:.6g}), but the run's is centred on ({lon[0]:.6g}, {lat[0]:.6g}). "
+            f"The map is for another grid, or another order of cells. {REMAKE}"
+        )
+
+
+def _degrees(file: File, name: str, cells: int) -> Floats:
+    values = per_cell(file, name, cells)
+    return np.degrees(values) if file.text(name, "units").lower().startswith("rad") else values

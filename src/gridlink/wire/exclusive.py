@@ -1,0 +1,5 @@
+"""Now `util.exclusive`."""
+
+from gridlink.util.exclusive import exclusively, unused
+
+__all__ = ["exclusively", "unused"]
