@@ -55,6 +55,25 @@ anywhere, if the rest are then added to that total one by one. The count of vali
 The gain depends on the layout. In the large run the grids do not nest, neighbouring cells share their sources,
 and 6 to 9% of the rows would be saved. Tables are rewritten only for 15%.
 
+### Do they pay?
+
+They had never been timed alone, and cost 150 lines and two branches in the kernel, so we expected to remove them.
+At `edfc36d` we compared the tree with a copy in which `_WORTH` is 0:
+
+    python -m benchmarks.scale_namespaces --gbit 0.7 12 demo --layouts dense --couplers NAME=PYTHON \
+        --rounds 2 --exchanges 30 --step-seconds --idle-seconds 1
+
+| | With | Without |
+| --- | --- | --- |
+| Rows from the ocean to the atmosphere, 12 machines | 95,446 | 139,994 |
+| The same on 60 machines | 376,136 | 679,379 |
+| The same on 60 machines with blocks | 91,207 | 91,207 |
+| The usual exchange on 12, p50 of each run, ms | 118, 116 | 164, 164 |
+| The brokers' processor time for it, ms | 358, 380 | 325, 380 |
+
+These were namespaces on one busy host, and the two builds did not take turns. But the links set the pace: the time
+follows the rows. So running totals stay. They gain nothing with blocks, and would gain little on a fast network.
+
 ## What is left
 
 The ranks that put last are now served first, since the others have time to spare. Deliveries in shared memory might save

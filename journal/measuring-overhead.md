@@ -44,3 +44,12 @@ machine calibrates the arithmetic so that a step takes about `--step-seconds`, h
 so the two take turns: for every twelve coupled steps the models take six free ones, or three at the local size. A free step checks the
 last frames again, so checking never counts as coupling. Checkpoints and restarts do count. What brokers and
 consumers do during the free steps slows those too, so read the processor time beside the overhead.
+
+## The default demo on a small host
+
+It prints 20 to 40% on two to eight cores. With 48 steps on four cores of a busy host, the ranks and brokers took about
+100 ms of processor time in a step of 0.2 s, on cores that the models fill. Each checkpoint waited 270 to 600 ms for the
+disk, which is about 35 ms a step. With steps of 2 s the overhead was 15%, while other programs kept those cores busy.
+
+A longer default step would print a smaller figure for the same cost, and make the demo take four minutes. So the
+step stays, and the summary says where a large overhead comes from.

@@ -203,7 +203,7 @@ def _fork(folder: RunFolder, names: list[str], turn: int) -> None:
 
 
 def _relatives(brokers: Collection[psutil.Process]) -> list[psutil.Process]:
-    """Their nurseries, and their children, which look after the store."""
+    """Their fork servers, and their children, which look after the store."""
     pids = {broker.pid for broker in brokers}
     everyone = list(psutil.process_iter(["ppid", "name"]))
     parents = {process.info["ppid"] for process in everyone if process.pid in pids}

@@ -1,4 +1,4 @@
-"""What wakes a rank's keeper."""
+"""What wakes a rank's progress thread."""
 
 import socket
 import threading
