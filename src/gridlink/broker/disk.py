@@ -50,6 +50,8 @@ class Disk(Protocol):
 @dataclass
 class _OpenFile:
     file: SharedFile
+    synced: SharedFile
+    """The same file, opened so that each write is durable by itself."""
     status: os.stat_result
     path: str
     size: int = 0
@@ -92,8 +94,11 @@ class FolderDisk:
         if offset + size > log.size and size < PREALLOCATED // 4:
             # A sync that changes neither the file's size nor its extents needs no journal commit.
             chunks = [*chunks, _ZEROS[:offset]]
-        log.size = max(log.size, self._stream(log.file.descriptor, offset, chunks))
-        os.fdatasync(log.file.descriptor)
+        # One call is quicker than two, and some disks then need not flush their whole cache.
+        file = log.synced if size <= _STAGE else log.file
+        log.size = max(log.size, self._stream(file.descriptor, offset, chunks))
+        if file is log.file:
+            os.fdatasync(file.descriptor)
         if not offset:
             sync_folder(self._path)
         elif not log.is_in_place():
@@ -117,12 +122,14 @@ class FolderDisk:
     def _create(self, shard: str, number: int) -> _OpenFile:
         path = str(self._file(shard, number))
         file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o666))
+        synced = SharedFile(os.open(path, os.O_WRONLY | os.O_DSYNC))
         with suppress(OSError):  # Some file systems have only the cache.
-            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+            for each in (file, synced):
+                fcntl.fcntl(each, fcntl.F_SETFL, os.O_DIRECT)
         for name in list(self._open):
             if name[0] == shard:
                 self._open.pop(name, None)
-        log = self._open[shard, number] = _OpenFile(file, os.fstat(file.descriptor), path)
+        log = self._open[shard, number] = _OpenFile(file, synced, os.fstat(file.descriptor), path)
         return log
 
     def _stream(self, descriptor: int, offset: int, chunks: Sequence[Chunk]) -> int:
@@ -161,6 +168,6 @@ def aligned_memory(size: int) -> mmap.mmap:
 
 def _write_all(descriptor: int, data: memoryview, offset: int) -> int:
     while data:
-        written = os.pwrite(descriptor, data, offset)
+        written = os.pwritev(descriptor, [data], offset)
         data, offset = data[written:], offset + written
     return offset

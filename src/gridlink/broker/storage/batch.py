@@ -30,14 +30,7 @@ class Batch:
         self.records: list[Record] = []
         self.keeps: set[int] = set()
         """The earlier files that its snapshot needs."""
-
-    @property
-    def size(self) -> int:
-        return sum(
-            chunk.size if isinstance(chunk, _Copy) else len(chunk)
-            for _, chunks in self._writes
-            for chunk in chunks
-        )
+        self.size = 0
 
     def new_file(self) -> Place:
         self.last_file += 1
@@ -93,6 +86,7 @@ class Batch:
     def _add(self, start: Place, sources: list[Chunk | _Copy], end: int) -> None:
         self._writes.append((start, sources))
         self.sizes[start.file] = end + -end % self._disk.block
+        self.size += end - start.offset
 
     def _read(self, place: Place, size: int) -> Chunk:
         """Damage is copied as it is. The blob's next reader finds it, and has it repaired."""

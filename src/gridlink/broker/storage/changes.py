@@ -31,7 +31,7 @@ class Changes:
 
     @property
     def step(self) -> int:
-        """The bytes of one step of all ranks."""
+        """The bytes of one step of all ranks, as far as the snapshots have shown."""
         return sum(self._sizes.values())
 
     def note(self, entry: m.LogEntry) -> None:
@@ -49,6 +49,11 @@ class Changes:
         """At a snapshot."""
         self._epoch, self._touched = state.epoch, set()
         self._marks = {(name, rank): _mark(member) for name, rank, member in state.everyone()}
+        for component, rank, member in state.everyone():
+            for name, stream in member.streams.items():
+                for key, feed in stream.feeds.items():
+                    if pieces := feed.unfolded if state.couplings[key].reduced else feed.reads:
+                        self._sizes[component, rank, name] = next(iter(pieces.values())).size
 
     def take(self, state: ShardState) -> ShardState | None:
         """None if it takes a snapshot to say. The result shares its parts with `state`."""
@@ -65,10 +70,6 @@ class Changes:
                 streams = zip(member.streams.items(), old, strict=True)
                 member = replace(member, streams={n: _since(s, at) for (n, s), at in streams})
             members.setdefault(component, {})[rank] = member
-            for name, stream in member.streams.items():
-                for key, feed in stream.feeds.items():
-                    if pieces := feed.unfolded if state.couplings[key].reduced else feed.reads:
-                        self._sizes[component, rank, name] = next(iter(pieces.values())).size
         return replace(state, members=members, couplings={}, schedules={})
 
 

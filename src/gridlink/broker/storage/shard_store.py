@@ -60,8 +60,8 @@ class ShardStore:
         self._places = {d: place for record in self._log for d, place in record.places.items()}
         self._end = Place(0, 0)
         """Of the log, if this life began it."""
-        self._kept = self._snapshot_size = self._appended_from = 0
-        """The bytes of the blobs that its snapshot names, of the snapshot, and where it ends."""
+        self._full_at = 0
+        """The length past which a snapshot is due."""
         self.changes = Changes()
         self.error = ""
         self._state: ShardState | None = None
@@ -278,8 +278,7 @@ class ShardStore:
             return None
         frozen, blobs = freeze(changes)
         fresh = _distinct(self._unwritten(blobs))
-        size = self._end.offset - self._appended_from + sum(blob.size for blob in fresh)
-        if size > disk_use.most_appended(self._kept, self._snapshot_size, self._slack()):
+        if self._end.offset + sum(blob.size for blob in fresh) > self._full_at:
             return None
         places = {b.digest: b.place for b in blobs if b.place and b.digest not in self._places}
         self._end = batch.add_record(self._end, state.disk_state(), frozen, places, fresh)
@@ -306,8 +305,9 @@ class ShardStore:
                 places[blob.digest] = blob.place
                 files.add(blob.place.file)
         size = sum(blob.size for blob in fresh)
-        self._kept = sum(kept.values()) + size
-        most_waste = disk_use.most_waste(self._kept, self._slack())
+        named = sum(kept.values()) + size
+        slack = min(disk_use.slack(self.changes.step), self._memory.budget)
+        most_waste = disk_use.most_waste(named, slack)
         emptied = files_to_empty(self._files, {n: kept[n] for n in files}, most_waste)
         batch.keeps = files - emptied
         renewed = {blob.digest for blob in fresh} | batch.places.keys()
@@ -327,8 +327,8 @@ class ShardStore:
         end = batch.add_record(batch.new_file(), stamp, frozen, places, fresh)
         # Were it the last record, a blob that rots in it would make it look torn.
         self._end = batch.add_record(end, stamp, b"", {}, [])
-        self._snapshot_size = end.offset - sum(blob.size for blob in fresh)
-        self._appended_from = self._end.offset
+        snapshot = end.offset - sum(blob.size for blob in fresh)
+        self._full_at = self._end.offset + disk_use.most_appended(named, snapshot, slack)
         return moving
 
     def _unwritten(self, blobs: list[Blob]) -> list[Blob]:
@@ -336,9 +336,6 @@ class ShardStore:
             if blob.place and blob.place.file not in self._files:
                 blob.place = self._places.get(blob.digest) if blob.data is None else None
         return [blob for blob in blobs if not blob.place and blob.data is not None]
-
-    def _slack(self) -> int:
-        return min(disk_use.slack(self.changes.step), self._memory.budget)
 
     def _remove(self, numbers: list[int]) -> None:
         if numbers:
