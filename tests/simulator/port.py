@@ -9,7 +9,7 @@ from unittest.mock import patch
 from greenlet import getcurrent
 
 from gridlink.client import admin, join
-from gridlink.client.net import discovery, progress_thread
+from gridlink.client.net import caller, discovery, progress_thread
 from gridlink.client.net.poller import Connection
 from gridlink.wire.segment import RankSegment
 from tests.simulator.clock import Thread, sleep
@@ -203,14 +203,15 @@ def simulated_system(network):
     """Swap the operating system out from under the client's modules."""
     os = SimpleNamespace(getpid=lambda: getcurrent().process.pid, environ={})
     socket = SimpleNamespace(gethostname=lambda: getcurrent().process.machine)
+    time = SimpleNamespace(monotonic=lambda: network.clock.now, sleep=sleep)
     commands = count()
     swaps = {
         join: {"os": os, "socket": socket},
         discovery: {"os": os, "socket": socket},
         progress_thread: {"threading": SimpleNamespace(Thread=_thread, RLock=_Lock)},
+        caller: {"time": time, "Poller": lambda folder, run: Port(network, window=1000)},
         admin: {
-            "time": SimpleNamespace(monotonic=lambda: network.clock.now, sleep=sleep),
-            "Poller": lambda folder, run: Port(network, window=1000),
+            "time": time,
             "secrets": SimpleNamespace(randbits=lambda _: next(commands)),
             "write_whole": lambda path, content: None,
         },

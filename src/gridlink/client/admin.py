@@ -2,16 +2,15 @@
 
 import secrets
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from math import inf
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from gridlink.client.net.caller import calling
 from gridlink.client.net.discovery import RunLocator
-from gridlink.client.net.poller import Connection, Poller
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.cuts import most_cuts
@@ -247,22 +246,19 @@ def _ask_shard(
 
     `placements` is brought up to date meanwhile, so that the next shard is asked where it is.
     """
-    deadline, patience, asked = time.monotonic() + timeout, _SECOND_OPINION, 0
-    with _caller(folder) as caller:
-        while (left := deadline - time.monotonic()) > 0:
+    asked = 0
+    with calling(folder) as caller:
+        for attempt in caller.attempts(timeout, _SECOND_OPINION, pause=_SECOND_OPINION):
+            if attempt > 1:
+                placements |= browse(folder, timeout).placements
             placement = placements[request.shard]
             early = placement.source if isinstance(request, m.GetLackingCuts) else None
             holder = placement.near if placement.active else early
             if holder and (placement.epoch > asked or not caller.open):
                 asked = placement.epoch
                 caller.send(holder.address, msgspec.structs.replace(request, epoch=asked))
-            if caller.wait(min(left, patience)):
-                return caller.body
-            if caller.open:
-                patience *= 1.5
-            else:
-                time.sleep(_SECOND_OPINION)
-            placements |= browse(folder, timeout).placements
+    if caller.reply is not None:
+        return caller.body
     raise Timeout(f"The holders of shard {request.shard} have not answered in {timeout:g} s.")
 
 
@@ -271,29 +267,24 @@ def _ask(
 ) -> Any:
     """Any broker passes a request on, also to the next coordinator. Each may be repeated."""
     if via:
-        with _caller(folder) as caller:
+        with calling(folder) as caller:
             caller.send(via.address, request)
             if caller.wait(timeout):
                 return caller.reply
             why = f"in {timeout:g} s" if caller.open else "before its end"
         raise Timeout(f"No coordinator has answered broker {via.name} {why}. {_NEEDS_SEEDS}")
     locator = RunLocator(folder, folder.manifest())
-    deadline, attempt, patience = time.monotonic() + timeout, 1, _SECOND_OPINION
+    patience = _SECOND_OPINION
     if isinstance(request, m.GetStatus):  # Each copy may cost a survey of its own.
         patience *= _size(locator.manifest)
     elif isinstance(request, m.OfferSpare):  # Its answer may be held for a second.
         patience += 1
-    with _caller(folder) as caller:
-        while (left := deadline - time.monotonic()) > 0:
+    with calling(folder) as caller:
+        for attempt in caller.attempts(timeout, patience, pause=0.02):
             if address := locator.address(attempt):
                 caller.send(address, request)
-            attempt += 1
-            if caller.wait(min(left, patience)):
-                return caller.reply
-            if caller.open:
-                patience *= 1.5
-            else:
-                time.sleep(0.02)
+    if caller.reply is not None:
+        return caller.reply
     raise Timeout(
         f"No coordinator of the run in {folder.path} has answered in {timeout:g} s. "
         + (_NEEDS_SEEDS if locator.manifest.seeds else _NEEDS_UP)
@@ -302,45 +293,3 @@ def _ask(
 
 def _size(manifest: Manifest) -> float:
     return max(1, manifest.run.ranks / _MANY_RANKS)
-
-
-class _Caller:
-    def __init__(self, poller: Poller) -> None:
-        self._poller = poller
-        self._connections: list[Connection] = []
-        self.reply: m.Reply | None = None
-        self.body: Body | None = None
-
-    @property
-    def open(self) -> bool:
-        """Whether the last broker asked may still answer."""
-        return bool(self._connections) and not self._connections[-1].closed
-
-    def send(self, address: str, message: m.Message) -> None:
-        self._connections = [
-            connection for connection in self._connections if not connection.closed
-        ]
-        self._connections.append(self._poller.dial(address, self._receive))
-        self._connections[-1].send(message)
-
-    def wait(self, seconds: float) -> bool:
-        end = time.monotonic() + seconds
-        self._poller.wait(0)
-        while self.reply is None and self.open and (left := end - time.monotonic()) > 0:
-            self._poller.wait(left)
-        if isinstance(self.reply, m.Failed):
-            raise self.reply.failure.error()
-        return self.reply is not None
-
-    def _receive(self, _: Connection, message: Any, body: Body | None) -> None:
-        if isinstance(message, m.Reply) and self.reply is None:
-            self.reply, self.body = message, body
-
-
-@contextmanager
-def _caller(folder: RunFolder) -> Iterator[_Caller]:
-    poller = Poller(folder, folder.manifest().run)
-    try:
-        yield _Caller(poller)
-    finally:
-        poller.close()

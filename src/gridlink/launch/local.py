@@ -16,7 +16,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, Timeout
 from gridlink.launch import locks
 from gridlink.launch.redecompose.export import carry_over, drop_taken
-from gridlink.launch.resume import refuse_memory_only, resumed
+from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
 from gridlink.util.durable import write_whole
 from gridlink.util.logs import tail
 from gridlink.util.threads import ONE_THREAD
@@ -45,8 +45,7 @@ def up(
     with locks.turn(folder) as turn:
         carry_over(run, folder, redecompose)
         manifest = local_manifest(run, folder, brokers, simulate_machines)
-        folder.create(manifest)
-        folder.stopped_file.unlink(missing_ok=True)
+        begin_job(folder, manifest)
         running = locks.running(folder)
         missing = [name for name in manifest.local if name not in running]
         stale = {card for card in folder.cards() if card.name in missing}

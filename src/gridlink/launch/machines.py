@@ -19,7 +19,7 @@ from gridlink.launch.broker_config import (
 )
 from gridlink.launch.local import local_manifest
 from gridlink.launch.ownership import refuse_entangled_copy, require_own
-from gridlink.launch.resume import refuse_memory_only, resumed
+from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
 from gridlink.wire.folder import Manifest, RunFolder
 
 SHORTEST_TOKEN = 16
@@ -71,8 +71,7 @@ def settle(
             usual = local_config(config.name, manifest)
             machine = config.machine if own_machine else usual.machine
             config = replace(config, machine=machine, seed=usual.seed, shared_host=True)
-        folder.create(manifest, token, apart=bool(seeds))
-        folder.stopped_file.unlink(missing_ok=True)
+        begin_job(folder, manifest, token, apart=bool(seeds))
     return config
 
 

@@ -7,9 +7,17 @@ from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import Manifest, RunFolder
 
 _OF_PROCESSES = re.compile(r"components\.[^.]+\.(command|starts_ranks|cwd|env)\b")
+
+
+def begin_job(
+    folder: RunFolder, manifest: Manifest, token: str | None = None, apart: bool = False
+) -> None:
+    """The last step of every launcher before its brokers start. It must have the folder's turn."""
+    folder.create(manifest, token, apart)
+    folder.stopped_file.unlink(missing_ok=True)
 
 
 def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:

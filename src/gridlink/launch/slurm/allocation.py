@@ -28,7 +28,7 @@ from gridlink.launch.crash_report import Crash, RunFailed
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.per_machine import parse_share
 from gridlink.launch.redecompose.export import carry_over, drop_taken
-from gridlink.launch.resume import refuse_memory_only, resumed
+from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
 from gridlink.launch.slurm import networks
 from gridlink.launch.slurm import node as slurm_node
 from gridlink.launch.slurm.job import Job
@@ -251,8 +251,7 @@ class Allocation(Launcher):
         self._orders = slurm_node.Orders(nodes=len(nodes))
         # Heartbeats share the fields' network, so that a node which loses it counts as lost.
         seed, outer = f"{address}:{self._port}", f"{outer}:{self._port}"
-        folder.create(Manifest(run=resumed(self.run, folder), seeds=[seed], outer_seed=outer))
-        folder.stopped_file.unlink(missing_ok=True)
+        begin_job(folder, Manifest(run=resumed(self.run, folder), seeds=[seed], outer_seed=outer))
         return local.broker_names(max(len(nodes), had, 3))
 
     def _start_brokers(self, nodes: Sequence[str], count: int, orders: slurm_node.Orders) -> None:

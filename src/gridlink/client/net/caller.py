@@ -1,0 +1,71 @@
+"""One question from a command to the brokers, repeated until one of them answers."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import count
+from typing import Any
+
+from gridlink.client.net.poller import Connection, Poller
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.folder import RunFolder
+
+
+class Caller:
+    def __init__(self, poller: Poller) -> None:
+        self._poller = poller
+        self._connections: list[Connection] = []
+        self.reply: m.Reply | None = None
+        self.body: Body | None = None
+
+    @property
+    def open(self) -> bool:
+        """Whether the last broker asked may still answer."""
+        return bool(self._connections) and not self._connections[-1].closed
+
+    def send(self, address: str, message: m.Message) -> None:
+        self._connections = [
+            connection for connection in self._connections if not connection.closed
+        ]
+        self._connections.append(self._poller.dial(address, self._receive))
+        self._connections[-1].send(message)
+
+    def wait(self, seconds: float) -> bool:
+        end = time.monotonic() + seconds
+        self._poller.wait(0)
+        while self.reply is None and self.open and (left := end - time.monotonic()) > 0:
+            self._poller.wait(left)
+        if isinstance(self.reply, m.Failed):
+            raise self.reply.failure.error()
+        return self.reply is not None
+
+    def attempts(self, timeout: float, patience: float, pause: float) -> Iterator[int]:
+        """Counts the times to send, from 1, until `reply` has come or the time is up.
+
+        It waits longer each time for a broker that is slow, and `pause` after one that is gone.
+        """
+        deadline = time.monotonic() + timeout
+        for attempt in count(1):
+            if (left := deadline - time.monotonic()) <= 0:
+                return
+            yield attempt
+            if self.wait(min(left, patience)):
+                return
+            if self.open:
+                patience *= 1.5
+            else:
+                time.sleep(pause)
+
+    def _receive(self, _: Connection, message: Any, body: Body | None) -> None:
+        if isinstance(message, m.Reply) and self.reply is None:
+            self.reply, self.body = message, body
+
+
+@contextmanager
+def calling(folder: RunFolder) -> Iterator[Caller]:
+    poller = Poller(folder, folder.manifest().run)
+    try:
+        yield Caller(poller)
+    finally:
+        poller.close()
