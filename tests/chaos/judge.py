@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from gridlink.wire.folder import write_whole
 from tests.chaos import checker, loads, record
 from tests.chaos.record import Fault
 from tests.chaos.summary import verdict
@@ -97,7 +98,7 @@ def await_(condition, seconds):
 def main():
     parser = argparse.ArgumentParser("python -m tests.chaos.judge", description=__doc__)
     add = parser.add_argument
-    add("records", type=Path, help="a new folder")
+    add("records", type=Path, help="a new folder, where the file `furthest` shows the step")
     add("--listen", required=True, help="this machine's address, on a network that you trust")
     add("--seconds", type=float, default=300, help="of faults, or until RECORDS/enough exists")
     add("--patience", type=float, default=120, help="seconds that the ranks then have to finish")
@@ -109,7 +110,12 @@ def main():
     load.save(records)
     judge = Judge(records, options.listen)
     threading.Thread(target=judge.serve_forever, daemon=True).start()
-    await_((records / "enough").exists, options.seconds)
+
+    def has_had_enough():
+        write_whole(records / "furthest", str(judge.furthest()).encode())
+        return (records / "enough").exists()
+
+    await_(has_had_enough, options.seconds)
     (records / "end").write_text(str(judge.furthest() + 3 + int(_NOTICE / load.step_seconds)))
     now, disk = time.time(), sum(tiding.disk for tiding in list(judge.tidings.values()))
     found, machines = {}, set(range(load.machines))
