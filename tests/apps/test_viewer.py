@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from gridlink import Frame
-from gridlink.apps.viewer.album import Album
+from gridlink.apps.viewer.history import SnapshotHistory
 from gridlink.apps.viewer.snapshot import snapshot_of
 from gridlink.config.coupling import couplings
 from gridlink.config.runfile import parse
@@ -116,7 +116,7 @@ def test_a_guest_that_is_ended_stops_holding_the_run(start_run):
         ocean.put_days(link, 3, 8)
 
 
-def test_the_album_keeps_the_latest_within_its_budget_and_forgets_what_the_run_took_back():
+def test_the_kept_keeps_the_latest_within_its_budget_and_forgets_what_the_run_took_back():
     run = parse(WITH_VIEWER)
     field = np.ma.masked_array([1.5, np.nan, np.nan], [False, False, True])
 
@@ -124,12 +124,12 @@ def test_the_album_keeps_the_latest_within_its_budget_and_forgets_what_the_run_t
         frame = Frame(t, (t, t), {"sst": field}, lambda _: np.array([1.0, 1, 0]))
         return snapshot_of(run, couplings(run.components)["viewer.sea"], frame, np.ones(3))
 
-    album = Album(budget=5 * snapshot(0).nbytes)
-    album.add("daily", snapshot(0))
+    kept = SnapshotHistory(budget=5 * snapshot(0).nbytes)
+    kept.add("daily", snapshot(0))
     for t in range(10):
-        album.add("hourly", snapshot(t))
-    assert [each.time for each in album.snapshots("hourly")] == [6, 7, 8, 9]
-    album.add("hourly", snapshot(8))
-    assert [each.time for each in album.snapshots("hourly")] == [6, 7, 8]
-    (figures,) = album.snapshots("daily")[0].fields["sst"].figures
+        kept.add("hourly", snapshot(t))
+    assert [each.time for each in kept.snapshots("hourly")] == [6, 7, 8, 9]
+    kept.add("hourly", snapshot(8))
+    assert [each.time for each in kept.snapshots("hourly")] == [6, 7, 8]
+    (figures,) = kept.snapshots("daily")[0].fields["sst"].figures
     assert (figures.low, figures.mean, figures.high, figures.broken) == (1.5, 1.5, 1.5, 1)

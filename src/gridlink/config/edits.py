@@ -15,7 +15,7 @@ from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.cuts import own_program
 from gridlink.config.description import differences
 from gridlink.config.earlier_fields import Progress, with_versions
-from gridlink.config.gains import matched, with_gains, with_stored_vectors
+from gridlink.config.late_declarations import matched, with_gains, with_stored_vectors
 from gridlink.config.spec import (
     ComponentSpec,
     FieldSpec,

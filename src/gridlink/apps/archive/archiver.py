@@ -9,7 +9,7 @@ from functools import cache, partial
 from pathlib import Path
 
 from gridlink import Grid, Link
-from gridlink.apps.archive.shelf import Shelf
+from gridlink.apps.archive.input_writer import InputWriter
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.unfinished import unfinished
 from gridlink.apps.consumer import Consumer, OnEnd, OnFrame, Read
@@ -33,12 +33,12 @@ def archive(
         defaults.append(_common_source(grid_of, couplings))
         return defaults[-1]
 
-    grids, shelves = consumer.grids(default), {}
+    grids, writers = consumer.grids(default), {}
     for name, coupling in consumer.couplings.items():
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        shelves[name] = Shelf(consumer.handle, target, consumer.share(grid), out, monthly=monthly)
+        writers[name] = InputWriter(consumer.handle, target, consumer.share(grid), out, monthly=monthly)
 
     def ended(name: str, t: int) -> None:
         coupling = consumer.couplings[name]
@@ -46,12 +46,12 @@ def archive(
             with suppress(Timeout, RunStopped):
                 if why := unfinished(consumer.handle, consumer.run, coupling, t):
                     log.warning(
-                        "%s: %s is not written. %s", coupling.key, shelves[name].file_of(t), why
+                        "%s: %s is not written. %s", coupling.key, writers[name].file_of(t), why
                     )
 
     def joined(link: Link) -> None:
-        for shelf in shelves.values():
-            shelf.follow(link)
+        for writer in writers.values():
+            writer.follow(link)
 
     with ExitStack() as stack:
         try:
@@ -69,9 +69,9 @@ def archive(
             if on_frame:
                 on_frame(read)
             if len(read.cells):  # There may be more ranks than cells.
-                _store_when_there_is_room(shelves[read.name], read, out)
-        for shelf in shelves.values():
-            shelf.close()
+                _store_when_there_is_room(writers[read.name], read, out)
+        for writer in writers.values():
+            writer.close()
 
 
 def _join(
@@ -107,12 +107,12 @@ def _common_source(grid_of: Callable[[str, str], Grid], couplings: Sequence[Coup
     )
 
 
-def _store_when_there_is_room(shelf: Shelf, read: Read, out: Path) -> None:
+def _store_when_there_is_room(writer: InputWriter, read: Read, out: Path) -> None:
     who = f"{read.link.component} rank {read.link.rank}"
     told, moves = None, 0
     while True:
         try:
-            shelf.store(read)
+            writer.store(read)
             break
         except FileNotFoundError:
             if (moves := moves + 1) > 3:  # Else the folder was moved away just then.

@@ -12,7 +12,7 @@ from gridlink import Grid
 from gridlink.apps.consumer import Consumer
 from gridlink.apps.monitor.overview import Finding
 from gridlink.apps.viewer.alarms import Alarms
-from gridlink.apps.viewer.album import Album
+from gridlink.apps.viewer.history import SnapshotHistory
 from gridlink.apps.viewer.snapshot import Picture
 from gridlink.apps.viewer.watcher import Watcher
 from gridlink.spec import Coupling
@@ -34,7 +34,7 @@ class Edition:
     def __init__(self, inputs: list[dict[str, Any]], history: int) -> None:
         self.name = secrets.token_hex(8)
         self.inputs = inputs
-        self.album = Album(history)
+        self.kept = SnapshotHistory(history)
         self.alarms = Alarms()
 
 
@@ -77,15 +77,15 @@ class Site:
             case "/api/status":
                 answer = self._status(edition)
             case "/api/times":
-                snapshots = edition.album.snapshots(query["input"])
+                snapshots = edition.kept.snapshots(query["input"])
                 answer = [{"time": s.time, "label": s.label, "serial": s.serial} for s in snapshots]
             case "/api/field":
-                picture, level = _picture(edition.album, query), int(query["level"])
+                picture, level = _picture(edition.kept, query), int(query["level"])
                 return b"".join((picture.values[level], picture.missing[level]))
             case "/api/figures":
-                answer = _picture(edition.album, query).figures[int(query["level"])]
+                answer = _picture(edition.kept, query).figures[int(query["level"])]
             case "/api/point":
-                answer = _series(edition.album, query)
+                answer = _series(edition.kept, query)
             case _:
                 raise LookupError(path)
         return msgspec.json.encode(answer)
@@ -108,14 +108,14 @@ class Site:
         }
 
 
-def _picture(album: Album, query: Query) -> Picture:
-    by_time = {each.time: each for each in album.snapshots(query["input"])}
+def _picture(kept: SnapshotHistory, query: Query) -> Picture:
+    by_time = {each.time: each for each in kept.snapshots(query["input"])}
     return by_time[int(query["time"])].fields[query["field"]]
 
 
-def _series(album: Album, query: Query) -> dict[str, list[float]]:
+def _series(kept: SnapshotHistory, query: Query) -> dict[str, list[float]]:
     """One cell through all the kept snapshots. In JSON, null stands for anything but a number."""
-    snapshots, place = album.snapshots(query["input"]), (int(query["level"]), int(query["cell"]))
+    snapshots, place = kept.snapshots(query["input"]), (int(query["level"]), int(query["cell"]))
     values = [float(each.fields[query["field"]].values[place]) for each in snapshots]
     return {"times": [each.time for each in snapshots], "values": values}
 

@@ -121,7 +121,7 @@ def _with_grids_named_by_content(
 def _keep(edition: Edition, consumer: Consumer, read: Read) -> None:
     coupling = consumer.couplings[read.name]
     snapshot = snapshot_of(consumer.run, coupling, read.frame, read.grid.area)
-    edition.album.add(read.name, snapshot)
+    edition.kept.add(read.name, snapshot)
     for alarm in edition.alarms.check(read.name, snapshot, read.grid):
         log.warning(
             "%s of %s is %s at %s, in level %d near latitude %g, longitude %g.",

@@ -28,7 +28,7 @@ log = logging.getLogger(__name__)
 HIDDEN = ".gridlink"
 
 
-class Shelf:
+class InputWriter:
     def __init__(
         self, handle: RunHandle, target: Target, cells: range, out: Path, *, monthly: bool
     ) -> None:

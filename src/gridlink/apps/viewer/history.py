@@ -13,7 +13,7 @@ MOST_SNAPSHOTS = 2000
 """Of one input, however small they are."""
 
 
-class Album:
+class SnapshotHistory:
     def __init__(self, budget: int) -> None:
         self._budget = budget
         self._used = 0
