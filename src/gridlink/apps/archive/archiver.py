@@ -38,7 +38,9 @@ def archive(
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        writers[name] = InputWriter(consumer.handle, target, consumer.share(grid), out, monthly=monthly)
+        writers[name] = InputWriter(
+            consumer.handle, target, consumer.share(grid), out, monthly=monthly
+        )
 
     def ended(name: str, t: int) -> None:
         coupling = consumer.couplings[name]
