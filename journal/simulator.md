@@ -113,7 +113,7 @@ while, gave no report. The kernels copy a block's description before they check 
 
 The first three runs of 10,000 seeds found two, three and one bugs. Ordinary seeds then became poor
 hunting: 79,000 more gave two failures. With 10 to 30 faults close together, 30,000 seeds gave eleven,
-mostly where one recovery overlaps another. [The manual](../docs/testing.md#the-simulator) has the last runs.
+mostly where one recovery overlaps another.
 Seeds shift with every change of the protocol, so each of these bugs has a scripted story.
 
 | What went wrong | The rule now |
@@ -180,3 +180,15 @@ been started again. With that change alone, both seeds pass at 8d9e8c3.
 A tunnel through a third broker is one more connection, so no ordering had to be argued anew. The
 two-hop exchange could not serve, since its detours close with the direct connection. In network
 namespaces with etcd, three cuts of 18 s between two machines each stalled a run for 5 to 9 s.
+
+## A sweep after the step was rebuilt
+
+What a seed does changes with the protocol. Two of these 3,250 failed, neither with a wrong value.
+
+| Arguments | Simulated hours | Failed |
+| --- | --- | --- |
+| `--first 60000 --seeds 700` | 2 | None |
+| `--first 20000 --seeds 700 --harsh` | 4 | None |
+| `--first 40000 --seeds 1200 --varied` | 6 | 40755: a false `Deadlock`, now mended |
+| `--first 30000 --seeds 300 --harsh --varied` | 3 | None |
+| `--first 50000 --seeds 350 --harsh --varied --dense` | 5 | 50230: a false alarm about storage |

@@ -17,6 +17,9 @@ release would take a plan with deputies for a plan with no rows.
 | Deflated values in etcd | The first byte is C1, which MessagePack never uses |
 | A recording's integrals sent | A file of its own, so the format stayed at 1 |
 
+Run folder 2 added deflated etcd values and active epochs, and 3 the identity. Shard file 2 added deflated plans,
+3 regrid workers, and 4 the log of records.
+
 Running totals needed no format. They are worked out when a plan is loaded, so a plan stored by 0.1.0 gets them too.
 
 Processes are another matter. Ranks and brokers of two releases refuse each other, and an upgrade goes

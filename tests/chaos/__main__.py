@@ -29,7 +29,7 @@ def parse():
     add("--failovers", type=int, metavar="N", help="instead, time each kind of failover N times")
     add("--loopback", action="store_true", help="no namespaces, etcd or network faults")
     add("--one-core", action="store_true", help="on loopback, with no network threads")
-    add("--dir", type=Path, help="a new folder to keep logs and records in")
+    add("--dir", type=Path, help="a new folder to keep logs and records in: up to 16 GB")
     add("--brief", action="store_true", help="print only the verdict, and log the faults")
     loads.add_options(parser)
     options = parser.parse_args()

@@ -1,7 +1,16 @@
 """The judge of a chaos run on separate machines: `python -m tests.chaos.judge RECORDS`.
 
 It runs on a machine that no fault strikes. It hands out the workload, says when the ranks are to
-stop, takes in each machine's records, and checks them. See `apart.py` for the other machines.
+stop, takes in each machine's records, and checks them. It takes the chaos run's workload options.
+
+    python -m tests.chaos.judge RECORDS --listen ADDRESS --machines 5 --seconds 300
+    python -m tests.chaos.apart RECORDS DIR --machine I --judge ADDRESS \\
+        --seeds ... --token-file ... --listen ...
+
+Give the second command on each machine, and again after each crash. Inject the faults yourself, and
+keep them away from RECORDS. Before you destroy a machine, stop it and give its command with
+`--hand-in`. After a power cut of all machines, add `--power-cuts N` with their count. The clocks
+must agree within 0.1 s. `python -m tests.chaos.rehearsal DIR` does all this in namespaces.
 """
 
 import argparse

@@ -11,15 +11,28 @@ def add_options(parser):
     add("--seed", type=int, default=1, help="chooses the faults and the storage settings")
     add("--machines", type=int, choices=range(5, 251), metavar="N", help="default: 5, 17 or 60")
     add("--tls", action="store_true", help="set network.tls")
-    add("--fortran", nargs="+", default=[], metavar="COMPONENT", help="these use that client")
+    add(
+        "--fortran",
+        nargs="+",
+        default=[],
+        metavar="COMPONENT",
+        help="these use that client; not with --dense",
+    )
     add("--guests", action="store_true", help="two guests come and go")
     add("--land", action="store_true", help="two more consumers, with a rank that nobody feeds")
     add("--behind", type=int, metavar="N", help="every input has this max_behind")
     add("--hasty", action="store_true", help="the models compute for next to no time")
     add("--durability", choices=["memory", "disk"], help="default: the seed chooses")
     load = parser.add_mutually_exclusive_group().add_argument
-    load("--grids", type=Path, metavar="FOLDER", help="use the real grids in this folder")
-    load("--halvard", action="store_true", help="the full load: 960 model ranks")
+    load(
+        "--grids",
+        type=Path,
+        metavar="FOLDER",
+        help="real grids, whose values are checked only against a range",
+    )
+    load(
+        "--halvard", action="store_true", help="the full load: 960 model ranks, for about 32 cores"
+    )
     load("--bulky", action="store_true", help="pieces of up to 4 MB, and one fine grid")
     add("--dense", action="store_true", help="shapes for which brokers take sums")
 
