@@ -4,6 +4,7 @@ Every put holds its time, its field, and the history in which it was made. So a 
 all of it is of the history that its reader belongs to, and on which side of an edit it began.
 """
 
+import logging
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
@@ -187,24 +188,35 @@ def _scenario(durability):
     )
 
 
-def sweep(story, fault, durability, stride):
-    """Play it with the fault at every so many messages, to its end. Gives how many it has."""
+def play(story, fault, durability, point):
+    """False if the story has fewer messages than that."""
+    struck = []
+    Experiment(durability, point).play(lambda world: struck.append(story(world, fault, point)))
+    return struck[0]
+
+
+def sweep(story, fault, durability, stride=1):
+    """Play it with the fault at every so many messages. Gives their count, and the breaches."""
+    breaches = []
     for point in count(0, stride):
-        struck = []
         try:
-            Experiment(durability, point).play(lambda w: struck.append(story(w, fault, point)))  # noqa: B023
+            if not play(story, fault, durability, point):
+                return point, breaches
         except Breach as breach:
-            breach.add_note(f"{story.__name__}: {fault} at message {point}, with {durability}")
-            raise
-        if not struck[0]:
-            return point
+            breaches.append(f"at message {point}: {breach}")
+            if len(breaches) > 5:
+                return point, breaches
 
 
 def sweep_every_message(*stories):
     """In as many processes as the first argument says, by default one for each core."""
-    cases = list(product(stories, FAULTS, ["auto", "disk"], [1]))
+    logging.disable()
+    held = True
     with ProcessPoolExecutor(*map(int, sys.argv[1:])) as pool:
-        for (story, fault, mode, _), points in zip(
-            cases, pool.map(sweep, *zip(*cases, strict=True)), strict=True
-        ):
-            print(f"{story.__name__}, {mode}: a {fault} at each of {points} messages", flush=True)
+        cases = product(stories, FAULTS, ["auto", "disk"])
+        for (story, fault, mode), job in [(case, pool.submit(sweep, *case)) for case in cases]:
+            points, breaches = job.result()
+            said = f"{story.__name__}, {mode}: a {fault} at each of {points} messages"
+            print(said, *breaches, sep="\n", flush=True)
+            held &= not breaches
+    sys.exit(not held)

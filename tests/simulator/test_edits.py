@@ -16,7 +16,7 @@ from gridlink.config.spec import ReadField
 from gridlink.launch.redecompose import export, stored_run
 from gridlink.wire.folder import Manifest, RunFolder
 from tests.simulator.clock import Breach, until
-from tests.simulator.histories import FAULTS, OTHER, STEPS, Experiment, sweep, sweep_every_message
+from tests.simulator.histories import FAULTS, OTHER, STEPS, play, sweep, sweep_every_message
 from tests.simulator.media import Folder, Store
 from tests.simulator.scenario import FIELD, INPUT, component
 
@@ -113,14 +113,15 @@ STORIES = as_its_ranks_take_over, and_rewound_to_before_that, and_rewound_while_
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("story", STORIES)
 def test_no_fault_at_any_message_gives_a_frame_the_wrong_fields(story, fault, durability):
-    assert sweep(story, fault, durability, stride=47) > 100
+    messages, breaches = sweep(story, fault, durability, stride=47)
+    assert not breaches and messages > 100
 
 
 @pytest.mark.parametrize("who", [join, metadata])
 def test_an_edit_that_kept_its_time_after_a_rewind_would_be_noticed(monkeypatch, who):
     monkeypatch.setattr(who, "in_history", lambda run, _: run)
     with pytest.raises(Breach, match=r"fields|value|gap"):
-        Experiment("auto", 1).play(lambda world: and_rewound_to_before_that(world, "pause", 1))
+        play(and_rewound_to_before_that, "pause", "auto", 1)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import pytest
 
 from gridlink.broker.state import cuts
 from tests.simulator.clock import Breach, sleep, until
-from tests.simulator.histories import FAULTS, Experiment, sweep, sweep_every_message
+from tests.simulator.histories import FAULTS, Experiment, play, sweep, sweep_every_message
 
 
 def with_its_ranks_at_work(world, fault, point):
@@ -32,13 +32,14 @@ STORIES = with_its_ranks_at_work, through_brokers_that_have_just_started
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("story", STORIES)
 def test_no_fault_at_any_message_of_a_rewind_lets_two_histories_mix(story, fault, durability):
-    assert sweep(story, fault, durability, stride=13 if story is STORIES[0] else 47) > 100
+    messages, breaches = sweep(story, fault, durability, stride=13 if story is STORIES[0] else 47)
+    assert not breaches and messages > 100
 
 
 def test_a_shard_that_kept_the_abandoned_steps_would_be_noticed(monkeypatch):
     monkeypatch.setattr(cuts, "rewind", lambda *_: None)
     with pytest.raises(Breach, match=r"value|ReplayMismatch|StepReleased"):
-        Experiment("auto", 1).play(lambda world: with_its_ranks_at_work(world, "pause", 1))
+        play(with_its_ranks_at_work, "pause", "auto", 1)
 
 
 def test_a_rewind_does_not_wait_for_the_disks_to_be_read_back():
