@@ -62,16 +62,17 @@ class Model(Process):
         self.kill(abruptly=False)
 
     def _step_through(self, link, rewinds):
-        self.history, every = len(rewinds), link.spec.checkpoint_every
+        world, self.history, every = self._world, len(rewinds), link.spec.checkpoint_every
         firsts = {n: link.restart_time if every else link.next_time(n) for n in link.spec.inputs}
         for self.time in range(min(firsts.values()), STEPS):
             time, shape = self.time, link.cell_shapes[""]
             if every and not time % every:
                 link.checkpoint(time)
             if link.spec.outputs:
-                link.put(
-                    OUTPUT, time, {f: np.full(shape, value(time, f, rewinds)) for f in _SHIFTS}
-                )
+                world.last_begun = max(world.last_begun, time)
+                fields = {name: np.full(shape, value(time, name, rewinds)) for name in _SHIFTS}
+                link.put(OUTPUT, time, fields)
+                world.last_saved = max(world.last_saved, time)
             for name, first in firsts.items():
                 if time >= first and link.due(name, time):
                     self._check(name, link.get(name, time), rewinds)
@@ -95,6 +96,8 @@ class Experiment(World):
     def __init__(self, durability, seed):
         super().__init__(_scenario(durability), seed, model=Model)
         self.seen, self.carryovers = {}, {}
+        self.last_begun = self.last_saved = -1
+        """Of any rank's puts."""
         self.before, self.edited_at = self.scenario.run, inf
         """The run file of the first job, and the first time that nobody had put in it."""
 

@@ -41,9 +41,6 @@ def edited(run):
 
 def carry_over(world):
     """The launcher's own code, on the simulated disks and store. Only the carryovers are files."""
-    states = (replica.state for b in world.brokers.values() for replica in b.node.replicas.values())
-    members = (member for state in filter(None, states) for *_, member in state.everyone())
-    world.edited_at = max(stream.next for each in members for stream in each.streams.values())
     disks, keys = [(disk, disk.files()) for disk in world.disks.values()], {}
     world.scratch = TemporaryDirectory()
     draft = RunFolder(Path(world.scratch.name))
@@ -60,6 +57,9 @@ def carry_over(world):
     ):
         stored = stored_run.StoredRun(world.folder)
         run = export.prepare(edited(world.before), stored, draft, new_cells=False)
+    world.edited_at = run.components["air"].inputs[INPUT].versions[-1].until
+    if not world.last_saved < world.edited_at <= world.last_begun + 1:
+        raise Breach("edit", f"it holds from t={world.edited_at}; t={world.last_saved} was saved")
     for disk in world.disks.values():
         disk.become("empty")
     world.keys, world.scenario.run = keys, run

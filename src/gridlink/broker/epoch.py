@@ -75,6 +75,8 @@ class ShardEpoch:
 
     def apply(self, entry: m.LogEntry, blob: Blob | None) -> m.Outcome:
         self.store.changes.note(entry)
+        if type(entry.write) is m.SetCouplings:
+            self.sessions.forget(self.view.has_left)
         return self.state.apply(entry, blob, self.view.specs.get(entry.component))
 
     def compute(

@@ -1,5 +1,6 @@
 """The ranks of one shard that are, or were, connected to this broker."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -120,6 +121,12 @@ class Sessions:
         if session := self.by_peer.pop(peer, None):
             session.ended = self._env.now() - peer.silent_for
             session.retire()
+
+    def forget(self, has_left: Callable[[str], bool]) -> None:
+        """The ended sessions of guests that have left."""
+        for key, session in list(self.by_rank.items()):
+            if session.ended is not None and has_left(session.component):
+                del self.by_rank[key]
 
     def discount(self, pause: float) -> None:
         """So many seconds have just passed that are to count against no rank."""

@@ -12,7 +12,7 @@ from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, may_need
 from gridlink.wire.body import Body
-from gridlink.wire.records import REWINDS, ComponentRecord, Placement, RunRecord
+from gridlink.wire.records import ERASED, FORGOTTEN, REWINDS, ComponentRecord, Placement, RunRecord
 from gridlink.wire.report import Failure
 
 _PUBLIC = ("run", "placement/", "component/", "footprint/")
@@ -39,7 +39,7 @@ class ClusterMetadata:
 
     def apply(self, records: Mapping[str, bytes]) -> None:
         for key, value in records.items():
-            if self._applied.get(key) == value:
+            if value == ERASED or self._applied.get(key) == value:
                 continue  # Each new coordinator sends them all again.
             self._applied[key] = value
             kind, _, name = key.partition("/")
@@ -68,6 +68,8 @@ class ClusterMetadata:
         elif kind == "footprint":
             component, _, shard = name.partition("/")
             self.footprints.setdefault(component, {})[shard] = record
+        elif kind == "component" and record == FORGOTTEN:
+            self._forget(name)
         elif kind == "component":
             self.components[name] = record = record.in_history(self.run.rewinds)
             if record.guest:
@@ -81,6 +83,20 @@ class ClusterMetadata:
                 for key, coupling in couplings(self._present).items()
                 if not self.components[coupling.consumer].detached
             }
+
+    def _forget(self, guest: str) -> None:
+        assert FORGOTTEN.guest
+        self.components[guest], self.specs[guest] = FORGOTTEN, FORGOTTEN.guest
+        self._applied.pop(f"component/{guest}", None)
+        for shard in self.footprints.pop(guest, ()):
+            self._applied.pop(f"footprint/{guest}/{shard}", None)
+        if self._present.pop(guest, None):
+            self.couplings = {k: c for k, c in self.couplings.items() if c.consumer != guest}
+
+    def has_left(self, component: str) -> bool:
+        """Whether it is a guest that has."""
+        record = self.components.get(component)
+        return bool(record and record.guest and record.detached)
 
     def serving(self, shard: str) -> Placement | None:
         placement = self.placements.get(shard)

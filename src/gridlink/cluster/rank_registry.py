@@ -22,13 +22,15 @@ from gridlink.plan.footprint import Footprint, is_sound
 from gridlink.plan.summary import worst_storage
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.records import FENCED, RESTARTING, ComponentRecord, Placement
+from gridlink.wire.records import ERASED, FENCED, FORGOTTEN, RESTARTING, ComponentRecord, Placement
 from gridlink.wire.report import Failure, RankReport
 
 _SHARD_NAME = re.compile(r"[\w][\w.-]{0,199}", re.ASCII)
 _SHARDS_A_DISK = 3
 """A broker's own, its partner's, and one more after a failover."""
 _AHEAD = 64
+_REMEMBERED = 8
+"""So many of the guests that have left keep their records, which a shard may still be using."""
 
 
 class Ranks(Struct):
@@ -51,6 +53,7 @@ class RankRegistry:
     ) -> None:
         self._view, self._records, self._brokers, self._publish = view, records, brokers, publish
         self._ranks: dict[str, Ranks] = records.load("ranks/", Ranks)
+        self._departed: dict[str, None] = {}
         self.joined_at = -inf
         """The last tick at which a rank of the run file began a life, or a shard had all of its."""
 
@@ -160,7 +163,20 @@ class RankRegistry:
             self._publish(
                 f"component/{name}", ComponentRecord(guest=admit.spec, history=view.run.history)
             )
+            self._forget_guests()
         return m.AttachGuestReply(admit.ticket, name)
+
+    def _forget_guests(self) -> None:
+        view = self._view
+        known = (name for name, record in view.components.items() if record is not FORGOTTEN)
+        self._departed |= dict.fromkeys(filter(view.has_left, known))
+        for name in list(self._departed)[:-_REMEMBERED]:
+            for shard in view.footprints.get(name, ()):
+                self._records.write(f"footprint/{name}/{shard}", ERASED)
+            self._records.write(f"ranks/{name}", Ranks([""], [0]))
+            self._publish(f"component/{name}", FORGOTTEN)
+            self._ranks.pop(name, None)
+            del self._departed[name]
 
     def detach(self, detach: m.Detach) -> m.Reply:
         if detach.component not in self._view.components:
@@ -229,7 +245,8 @@ class RankRegistry:
 
     def sketch(self, sketch: m.ReportFootprint) -> None:
         view, component = self._view, sketch.component
-        record = view.components[component]
+        if (record := view.components[component]) is FORGOTTEN:
+            return None
         found = codec.decode(Body.of(sketch.footprint).data, Footprint)
         footprints = view.footprints.setdefault(component, {})
         if sketch.shard not in footprints:
@@ -296,9 +313,8 @@ class RankRegistry:
             self._change(component, shards=counts)
 
     def _change(self, component: str, **changes: Any) -> None:
-        self._publish(
-            f"component/{component}", replace(self._view.components[component], **changes)
-        )
+        if (record := self._view.components[component]) is not FORGOTTEN:
+            self._publish(f"component/{component}", replace(record, **changes))
 
 
 def refusal(request: m.Request, text: str) -> m.Failed:

@@ -183,6 +183,12 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
         )
 
 
+FORGOTTEN = ComponentRecord(detached=True, guest=ComponentSpec(ranks=1), history=1 << 62)
+"""All that stays of a guest that left long ago. It keeps its name from being given again."""
+ERASED = b"\xc0"
+"""In place of such a guest's footprints, since no key is ever removed."""
+
+
 class DiskState(Struct, frozen=True):
     """What a broker's disk has of one shard."""
 

@@ -21,7 +21,8 @@ _Report = tuple[list[int], list[int], list[bool]]
 class CursorReporter:
     def __init__(self, epoch: ShardEpoch, coupling: Coupling) -> None:
         self._epoch, self._coupling = epoch, coupling
-        self.word = read_word(epoch.view.specs[coupling.consumer].inputs, coupling.name)
+        inputs = (c.name for c in epoch.state.couplings.values() if c.consumer == coupling.consumer)
+        self.word = read_word(inputs, coupling.name)
         self._origin = epoch.shard, epoch.number, coupling.key
         self.watched: dict[int, tuple[int, Segment]] = {}
         """For each rank: a read that it may make without a message, and where it would note

@@ -103,6 +103,7 @@ class FlowControl:
                 if record is not None and record.detached:  # or else it is a guest that is early
                     del known[key]
         self._stale = dict.fromkeys(served)
+        self._adrift.intersection_update(served)
         if self._held or self._early or self._limits.keys() != self._stale.keys():
             self._timer.set()
         self._publish({state.couplings[key].producer for key in self._stale.keys() - self._limits})

@@ -88,6 +88,8 @@ class Registry:
 
     def review(self) -> None:
         shard = self._epoch.shard
+        for guest in self._footprints.keys() - self._state.members.keys():
+            del self._footprints[guest]
         for component, members in self._state.members.items():
             record = self._view.components.get(component)
             if record is None or record.shards.get(shard) != len(members):

@@ -91,6 +91,9 @@ class NearHolder:
             reader = self.readers.pop(key)
             self._inputs.pop(reader.coupling.consumer, None)
             reader.end(detached(reader.coupling.consumer))
+            for rank in [rank for rank in self._segments if rank[0] not in state.members]:
+                if self.epoch.view.has_left(rank[0]):
+                    del self._segments[rank]
         self._registry.review()
         for reader in self.readers.values():
             reader.review()
