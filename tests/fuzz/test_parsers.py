@@ -31,6 +31,31 @@ def test_a_map_whose_rows_are_rescaled_may_have_subnormal_weights():
     assert fuzz(TARGETS["map-files"], [9505960]) == ({"accepted": 1}, {})
 
 
+def _many(output, fields):
+    reads = (
+        f"inputs.i{k} = {{ from = 'a.o', fields = {{ {f} }} }}\n" for k, f in enumerate(fields)
+    )
+    puts = f"[components.a]\nranks = 1\noutputs.o = {{ every = 1, fields = {{ {output} }} }}\n"
+    return f"{puts}[components.b]\nranks = 1\n{''.join(reads)}"
+
+
+LARGE = {
+    "many expressions among hyphenated fields": _many(
+        "".join(f"f-{k}='K'," for k in range(1000)) + "x='K'",
+        [",".join(f"g{k}.expr='-x'" for k in range(1000))] * 12,
+    ),
+    "long gaps in units": _many(
+        ",".join(f"f{k}='{k + 1}{' ' * 4000}m'" for k in range(60)),
+        [",".join(f"f{k}.units='km'" for k in range(60))],
+    ),
+}
+
+
+@pytest.mark.parametrize("what", LARGE)
+def test_the_caps_hold_for_a_run_file_near_its_limit_with(what):
+    assert fuzz(lambda _: lambda _: parse(LARGE[what]).name, [0]) == ({"run": 1}, {})
+
+
 SAVED = {
     "on Windows": RUN_FILE.replace("\n", "\r\n").encode("utf-8-sig"),
     "with carriage returns": RUN_FILE.replace("\n", "\r").encode(),

@@ -36,8 +36,8 @@ def parse(text: str, fields: Collection[str]) -> Term:
     """Raises ValueError with a remedy."""
     import ast
 
-    for name in fields:
-        if "-" in name and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", text):
+    for name in re.findall(r"[\w-]+", text):
+        if "-" in name and name in fields:
             raise ValueError(
                 f'in an expression, "{name}" would be a subtraction. Give that field a name '
                 "without a hyphen, or put spaces round the minus."

@@ -197,7 +197,7 @@ def _is_known(word: str) -> bool:
 
 
 def _tidy(units: str) -> str:
-    text = unicodedata.normalize("NFKC", units).replace("−", "-").strip()
+    text = " ".join(unicodedata.normalize("NFKC", units).replace("−", "-").split())
     for pattern, spelling in _RESPELT.items():
         text = re.sub(pattern, spelling, text)
     return text

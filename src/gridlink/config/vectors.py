@@ -11,6 +11,7 @@ from gridlink.util.wording import shown, suggestion
 def read_vectors(table: Table, fields: Mapping[str, FieldSpec], verb: str) -> Vectors:
     """The table's `vectors`, among the fields that it has "put" or "read"."""
     pairs: list[tuple[str, str]] = []
+    listed: set[str] = set()
     match table.values.get("vectors", []):
         case [str(), str()] as pair:
             given = [pair]
@@ -25,8 +26,9 @@ def read_vectors(table: Table, fields: Mapping[str, FieldSpec], verb: str) -> Ve
             if name not in fields:
                 hint = suggestion(name, fields)
                 table.fail("vectors", f"no field {shown(name)} is {verb}. {hint}")
-            if pair[0] == pair[1] or any(name in earlier for earlier in pairs):
+            if name in listed:
                 table.fail("vectors", f'"{name}" is listed twice.')
+            listed.add(name)
         x, y = fields[pair[0]], fields[pair[1]]
         alike = (x.levels, bool(x.extensive)) == (y.levels, bool(y.extensive))
         if not alike or not same_units(x.units, y.units):
