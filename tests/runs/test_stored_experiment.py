@@ -1,0 +1,131 @@
+"""An experiment with cuts, an edit and a merge as 0.4.0 left it, which every later release must
+resume, rewind and branch.
+
+Never write an archive anew to make this pass. They were made, under that release, by
+
+    python -m tests.runs.test_stored_experiment tests/runs/experiment_0.4.0.tar.gz
+
+One whose name ends in `_carried` has been carried over to other ranks, which have yet to join.
+"""
+
+import sys
+import tempfile
+
+import numpy as np
+import pytest
+
+from gridlink.config.runfile import load
+from tests.harness import Run, cli
+from tests.runs import stored
+from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, values
+
+FIRST = """
+[storage]
+keep_checkpoints = 3
+[components.ocean]
+ranks = 2
+checkpoint_every = 40
+outputs.out = { every = 10, fields.x = { units = "degC", valid = [0, 1000] } }
+[components.ice]
+ranks = 1
+checkpoint_every = 40
+outputs.out = { every = 10, fields = { x = "K", cover = "1" } }
+[components.air]
+ranks = 1
+checkpoint_every = 40
+[components.air.inputs.mean]
+from = "ocean.out"
+reduce = "mean"
+every = 60
+fields.x = { expr = "(x + 1) / 2" }
+[components.air.inputs.ground]
+merge.sea = { from = "ocean.out", lag = 10, rest = true, fields.x = { units = "K" } }
+merge.ice = { from = "ice.out", fields.x = { weight_by = "cover" } }
+[components.air.inputs.late]
+from = "ocean.out"
+lag = 50
+max_behind = 6
+fields.x = { units = "K" }
+"""
+EDITED = FIRST + 'fields.y = { expr = "x + 7" }\n'
+CARRIED = EDITED.replace("ranks = 2", "ranks = 3")
+EDIT_AT, STOP_AT = 80, 120
+
+
+def job(run, first, last):
+    """All of it is checked against the arithmetic of the run file."""
+    cells = (SOUTH, NORTH) if run.spec.components["ocean"].ranks == 2 else INDEX.reshape(3, -1)
+    ocean = [run.join("ocean", rank, grid=GRID, cells=own) for rank, own in enumerate(cells)]
+    ice, air = run.join("ice", grid=GRID), run.join("air", grid=GRID)
+    links = *ocean, ice, air
+    assert {link.restart_time for link in links} == {first}
+    for t in range(first, last, 10):
+        for link, own in zip(ocean, cells, strict=True):
+            link.put("out", t, {"x": values(t, own)})
+        ice.put("out", t, {"x": values(-t), "cover": INDEX / 24})
+        sea, share = values(t - 10) + 273.15, INDEX / 24
+        expected = {
+            "mean": {"x": (values(t - 25) + 1) / 2},
+            "ground": {"x": share * values(-t) + (1 - share) * sea},
+            "late": {"x": values(t - 50) + 273.15},
+        }
+        if t - 50 >= EDIT_AT:
+            expected["late"]["y"] = values(t - 50) + 7
+        for input, fields in expected.items():
+            if air.due(input, t):
+                frame = air.get(input, t)
+                assert frame.keys() >= fields.keys()
+                for name, field in fields.items():
+                    np.testing.assert_allclose(frame[name].filled(np.nan), field, rtol=1e-13)
+        for link in links if (t + 10) % 40 == 0 else ():
+            link.checkpoint(t + 10)
+    for link in links:
+        link.close()
+    run.down()
+
+
+def under(run, text):
+    run.file.write_text(text)
+    run.spec = load(run.file)
+    return run.up()
+
+
+def store(archive):
+    with tempfile.TemporaryDirectory() as scratch:
+        run = Run(scratch, FIRST)
+        job(run.up(), 0, EDIT_AT)
+        job(under(run, EDITED), EDIT_AT, STOP_AT)
+        if "carried" in str(archive):
+            under(run, CARRIED).down()
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "inheritance"))
+
+
+@pytest.fixture(params=["experiment_0.4.0.tar.gz", "experiment_0.4.0_carried.tar.gz"])
+def run(start_run, request):
+    run = start_run(CARRIED if "carried" in request.param else EDITED, up=False)
+    stored.unpack(request.param, run.dir)
+    return run
+
+
+def test_it_goes_on_with_its_lagged_steps_and_part_filled_mean(run):
+    job(run.up(), STOP_AT, 200)
+
+
+def test_it_goes_back_to_an_earlier_cut(run):
+    done = cli("rewind", "--dir", run.dir, "--to", 80)
+    assert done.returncode == 0, done.stderr
+    job(run.up(), 80, 200)
+
+
+def test_it_branches_before_its_edit(run):
+    branch = Run(run.path / "branch", run.file.read_text())
+    done = cli("branch", branch.dir, "--dir", run.dir, "--to", 40)
+    assert done.returncode == 0, done.stderr
+    try:
+        job(branch.up(), 40, 200)
+    finally:
+        branch.close()
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
