@@ -6,12 +6,12 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from tests.fuzz import data_plane, files, netcdf, settings, shared, streams
+from tests.fuzz import data_plane, files, folders, netcdf, settings, shared, streams
 from tests.fuzz.cage import fuzz
 
 TARGETS = {
     name: target
-    for module in (settings, data_plane, files, netcdf, shared, streams)
+    for module in (settings, data_plane, files, folders, netcdf, shared, streams)
     for name, target in module.TARGETS.items()
 }
 

@@ -67,3 +67,13 @@ def test_stored_steps_are_not_overwritten_for_want_of_the_store(stopped, size):
         stopped.up()
     store.write_bytes(content)
     read(stopped.up().link("air"), 10, 20)
+
+
+def test_a_changed_digit_of_the_stored_run_does_not_pass_for_an_edit(stopped):
+    file = stopped.folder.manifest_file
+    sound = file.read_text()
+    file.write_text(sound.replace('"checkpoint_every":0', '"checkpoint_every":80'))
+    with pytest.raises(gridlink.ConfigError, match=r"run\.json is damaged"):
+        stopped.up()
+    file.write_text(sound)
+    read(stopped.up().link("air"), 10, 20)

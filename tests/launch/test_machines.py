@@ -4,6 +4,7 @@ import shutil
 import socket
 import time
 
+import msgspec
 import psutil
 import pytest
 
@@ -14,7 +15,7 @@ from gridlink.config.runfile import parse
 from gridlink.errors import ConfigError
 from gridlink.launch.broker_config import BrokerConfig, locate, split_address
 from gridlink.launch.machines import settle
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import Manifest, RunFolder
 from tests.harness import cli, results, wait_until
 from tests.launch.runs import (
     EVERY_STEP,
@@ -128,7 +129,8 @@ def test_a_rank_with_another_run_file_cannot_join_through_any_broker(start_run):
     run = start_run(coupled())
     ignored = shutil.ignore_patterns("cluster.*", "data", "locks")
     other = RunFolder(shutil.copytree(run.dir, run.path / "other", ignore=ignored))
-    other.manifest_file.write_text(other.manifest_file.read_text().replace('"lag":0', '"lag":1'))
+    text = other.manifest_file.read_text().replace('"lag":0', '"lag":1')
+    other.write_manifest(msgspec.json.decode(text, type=Manifest))
     grid = gridlink.Grid.rectilinear([0, 180, 360], [-90, 90])
     with pytest.raises(ConfigError, match="run file differs"):
         gridlink.join("ocean", rank=0, grid=grid, run=other)

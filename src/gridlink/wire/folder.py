@@ -7,6 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -27,7 +28,8 @@ from gridlink.wire.identity import (
 from gridlink.wire.records import Holder
 
 FORMAT = 3
-"""The earlier ones have no identity, and in format 1 no value in etcd is deflated."""
+"""The earlier ones have no identity or digest, and in format 1 no value in etcd is deflated."""
+_DIGEST = b',"digest":"'
 _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
 
@@ -100,6 +102,10 @@ def local_address(life: int) -> str:
 
 class _Versioned(Struct):
     format: int
+
+
+def _ending(text: bytes) -> bytes:
+    return b'%s%s"}' % (_DIGEST, xxhash.xxh3_64_hexdigest(text).encode())
 
 
 class _Entry:
@@ -186,11 +192,16 @@ class RunFolder:
             manifest = replace(manifest, begun_by_0_3=self.manifest().begun_by_0_3)
         home = home_at(self.path, mark)
         manifest = replace(manifest, format=FORMAT, identity=identity, home=home, stamping=stamping)
-        write_whole(self.manifest_file, msgspec.json.encode(manifest))
+        self.write_manifest(manifest)
         if stamping:
             for disk in self._disks():
                 self._restamp(disk, bool(identity.copy_of))
-            write_whole(self.manifest_file, msgspec.json.encode(replace(manifest, stamping=False)))
+            self.write_manifest(replace(manifest, stamping=False))
+
+    def write_manifest(self, manifest: Manifest) -> None:
+        """Its last key is a digest. A changed digit would otherwise pass for an edit of the run."""
+        text = msgspec.json.encode(manifest).removesuffix(b"}")
+        write_whole(self.manifest_file, text + _ending(text))
 
     def identify(self, apart: bool = False) -> tuple[Identity, str, bool]:
         """The identity and mark to start with, and whether the disks have yet to be given them.
@@ -269,9 +280,17 @@ class RunFolder:
                     f"{self.path} is in format {found}, and this Gridlink reads formats up to "
                     f"{FORMAT}. Use the release that wrote it, or a later one."
                 )
+            before, key, rest = text.rpartition(_DIGEST)
+            if key and key + rest.rstrip() != _ending(before):
+                raise ValueError("it does not match its digest")
             manifest = msgspec.json.decode(text, type=Manifest)
             return replace(manifest, begun_by_0_3=True) if found < 3 else manifest
-        except (OSError, ValueError, msgspec.DecodeError) as error:
+        except (ValueError, msgspec.DecodeError) as error:
+            raise ConfigError(
+                f"{self.manifest_file} is damaged ({error}). Restore it from a copy, or start the "
+                "run in a new folder."
+            ) from None
+        except OSError as error:
             raise ConfigError(
                 f"{self.path} holds no run ({error}). Start one with `gridlink up RUN.toml --dir`."
             ) from None

@@ -24,7 +24,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.ownership import require_own
-from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.durable import sync_folder
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER, ComponentRecord, Placement, RunRecord
 
@@ -58,7 +58,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
         stored_run = StoredRun(folder)
         history = stored_run.view.run.history
         updated = prepare(run, stored_run, draft, new_cells, maps)
-        write_whole(draft.manifest_file, msgspec.json.encode(replace(manifest, run=updated)))
+        draft.write_manifest(replace(manifest, run=updated))
         draft.path.rename(folder.handover_dir)
     except (ConfigError, OSError) as error:
         if reshaped:
