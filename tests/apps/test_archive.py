@@ -15,7 +15,7 @@ from gridlink import RunHandle
 from gridlink.apps.archive.archiver import archive
 from gridlink.apps.choices import regular_grid
 from gridlink.apps.consumer import Consumer
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.apps import ocean
 from tests.apps.ocean import DAY, OCEAN, PERIOD
 from tests.harness import cli, gridlink_command, results, wait_until
@@ -317,7 +317,7 @@ def test_another_runs_files_are_never_mixed_in(start_run, tmp_path):
 )
 def test_wrong_options_are_refused_before_attaching(start_run, options, message):
     run = start_run(OCEAN, up=False)
-    run.folder.create(Manifest(run=run.spec))
+    run.folder.create(RunManifest(run=run.spec))
     done = cli("archive", "--dir", run.dir, *options)
     assert done.returncode == 1
     assert message in done.stderr

@@ -9,7 +9,7 @@ from gridlink import ConfigError, RunHandle
 from gridlink.apps.stand_in import stand_in
 from gridlink.config.runfile import parse
 from gridlink.forcing import Forcing
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.harness import gridlink_command
 
 DAY = 86400
@@ -46,6 +46,6 @@ def forced(run, paths, grid, *options):
 def refused(message, text, datasets, folder, **options):
     """No broker runs, so the refusal comes before the first put."""
     run = RunFolder(folder / "refused")
-    run.create(Manifest(run=parse(text)))
+    run.create(RunManifest(run=parse(text)))
     with pytest.raises(ConfigError, match=re.compile(message)):
         stand_in(RunHandle(run), "files", Forcing(saved(datasets, folder), **options))

@@ -9,7 +9,7 @@ from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
 from gridlink.forcing import Forcing
 from gridlink.forcing.series import Series, find_records
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.harness import gridlink_command, results
 
@@ -172,6 +172,6 @@ def test_files_that_cannot_serve_the_run_are_refused_before_joining(
     datasets, options, message, tmp_path
 ):
     folder = RunFolder(tmp_path / "run")
-    folder.create(Manifest(run=parse(RUN.replace("ranks = 3", "ranks = 1"))))
+    folder.create(RunManifest(run=parse(RUN.replace("ranks = 3", "ranks = 1"))))
     with pytest.raises(ConfigError, match=message):
         stand_in(RunHandle(folder), "ocean", Forcing(saved(datasets, tmp_path), **options))

@@ -229,7 +229,7 @@ class Cluster:
 
     def sums_taken(self):
         """The inputs whose schedules have regrid workers, and those with running totals."""
-        folder, deputed, begun = self.folders[0], set(), set()
+        folder, offloaded, begun = self.folders[0], set(), set()
         view = admin.browse(folder, PATIENCE)
         for key, coupling in view.couplings.items():
             bodies = admin._inspect(folder, view, coupling.consumer, "schedule", key, PATIENCE)
@@ -237,10 +237,10 @@ class Cluster:
                 plan_loader.load(PlanRequest(coupling, ""), body.data) for body in bodies or ()
             ):
                 if plan.assignments:
-                    deputed.add(key)
+                    offloaded.add(key)
                 elif plan.schedule.begun:
                     begun.add(key)
-        return sorted(deputed), sorted(begun)
+        return sorted(offloaded), sorted(begun)
 
     def wait(self, what, condition):
         deadline = time.monotonic() + PATIENCE

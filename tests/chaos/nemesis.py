@@ -63,7 +63,7 @@ class Nemesis:
             self._round(random.Random(self._chance.random()), ["kill_broker"])
         else:
             self._settle()
-        print("Deputies: {}. Running totals: {}".format(*cluster.sums_taken()), flush=True)
+        print("Regrid workers: {}. Running totals: {}".format(*cluster.sums_taken()), flush=True)
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline or len(self.faults) < count:
             self._round(random.Random(self._chance.random()))

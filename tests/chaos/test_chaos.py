@@ -68,7 +68,7 @@ def test_every_promise_holds_for_large_pieces_and_guests(chaos):
 
 def test_every_promise_holds_where_brokers_take_the_sums(chaos, capfd):
     assert chaos("--seed", 9, "--faults", 3, "--dense").wait() == 0
-    paths = re.search(r"Deputies: (.*)\. Running totals: (.*)", capfd.readouterr().out)
+    paths = re.search(r"Regrid workers: (.*)\. Running totals: (.*)", capfd.readouterr().out)
     assert "map.land" in paths[1] and "atmosphere.sea" in paths[2]
 
 

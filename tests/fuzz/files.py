@@ -28,7 +28,7 @@ from gridlink.dates import DAY
 from gridlink.errors import ConfigError, DataLost, GridlinkError
 from gridlink.launch.redecompose.export import carry_over
 from gridlink.plan.registration import register
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.fuzz.mutations import spoil_bytes
 from tests.plan.exchange import bits
 from tests.runs import stored
@@ -208,7 +208,7 @@ def recordings(folder):
     run = parse(pair(lag=10, budget=True) + "fields.x = {}\n")
     coupling, air = couplings(run.components)["air.ocean"], run.components["air"]
     registration, times = register(air, {"": GRID}, {}, {}), (10, 20)
-    (source := RunFolder(folder / "run")).create(Manifest(run=run))
+    (source := RunFolder(folder / "run")).create(RunManifest(run=run))
     write_label(folder / "sound", source, run, "air")
     track = Track.create(folder / "sound", coupling, registration.grids[""])
     (sent := Sent(folder / "sound", coupling)).path.touch()

@@ -23,7 +23,7 @@ from gridlink.config.runfile import parse
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.regrid.derivation import evaluate
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.fuzz.mutations import INTEGERS, REALS
 
 EVERY_KEY = """\
@@ -161,7 +161,7 @@ def _usable(folder, run):
         assert coupling.fields.keys() >= set().union(*coupling.vectors)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(run), type=RunSpec) == run
     (stored := RunFolder(folder / "run")).manifest_file.unlink(missing_ok=True)
-    stored.create(Manifest(run=run))
+    stored.create(RunManifest(run=run))
     assert stored.manifest().run == run, "another run than was stored"
     return run
 

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from gridlink.client.net.discovery import RunLocator
-from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder
+from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 from tests.launch.runs import coupled
 
 JOIN = """
@@ -29,7 +29,7 @@ def test_of_a_thousand_cards_a_rank_opens_a_few(start_run, monkeypatch):
         )
     opened, card = [], RunFolder.card
     monkeypatch.setattr(RunFolder, "card", lambda *both: opened.append(both[1]) or card(*both))
-    locator = RunLocator(run.folder, Manifest(run=None, seeds=["node0:1"]))
+    locator = RunLocator(run.folder, RunManifest(run=None, seeds=["node0:1"]))
     assert locator.address(0) == f"{socket.gethostname()}:1" and locator.home == "b617"
     assert len({locator.address(attempt) for attempt in (1, 2, 3)}) == 3
     assert len(opened) < 12

@@ -14,8 +14,8 @@ from gridlink.cluster.store.embedded_etcd.member import find_etcd
 from gridlink.config.runfile import parse
 from gridlink.errors import ConfigError
 from gridlink.launch.broker_config import BrokerConfig, locate, split_address
-from gridlink.launch.machines import settle
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.launch.broker_setup import settle
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.harness import cli, results, wait_until
 from tests.launch.runs import (
     EVERY_STEP,
@@ -130,7 +130,7 @@ def test_a_rank_with_another_run_file_cannot_join_through_any_broker(start_run):
     ignored = shutil.ignore_patterns("cluster.*", "data", "locks")
     other = RunFolder(shutil.copytree(run.dir, run.path / "other", ignore=ignored))
     text = other.manifest_file.read_text().replace('"lag":0', '"lag":1')
-    other.write_manifest(msgspec.json.decode(text, type=Manifest))
+    other.write_manifest(msgspec.json.decode(text, type=RunManifest))
     grid = gridlink.Grid.rectilinear([0, 180, 360], [-90, 90])
     with pytest.raises(ConfigError, match="run file differs"):
         gridlink.join("ocean", rank=0, grid=grid, run=other)

@@ -14,7 +14,7 @@ from gridlink.client import join
 from gridlink.cluster import metadata
 from gridlink.config.spec import ReadField
 from gridlink.launch.redecompose import export, stored_run
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.simulator.clock import Breach, until
 from tests.simulator.histories import FAULTS, OTHER, STEPS, play, sweep, sweep_every_message
 from tests.simulator.media import Folder, Store
@@ -63,7 +63,7 @@ def carry_over(world):
     for disk in world.disks.values():
         disk.become("empty")
     world.keys, world.scenario.run = keys, run
-    world.folder = Folder(Manifest(run=run, local=world.names))
+    world.folder = Folder(RunManifest(run=run, local=world.names))
     world.carryovers = {place.name: place for place in draft.inheritance_dir.iterdir()}
 
 

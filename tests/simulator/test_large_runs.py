@@ -105,11 +105,11 @@ def test_faults_are_survived_as_in_a_large_run_with_tiles(seed, monkeypatch):
 def test_a_late_answer_about_one_tile_is_not_taken_for_the_next():
     shard = SimpleNamespace(context=SimpleNamespace(endpoint=lambda *_: None))
     answers = []
-    canvass = ScatterGather(
+    query = ScatterGather(
         shard, "air.in", m.QueryCells, {HOME: None}, answers.append, answers.append, tile=1
     )
     for tile in (0, 1):
-        canvass.answer(m.QueryReply("b4", 1, HOME, 1, "air.in", None, tile), Body.of(bytes([tile])))
+        query.answer(m.QueryReply("b4", 1, HOME, 1, "air.in", None, tile), Body.of(bytes([tile])))
     assert [answer[HOME].tobytes() for answer in answers] == [bytes([1])]
 
 

@@ -9,7 +9,7 @@ from random import Random
 from gridlink import errors
 from gridlink.cluster import membership
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.wire.folder import Manifest
+from gridlink.wire.folder import RunManifest
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
 from tests.simulator.broker import Broker, thresholds
@@ -34,7 +34,7 @@ class World:
         self.clock = Clock()
         self.network = Network(self.clock, self.random, scenario.hiccups)
         self.names = [f"b{number}" for number in range(scenario.brokers)]
-        self.folder = Folder(Manifest(run=scenario.run, local=list(self.names)))
+        self.folder = Folder(RunManifest(run=scenario.run, local=list(self.names)))
         self.referee = Referee(scenario, lambda *piece: audit.copies(self.lives, *piece))
         self.keys, self.disks, self.brokers, self.ranks = {}, {}, {}, {}
         self.lives = []

@@ -54,7 +54,7 @@ def command(
     import socket
 
     from gridlink.config.runfile import load
-    from gridlink.launch import machines, supervisor
+    from gridlink.launch import broker_setup, supervisor
     from gridlink.launch.broker_config import BrokerConfig
     from gridlink.launch.per_machine import SPARE, PerMachineLauncher, parse_share, stand_by
     from gridlink.util.logs import log_as_broker
@@ -74,7 +74,7 @@ def command(
         share=share,
     )
     addresses = seeds.replace(",", " ").split()
-    config = machines.settle(run, place, config, addresses, token_file, bool(machine))
+    config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
     if share == SPARE:
         if not (heir := stand_by(run, place, config)):
             return

@@ -25,7 +25,7 @@ from gridlink.plan.summary import summarize, worst_disk
 from gridlink.util.durable import write_whole
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder
+from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 from gridlink.wire.plan_report import PlanReport
 from gridlink.wire.records import Placement
 from gridlink.wire.report import ProgressSummary
@@ -291,5 +291,5 @@ def _ask(
     )
 
 
-def _size(manifest: Manifest) -> float:
+def _size(manifest: RunManifest) -> float:
     return max(1, manifest.run.ranks / _MANY_RANKS)

@@ -20,7 +20,7 @@ from gridlink.launch.liveness import ended
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.logs import log_as_broker
 from gridlink.wire import stamp
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from gridlink.wire.identity import Identity
 
 LOOPBACK = "127.0.0.1"
@@ -109,7 +109,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         return EtcdMember(seeds, self.seed, data, folder.token(), listen=self.listen)
 
 
-def local_config(name: str, manifest: Manifest) -> BrokerConfig:
+def local_config(name: str, manifest: RunManifest) -> BrokerConfig:
     seeds = manifest.local[:3]
     return BrokerConfig(
         name=name,

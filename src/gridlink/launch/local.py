@@ -20,7 +20,7 @@ from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
 from gridlink.util.durable import write_whole
 from gridlink.util.logs import tail
 from gridlink.util.threads import ONE_THREAD
-from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder
+from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 
 log = logging.getLogger(__name__)
 
@@ -108,7 +108,7 @@ def down(folder: RunFolder) -> bool:
 
 def local_manifest(
     run: RunSpec, folder: RunFolder, brokers: int | None, simulate_machines: bool
-) -> Manifest:
+) -> RunManifest:
     before = folder.manifest() if folder.manifest_file.exists() else None
     if before and before.seeds and locks.running(folder):
         raise ConfigError(f"The run in {folder.path} is live, and its brokers were given seeds.")
@@ -126,7 +126,7 @@ def local_manifest(
     simulated = simulate_machines or bool(before and before.simulated)
     if not simulated:
         refuse_memory_only(run)
-    return Manifest(run=resumed(run, folder), local=broker_names(count), simulated=simulated)
+    return RunManifest(run=resumed(run, folder), local=broker_names(count), simulated=simulated)
 
 
 def broker_names(count: int) -> list[str]:

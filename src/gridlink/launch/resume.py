@@ -7,13 +7,13 @@ from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 
 _OF_PROCESSES = re.compile(r"components\.[^.]+\.(command|starts_ranks|cwd|env)\b")
 
 
 def begin_job(
-    folder: RunFolder, manifest: Manifest, token: str | None = None, apart: bool = False
+    folder: RunFolder, manifest: RunManifest, token: str | None = None, apart: bool = False
 ) -> None:
     """The last step of every launcher before its brokers start. It must have the folder's turn."""
     folder.create(manifest, token, apart)

@@ -10,7 +10,7 @@ from gridlink.config.meaning import put_vectors
 from gridlink.config.spec import RunSpec, Vectors
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
-from gridlink.plan.meanings import lone_components, refuse_doubts, undeclared
+from gridlink.plan.vectors_and_totals import lone_components, refuse_doubts, undeclared
 from gridlink.regrid import mapfile
 from gridlink.regrid.weights import weights
 

@@ -14,11 +14,11 @@ from gridlink.grids.cells import Cells
 from gridlink.plan import path_choice
 from gridlink.plan.cell_query import BUDGET_RANK, Query, SourceCells, answer, query, target_shares
 from gridlink.plan.field_groups import FieldGroup, field_groups
-from gridlink.plan.meanings import refuse_doubts
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
+from gridlink.plan.vectors_and_totals import refuse_doubts
 from gridlink.plan.weighting import Weighting, budget_areas, weighting
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.sparse_operator import SparseOperator

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
+from gridlink.util.durable import sync_folder as sync_folder
+from gridlink.util.durable import write_whole as write_whole
 from gridlink.wire import stamp
-from gridlink.wire.durable import sync_folder as sync_folder
-from gridlink.wire.durable import write_whole as write_whole
 from gridlink.wire.identity import (
     UNNAMED,
     Home,
@@ -34,7 +34,7 @@ _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
 
 
-class Manifest(Struct, kw_only=True):
+class RunManifest(Struct, kw_only=True):
     run: RunSpec
     format: int = FORMAT
     local: list[str] = []
@@ -172,7 +172,7 @@ class RunFolder:
         except OSError as error:  # A file server that is in trouble has removed nothing.
             return error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ESTALE)
 
-    def create(self, manifest: Manifest, token: str | None = None, apart: bool = False) -> None:
+    def create(self, manifest: RunManifest, token: str | None = None, apart: bool = False) -> None:
         """Write the manifest, any TLS key, and the token unless the folder has one.
 
         A new folder, a copy and one of an earlier format each get an identity of their own. One
@@ -198,7 +198,7 @@ class RunFolder:
                 self._restamp(disk, bool(identity.copy_of))
             self.write_manifest(replace(manifest, stamping=False))
 
-    def write_manifest(self, manifest: Manifest) -> None:
+    def write_manifest(self, manifest: RunManifest) -> None:
         """Its last key is a digest. A changed digit would otherwise pass for an edit of the run."""
         text = msgspec.json.encode(manifest).removesuffix(b"}")
         write_whole(self.manifest_file, text + _ending(text))
@@ -271,7 +271,7 @@ class RunFolder:
                         "what that run uses. Copy the folder with `cp -aL`."
                     )
 
-    def manifest(self) -> Manifest:
+    def manifest(self) -> RunManifest:
         try:
             text = self.manifest_file.read_bytes()
             found = msgspec.json.decode(text, type=_Versioned).format
@@ -283,7 +283,7 @@ class RunFolder:
             before, key, rest = text.rpartition(_DIGEST)
             if key and key + rest.rstrip() != _ending(before):
                 raise ValueError("it does not match its digest")
-            manifest = msgspec.json.decode(text, type=Manifest)
+            manifest = msgspec.json.decode(text, type=RunManifest)
             return replace(manifest, begun_by_0_3=True) if found < 3 else manifest
         except (ValueError, msgspec.DecodeError) as error:
             raise ConfigError(
@@ -344,6 +344,6 @@ class RunFolder:
         """It has an empty file for each broker that has run on the host."""
         return self.path / "brokers" / f"{host}.host"
 
-    def seeds(self, manifest: Manifest) -> list[str]:
+    def seeds(self, manifest: RunManifest) -> list[str]:
         """Where the brokers that may be the coordinator listen."""
         return manifest.seeds or [c.address for n in manifest.local[:3] if (c := self.card(n))]

@@ -13,10 +13,10 @@ from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.registry import Ranks, Registry
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec, offload, planner, repeats, tiles
-from gridlink.plan.meanings import plan_name
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.splicing import splice
+from gridlink.plan.vectors_and_totals import plan_name
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure

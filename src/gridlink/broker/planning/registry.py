@@ -13,9 +13,9 @@ from gridlink.errors import GridlinkError
 from gridlink.plan import codec
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import Footprint, find_fault, footprint
-from gridlink.plan.meanings import plan_name
 from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
+from gridlink.plan.vectors_and_totals import plan_name
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Peer

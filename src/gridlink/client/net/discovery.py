@@ -5,7 +5,7 @@ import socket
 from dataclasses import dataclass
 
 from gridlink.errors import ConfigError
-from gridlink.wire.folder import BrokerInfo, Manifest, RunFolder, local_address
+from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest, local_address
 
 RunPlace = str | os.PathLike[str] | RunFolder | None
 
@@ -89,13 +89,13 @@ class RunLocator:
     """The brokers that a process can ask, as its run folder lists them."""
 
     folder: RunFolder
-    manifest: Manifest
+    manifest: RunManifest
     home: str = ""
     """The name of its own machine's broker."""
 
     @classmethod
     def of_rank(
-        cls, folder: RunFolder, manifest: Manifest, component: str, rank: int
+        cls, folder: RunFolder, manifest: RunManifest, component: str, rank: int
     ) -> "RunLocator":
         home = os.environ.get("GRIDLINK_BROKER", "")
         if not home and manifest.local:

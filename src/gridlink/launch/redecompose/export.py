@@ -78,7 +78,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
 
 
 def drop_taken(folder: RunFolder) -> None:
-    """After `down`, remove the carryovers whose heirs are all on disk, with sound cells."""
+    """After `down`, remove the carryovers whose new ranks are all on disk, with sound cells."""
     if not folder.inheritance_dir.exists() or folder.handover_dir.exists() or locks.running(folder):
         return
     from gridlink.launch.redecompose.stored_run import StoredRun

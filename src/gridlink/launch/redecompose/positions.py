@@ -11,8 +11,8 @@ from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec
-from gridlink.plan.meanings import plan_name
 from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.vectors_and_totals import plan_name
 from gridlink.wire.carryover import Position
 from gridlink.wire.messages import ANY
 

@@ -35,7 +35,7 @@ from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.steps import ComponentSteps, refuse_known_causes
 from gridlink.launch.tasks import Task
 from gridlink.util.logs import open_log, tail
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 
 log = logging.getLogger(__name__)
 
@@ -251,7 +251,9 @@ class Allocation(Launcher):
         self._orders = slurm_node.Orders(nodes=len(nodes))
         # Heartbeats share the fields' network, so that a node which loses it counts as lost.
         seed, outer = f"{address}:{self._port}", f"{outer}:{self._port}"
-        begin_job(folder, Manifest(run=resumed(self.run, folder), seeds=[seed], outer_seed=outer))
+        begin_job(
+            folder, RunManifest(run=resumed(self.run, folder), seeds=[seed], outer_seed=outer)
+        )
         return local.broker_names(max(len(nodes), had, 3))
 
     def _start_brokers(self, nodes: Sequence[str], count: int, orders: slurm_node.Orders) -> None:

@@ -24,7 +24,7 @@ from gridlink.launch.slurm import networks
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.tasks import TaskProcess, end
 from gridlink.util.durable import write_whole
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 from gridlink.wire.shared_memory import SharedMemory
 
 _PORT_SECONDS = 10.0
@@ -105,7 +105,7 @@ def _mpi(job: Job, folder: RunFolder) -> Iterator[Finding]:
     if not shutil.which("mpicc"):
         yield Finding("MPI", "Not tried, since no mpicc is on PATH. Load your models' MPI first.")
         return
-    folder.create(Manifest(run=RunSpec(components={})))
+    folder.create(RunManifest(run=RunSpec(components={})))
     (folder.path / "world.c").write_text(_WORLD)
     build = subprocess.run(
         ["mpicc", "-o", "world", "world.c"], cwd=folder.path, capture_output=True, text=True

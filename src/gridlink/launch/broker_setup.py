@@ -20,7 +20,7 @@ from gridlink.launch.broker_config import (
 from gridlink.launch.local import local_manifest
 from gridlink.launch.ownership import refuse_entangled_copy, require_own
 from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
-from gridlink.wire.folder import Manifest, RunFolder
+from gridlink.wire.folder import RunFolder, RunManifest
 
 SHORTEST_TOKEN = 16
 LONGEST_TOKEN = 256
@@ -64,7 +64,7 @@ def settle(
             config = locate(config, seeds)
             if not own_machine and all(is_loopback(split_address(seed)[0]) for seed in seeds):
                 refuse_memory_only(run)
-            manifest = Manifest(run=resumed(run, folder), seeds=list(seeds))
+            manifest = RunManifest(run=resumed(run, folder), seeds=list(seeds))
         else:
             require_own(folder)
             manifest = local_manifest(run, folder, None, False)
