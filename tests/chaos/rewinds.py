@@ -10,19 +10,23 @@ import time
 from pathlib import Path
 
 from tests.chaos.supervised import Job, _kill, _outliving
-from tests.harness import gridlink_command
+from tests.harness import REPOSITORY
 from tests.runs.experiment import run_file
 from tests.runs.test_rewind_by_itself import INEXACT, require_one_version
 
 KINDS = ["rank", "ranks in turn", "broker and rank", "stop", "stop and rewind", "stop and edit"]
-_FIELDS = 'fields = ["x"], every = "1d"', 'fields = ["x", "y"], every = "1d"'
+_EDITS = [
+    ('fields = ["x"], every = "1d"', 'fields = ["x", "y"], every = "1d"'),
+    ('fields = ["x"], lag = "12h"', 'fields = ["x", "y"], lag = "12h"'),
+    ('fields = ["x"], every = "12h"', 'fields = ["x", "y"], every = "12h"'),
+    ("\n[components.archiver]", 'inputs.more = "ocean.out"\n[components.archiver]'),
+]
 
 
-def cut_short(chance, *arguments):
-    """Run a command, and kill it about as often as not."""
-    with subprocess.Popen(gridlink_command(*arguments), stdout=subprocess.DEVNULL) as command:
-        time.sleep(chance.uniform(0.3, 1.5))
-        command.kill()
+def cut_short(point, *arguments):
+    """Run a command, and kill it at that change of a file, if it makes so many."""
+    words = [sys.executable, "-m", "tests.runs.dying", *map(str, (point, *arguments))]
+    subprocess.run(words, stdout=subprocess.DEVNULL, cwd=REPOSITORY)
 
 
 def strike(job, chance, kind):
@@ -38,11 +42,11 @@ def strike(job, chance, kind):
         if left := _outliving([*job.roots, *family]):
             sys.exit(f"BREACH: {left} outlived the stop; see {job.path}")
         if "rewind" in kind:
-            cut_short(chance, "rewind", "--dir", job.path / "disk0")
+            cut_short(chance.randrange(16), "rewind", "--dir", job.path / "disk0")
         if "edit" in kind:
-            text = job.file.read_text()
-            job.file.write_text(text.replace(*_FIELDS[:: 1 if _FIELDS[0] in text else -1]))
-            cut_short(chance, "up", job.file, "--dir", job.path / "disk0")
+            text, edit = job.file.read_text(), chance.choice(_EDITS)
+            job.file.write_text(text.replace(*edit[:: -1 if edit[1] in text else 1]))
+            cut_short(chance.randrange(130), "up", job.file, "--dir", job.path / "disk0")
         job.begin()
     time.sleep(chance.uniform(6, 7) if "broker" in kind else chance.uniform(2, 5))
 
@@ -53,9 +57,11 @@ def main():
     parser.add_argument("--days", type=int, default=600)
     parser.add_argument("--faults", type=int, default=20, help="at most")
     parser.add_argument("--shares", type=int, default=0, metavar="N", help="machines, with etcd")
+    parser.add_argument("--stops", action="store_true", help="every fault is a stop")
     options = parser.parse_args()
     chance, path = random.Random(options.seed), Path(tempfile.mkdtemp(prefix="gridlink-chaos-"))
     job, kinds = Job(path, options.shares, 1000), KINDS[:4] if options.shares else KINDS
+    kinds = KINDS[4:] if options.stops else kinds
     job.program, last = "experiment.py", path / f"hold-ocean-{(options.days - 2) * 86400}"
     job.file.write_text(run_file(options.days, **INEXACT).replace("--monthly", "--out archive"))
     (path / "round-off").touch()
