@@ -384,7 +384,7 @@ class Link:
             try:
                 if flow.pending is call:
                     self._find(output, self._outputs, "output")
-                    flow.finish()
+                    flow.redeem()
                 elif call.raised:  # An interrupt may have taken the place of the first report.
                     raise call.raised.error()
                 elif call.reply is None:

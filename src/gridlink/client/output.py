@@ -13,7 +13,7 @@ from gridlink.client.net.session import Session
 from gridlink.client.net.signals import warn
 from gridlink.client.read_cursor import ReadCursor
 from gridlink.config.spec import ComponentSpec
-from gridlink.errors import DataLost, GridlinkError, ReplayMismatch, UsageError
+from gridlink.errors import DataLost, GridlinkError, NotSaved, ReplayMismatch, UsageError
 from gridlink.plan import codec
 from gridlink.plan.packing import Packer
 from gridlink.plan.pieces import PieceWriter
@@ -163,6 +163,20 @@ class Output:
             if outcome == "differs":
                 who = self._session.component, self._session.rank
                 warn('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, DIFFERS)
+
+    def redeem(self) -> None:
+        """As `finish`, for a put that did not wait. Its model may no longer have the values, so
+        after `NotSaved` it stays in flight. A model that has them may also make it again."""
+        call, time = self.pending, self._pending_time
+        assert call is not None
+        reported, call.raised = call.raised, None
+        try:
+            self.finish()
+        except NotSaved:
+            call.failure, call.taken, self.pending, self._session.torn = None, False, call, True
+            raise
+        if reported:
+            self.interrupted = time
 
     def require_same(self, call: PendingCall[m.PutAck]) -> None:
         """Raise if this answered put was a replay that differs, and the component allows none."""

@@ -34,7 +34,16 @@ from tests.harness import Run, wait_until
 
 _STOPPED, _GONE = 3, ("absent", "closed", "lost")
 _USED = "gridlink.launch.rewind", "gridlink.client.link", "gridlink.client.offline.initial"
-FAULTS = ["rank", "component", "broker", "broker and ranks", "pause", "guest", "interrupts"]
+FAULTS = [
+    "rank",
+    "component",
+    "broker",
+    "broker and ranks",
+    "drain",
+    "pause",
+    "guest",
+    "interrupts",
+]
 
 
 class Experiment:
@@ -44,6 +53,8 @@ class Experiment:
         self._commands, self._first_reads = build(), {}
         """Of inputs that an edit added: a time from which no read may be left out."""
         self._file, self._partial, self._noted = open(path / "calls", "a+b", 0), b"", []  # noqa: SIM115
+        self._is_doubled = False
+        """Whether the last job is known to have had two copies of everything."""
         self.done = Counter()
 
     def close(self):
@@ -60,6 +71,8 @@ class Experiment:
             furthest = self._furthest()
             ahead = chance.randint(3, 6) if ending == "end" else 60
             scenario.end = furthest - furthest % ROUND + ahead * ROUND
+            if job and chance.random() < 0.5:
+                self._false_start()
             self._begin_job(editing=job > 0)
             for _ in range(chance.randint(1, 4)):
                 self._wait(partial(self._is_at, self._furthest() + chance.randint(1, 14)))
@@ -67,8 +80,16 @@ class Experiment:
             self._end_job(ending, last=job == jobs - 1)
             self._between_jobs() if job < jobs - 1 else self._require_every_read()
 
-    def _begin_job(self, editing):
-        scenario, run = self._scenario, self._run
+    def _false_start(self):
+        """A job in which only some ranks start, and which is stopped at once."""
+        self._say("false start")
+        self._begin_job(editing=True, share=self._chance.choice([0, 0.5, 0.8, 1]))
+        time.sleep(self._chance.choice([0, 0.05, 0.3, 1]))
+        self._end_job(self._chance.choice(["kill and down", "power cut"]), last=False)
+        self._between_jobs()
+
+    def _begin_job(self, editing, share=None):
+        scenario = self._scenario
         if editing and self._chance.random() < 0.4:
             scenario.storage = scenario.draw_storage()
         if editing and self._chance.random() < 0.6:
@@ -84,8 +105,11 @@ class Experiment:
             for key in keys["inputs"]:
                 self._first_reads.setdefault((name, key), self._furthest() + 3 if editing else 0)
             for rank in range(keys["ranks"]):
-                self._start(name, rank)
-        self._wait(lambda: all(len(r.holders) == 2 for r in run.status().ranks) or not self._ranks)
+                if share is None or self._chance.random() < share:
+                    self._start(name, rank)
+        self._is_doubled = share is None
+        if self._is_doubled:
+            self._wait(self._has_two_copies)
 
     def _up(self):
         self._run.file.write_text(self._scenario.text())
@@ -103,6 +127,9 @@ class Experiment:
             "broker and ranks": chance.sample(ranks, 3),
         }.get(fault, [])
         self._say(fault, doomed, broker)
+        if fault == "drain":
+            assert (outcome := self._command("drain", broker)).returncode == 0, outcome.stderr
+            self._wait(lambda: broker not in run.broker_processes())
         if "broker" in fault:
             run.kill_broker(broker)
             if chance.random() < 0.4:
@@ -110,7 +137,7 @@ class Experiment:
         self._kill(*doomed)
         for rank in doomed:
             self._start(*rank)
-        if "broker" in fault:
+        if "broker" in fault or fault == "drain":
             assert (outcome := self._up()).returncode == 0, outcome.stderr
         elif fault == "pause":
             run.pause_broker(broker)
@@ -136,7 +163,7 @@ class Experiment:
             if self._chance.random() < 0.5:
                 return
             assert (outcome := self._up()).returncode == 0, outcome.stderr
-            self._wait(self._has_two_copies)
+            self._wait(lambda: not self._is_doubled or self._has_two_copies())
         elif ending == "kill and down":
             self._kill(*self._ranks)
         if not (self._ranks or last) and self._chance.random() < 0.3:
@@ -147,6 +174,9 @@ class Experiment:
 
     def _between_jobs(self):
         run, chance = self._run, self._chance
+        if self._is_doubled and chance.random() < 0.3:
+            self._say("lost disk", broker := f"b{chance.randrange(4)}")
+            shutil.rmtree(run.folder.data_dir(broker))
         for deed in chance.sample(["rewind", "rewind", "branch", "move", "copy", "", ""], 2):
             new = self._path / f"run-{self.done.total()}"
             if deed in ("move", "copy"):
@@ -164,7 +194,10 @@ class Experiment:
         assert cuts, listed
         cut = int(self._chance.choice([*cuts, *cuts[1:], *cuts[1:]]))
         if (outcome := self._command(*words, "--to", cut)).returncode:
-            assert words[0] == "branch" and "`gridlink down`" in outcome.stderr, outcome.stderr
+            reasons = "`gridlink down`", "First let them join again"
+            assert words[0] == "branch" and any(r in outcome.stderr for r in reasons), (
+                outcome.stderr
+            )
         else:
             self._say(words[0], cut)
             self._scenario.cuts.append(cut)

@@ -1,0 +1,34 @@
+"""A put that did not wait outlasts `NotSaved`. Its model has reused its arrays by then."""
+
+import pytest
+
+import gridlink
+from tests.runs.stories import pair, put, read, values
+
+CALLS = {
+    "wait": lambda link, receipt: receipt.wait(),
+    "next put": lambda link, receipt: put(link, 20),
+    "checkpoint": lambda link, receipt: link.checkpoint(20),
+}
+
+
+@pytest.mark.parametrize(
+    ("failing", "again"), [*((name, name) for name in CALLS), ("wait", "same put")]
+)
+def test_the_call_that_raised_may_be_made_again(story, failing, again):
+    run = story('timeouts.lost = "3s"\n' + pair({"checkpoint_every": 20}))
+    ocean, air = run.link("ocean"), run.link("air")
+    put(ocean, 0)
+    read(air, 0)
+    for name in run.broker_processes():
+        run.pause_broker(name)
+    receipt = ocean.put("out", 10, {"x": (array := values(10))}, wait=False)
+    array[...] = -1
+    with pytest.raises(gridlink.NotSaved):
+        CALLS[failing](ocean, receipt)
+    for name in run.broker_processes():
+        run.resume_broker(name)
+    put(ocean, 10) if again == "same put" else CALLS[again](ocean, receipt)
+    receipt.wait()
+    put(ocean, *range(ocean.next_time("out"), 40, 10))
+    read(air, 10, 20, 30)
