@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Mapping
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -11,7 +12,7 @@ from gridlink.client.dlpack import viewed
 from gridlink.client.level_check import REORDERED, is_reordered
 from gridlink.client.stamps import Stamps
 from gridlink.config.meaning import component_of, disagreement, put_vectors
-from gridlink.config.spec import RunSpec
+from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.errors import UsageError
 from gridlink.grids.labelled import Arranger
 from gridlink.plan.registration import Registration
@@ -76,11 +77,8 @@ class Labels:
             return viewed(getattr(values, "magnitude", values), f'field "{name}"')
         if hasattr(quantity, "magnitude"):
             array = array.copy(data=quantity.magnitude)
-        axes = (array[dimension] for dimension in array.dims if dimension in array.coords)
-        if spec.coordinate and any(is_reordered(spec.coordinate, axis) for axis in axes):
-            raise UsageError(f'field "{name}" {REORDERED}')
         try:
-            array = self._arrangers[output].arranged(array, levels)
+            array = self._arrangers[output].arranged(array, levels, partial(_check_levels, spec))
         except ValueError as error:
             raise UsageError(f'field "{name}" {error}') from None
         return _decoded(array).to_masked_array(copy=False)  # NaN is xarray's mark for missing.
@@ -100,6 +98,12 @@ class Labels:
                     f"be read as the {wanted[0]} one. Check the grid's angle, and the order in "
                     "`vectors`."
                 )
+
+
+def _check_levels(spec: FieldSpec, axis: "xarray.DataArray") -> None:
+    units, positive = (str(axis.attrs.get(key, "")) for key in ("units", "positive"))
+    if spec.coordinate and is_reordered(spec.coordinate, axis, units, positive):
+        raise ValueError(REORDERED)
 
 
 def _as_data_array(values: Any) -> "xarray.DataArray | None":

@@ -1,19 +1,43 @@
 """Whether labelled data has its levels in the order of the run file's values."""
 
+import re
+
 import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.config.spec import Levels
+from gridlink.grids.arrays import Floats
 
 REORDERED = "has the run file's levels in another order. Reorder it, or the run file's values."
+_ROUNDED = 0.02
+"""The share of the largest level by which a run file may have rounded the others."""
 
 
-def is_reordered(levels: Levels, given: ArrayLike) -> bool:
-    """Other values may be the same levels by number, or in other units, and are let pass."""
+def is_reordered(levels: Levels, given: ArrayLike, units: str, positive: str) -> bool:
+    """The values may be in other units, or be another coordinate of the same levels."""
     ours, theirs = np.array(levels.values), np.asarray(given)
-    if ours.shape != theirs.shape or theirs.dtype.kind not in "fiu":
+    if ours.shape != theirs.shape or theirs.dtype.kind not in "fiu" or len(ours) < 2:
         return False
-    ours, theirs = abs(ours), abs(theirs)  # Depths and heights differ in sign alone.
-    return np.allclose(np.sort(ours), np.sort(theirs), 1e-5, 0) and not np.allclose(
-        ours, theirs, 1e-5, 0
-    )
+    theirs = theirs.astype(float)
+    if not (np.isfinite(theirs).all() and theirs.any()):
+        return False
+    is_count = (abs(np.diff(theirs)) == 1).all() and theirs.min() in (0, 1) and not units
+    if not is_count or abs(ours).max() == theirs.max():
+        one, other = _shares(ours), _shares(theirs)
+        if np.allclose(np.sort(one), np.sort(other), 0, _ROUNDED):
+            return bool((np.argsort(one, kind="stable") != np.argsort(other, kind="stable")).any())
+    return _upward(ours, levels.units, levels.positive) * _upward(theirs, units, positive) < 0
+
+
+def _shares(values: Floats) -> Floats:
+    """Depths and heights differ in sign alone."""
+    return np.asarray(abs(values) / abs(values).max())
+
+
+def _upward(values: Floats, units: str, positive: str) -> float:
+    """1 if the levels run up, -1 if down, and 0 if nothing says. In CF a pressure needs no word."""
+    is_pressure = re.fullmatch(r"[hk]?pa|(m|d|milli|deci)?bars?|mb", units.lower())
+    way = {"up": 1, "down": -1}.get(positive.lower(), -1 if is_pressure else 0)
+    if way < 0 and values.max() <= 0:  # Heights below the sea, which some models call "down".
+        return 0
+    return float(way * np.sign(values[-1] - values[0]))

@@ -46,7 +46,12 @@ class Arranger:
         self._checked: dict[Hashable, tuple[list[NDArray[Any]], Order]] = {}
         self._orders: dict[Hashable, Hashable] = {}
 
-    def arranged(self, array: "DataArray", levels: int = 0) -> "DataArray":
+    def arranged(
+        self,
+        array: "DataArray",
+        levels: int = 0,
+        check_levels: Callable[["DataArray"], None] = lambda _: None,
+    ) -> "DataArray":
         """With any levels first. A ValueError ends a sentence that begins with the array's name."""
         shape = (levels,) * bool(levels) + self._places.shape
         if sorted(array.shape) != sorted(shape):
@@ -63,6 +68,8 @@ class Arranger:
         for dimension in order[bool(levels) :] if not located else ():
             self._hold_to_first(array, dimension, f'"{dimension}"')
         if levels:
+            for axis in (each for each in array.coords.values() if each.dims == order[:1]):
+                check_levels(axis)
             self._hold_to_first(array, order[0], "levels")
         return array if order == array.dims else array.transpose(*order)
 

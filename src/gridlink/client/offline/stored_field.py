@@ -51,8 +51,10 @@ class StoredField:
                 f"dimensions besides time and the grid's are: {has}."
             )
         self._level_dimension = next(iter(stacked), "")
-        self._heights = _heights(file, variable, self._level_dimension)
-        if spec.coordinate and is_reordered(spec.coordinate, self._heights):
+        axis = _level_coordinate(file, variable, self._level_dimension)
+        self._heights = file.numbers(axis) if axis else np.empty(0)
+        labels = (file.text(axis, key) for key in ("units", "positive"))
+        if spec.coordinate and axis and is_reordered(spec.coordinate, self._heights, *labels):
             raise file.error(f'"{variable}" {REORDERED}')
 
     def __str__(self) -> str:
@@ -142,12 +144,12 @@ def _time_coordinate(file: File, variable: str, dimension: str) -> str:
     return next(iter(names), "")
 
 
-def _heights(file: File, variable: str, dimension: str) -> Floats:
-    """The levels' coordinate; empty if they have none."""
+def _level_coordinate(file: File, variable: str, dimension: str) -> str:
+    """Empty if the levels have none."""
     for name in (dimension, *file.text(variable, "coordinates").split()):
         if name in file and file.dimensions(name) == (dimension,) and file.is_numeric(name):
-            return file.numbers(name)
-    return np.empty(0)
+            return name
+    return ""
 
 
 def _close(one: Floats, other: Floats) -> bool:
