@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.identity import UNNAMED, Identity
+from gridlink.wire.records import Placement
 from gridlink.wire.status import SEEDS
 
 PATIENCE = 10.0
@@ -38,6 +39,18 @@ def identity_by_seeds(
         return None
     parents = {recorded.run, *recorded.copy_of}.union(*(disk.copy_of for disk in copies))
     return Identity(f"{own.life:016x}", tuple(sorted(parents))) if copies else recorded
+
+
+def why_later(epochs: Mapping[str, int], placements: Mapping[str, Placement], disk: object) -> str:
+    """Why a disk with these epochs of its shards must be refused: the records are an old copy."""
+    for shard, epoch in epochs.items():
+        if epoch > (placements[shard].epoch if shard in placements else 0):
+            return (
+                f"the coordinator's records are older than the steps in {disk}, as when a backup "
+                "is copied over a run that has gone on. Put the latest records back, or restore "
+                "the whole backup into empty folders."
+            )
+    return ""
 
 
 def why_foreign(card: BrokerInfo, run: Identity) -> str:

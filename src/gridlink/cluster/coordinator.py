@@ -6,7 +6,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gridlink.cluster.admission import PATIENCE, identity_by_seeds, run_identity, why_foreign
+from gridlink.cluster.admission import (
+    PATIENCE,
+    identity_by_seeds,
+    run_identity,
+    why_foreign,
+    why_later,
+)
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import headway
@@ -175,6 +181,10 @@ class Coordinator:
         if foreign := why_foreign(enlist.card, identity):
             log.warning("broker %s is refused: its disk is another run's", enlist.card.name)
             return peer.send(m.Shutdown(refusal=foreign))
+        epochs = {shard: state.stamp[0] for shard, state in enlist.disks.items()}
+        if later := why_later(epochs, self.view.placements, enlist.card.data_dir):
+            self._publish("run", self.view.run)  # It fails if this coordinator was replaced.
+            return self._records.after(partial(peer.send, m.Shutdown(refusal=later)))
         if self._brokers.overtaken(enlist.card):
             return peer.close()
         run = self.view.run

@@ -14,6 +14,7 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_file import Record, read_log
+from gridlink.cluster.admission import why_later
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.store.interface import StoreUnavailable
@@ -51,7 +52,7 @@ class StoredRun:
         view, found = self.view, set[int]()
         listed = self._listed()
         for shard, placement in view.placements.items():
-            logs = (read_log(disk, shard, files[shard]) for disk, files in listed if shard in files)
+            logs = (self._log(disk, shard, files) for disk, files in listed)
             usable = [log for log in logs if log and log[-1].state.stamp >= placement.floor]
             if usable:
                 state = self._replayed(max(usable, key=lambda log: log[-1].state.stamp))
@@ -85,7 +86,7 @@ class StoredRun:
             copies = [
                 (disk, log)
                 for disk, files in listed
-                if (log := read_log(disk, shard, files.get(shard, {})))
+                if (log := self._log(disk, shard, files))
                 and log[-1].state.stamp >= placement.closed_at
             ]
             state = next(self._sound(shard, copies), None)
@@ -112,6 +113,13 @@ class StoredRun:
     def _listed(self) -> list[tuple[FolderDisk, dict[str, dict[int, int]]]]:
         disks = [FolderDisk(path) for path in sorted(self.folder.data_dir("").glob("*/"))]
         return [(disk, disk.files()) for disk in disks]
+
+    def _log(self, disk: FolderDisk, shard: str, files: dict[str, dict[int, int]]) -> list[Record]:
+        log = read_log(disk, shard, files.get(shard, {})) or []
+        epochs = {shard: log[-1].state.stamp[0]} if log else {}
+        if refusal := why_later(epochs, self.view.placements, self.folder.data_dir("")):
+            raise ConfigError(refusal)
+        return log
 
     def _replayed(self, log: list[Record]) -> ShardState:
         state = replay(log, partial(Blob, MemoryBudget(0)))
