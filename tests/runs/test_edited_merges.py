@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 import gridlink
-from tests.harness import gridlink_command
+from tests.harness import cli, gridlink_command
 from tests.runs.stories import INDEX, globe, values
 from tests.runs.test_edits import edit
 from tests.runs.test_rewind import rewind
@@ -61,6 +61,8 @@ def test_a_frame_has_the_old_fields_if_any_part_of_it_is_older_than_the_edit(sto
     run = story(source(), up=False)
     job(run, 0, 80)
     edit(run, source('{ t = "x", u = "y" }', '{ t = "y", u = "y" }'))
+    said = cli("check", run.file, "--dir", run.dir).stdout
+    assert "air.below has its new fields from the read at t=120" in said
     for cut in (80, 40):
         frames = job(run, cut, 160)
         assert [*frames] == [*range(cut, 160, 20)]

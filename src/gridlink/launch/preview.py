@@ -2,10 +2,10 @@
 
 from collections.abc import Iterator
 
-from gridlink.config.coupling import couplings
+from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.description import differences
 from gridlink.config.edits import edited, other_edits, refuse_at_sight, with_settings
-from gridlink.config.spec import RunSpec
+from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.redecompose.progress import open_for, progress
@@ -38,13 +38,19 @@ def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
         raise ConfigError(f"the run in {folder.path} cannot be edited yet: {error}") from None
     if stored_run.view.run.history > history:
         yield f"The run is first rewound to t={stored_run.view.run.rewinds[-1]}."
-    before = couplings(stored.components, all_versions=False)
     reached = progress(stored_run, run)
     map_digests.refuse_if_repeated(maps, reached.past_restart)
-    after = edited(stored, run, reached)
-    for key, new in couplings(after.components, all_versions=False).items():
-        if key not in before:
-            yield f"The first read of {key} is at t={new.first}."
-        elif new.input.versions and new.input.fields != before[key].input.fields:
-            first = new.first_from(new.input.versions[-1].until)
-            yield f"{key} has its new fields from the read at t={first}."
+    before = stored_run.view.spec
+    after = edited(before, run, reached)
+    for consumer in after.components:
+        olds = inputs_of(before.components, consumer) if consumer in before.components else {}
+        for name, new in inputs_of(after.components, consumer).items():
+            if name not in olds:
+                yield f"The first read of {new.key} is at t={new.first}."
+            elif new.input.versions and _fields(new) != _fields(olds[name]):
+                first = new.first_from(new.input.versions[-1].until)
+                yield f"{new.key} has its new fields from the read at t={first}."
+
+
+def _fields(coupling: Coupling) -> list[dict[str, ReadField]]:
+    return [part.input.fields for part in coupling.each_part()]
