@@ -169,3 +169,17 @@ connects, so every connection needs a port of its own, and this run makes 175,00
 In one run each, YAC's p50 was 206 ms (p99 279) and Gridlink's 33.5 (48.2). An earlier run of YAC, on a
 busier host, had 306. At 96 + 120 ranks, YAC's mappings took 36.7 (`st`, the default here), 42.1 (`ss`)
 and 52.7 ms (`tt`).
+
+## What recycling masked arrays gains
+
+Processor time to provide one get's 20 masked arrays of 45×60, at `edfc36d`. Each is the median of 150, with a cold cache
+on a busy host.
+
+| Way | µs |
+| --- | --- |
+| Used again, if a fingerprint shows them unchanged and unreferenced | 32 |
+| Made anew by setting `__class__` | 67 |
+| Made anew by numpy's constructor | 209 |
+
+So the fingerprint, which reads private details of numpy and CPython, gains 35 µs a get. It has not been timed in a whole
+exchange.

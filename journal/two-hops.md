@@ -89,3 +89,9 @@ The unit costs come from `benchmarks.two_hops_costs`, where the two routes cross
 for the smallest messages. Taken as they are, they call the 750-broker run a draw, and two hops lost it. So
 the planner wants a quarter saved. It then keeps one hop at every size that has been run, and its choice of
 two hops at several thousand machines is an extrapolation. Parcels in C would lower that size.
+
+## Where the code is
+
+Relays went when the step was rebuilt (`cb4a05c`), and so did drafts. Both were woven into the old step, so no patch
+against a later commit would run. They are whole, with their tests, at `8d9e8c3`: see `broker/relay.py` there, and give an
+input `delivery = "relayed"`.
