@@ -129,7 +129,7 @@ class Coordinator:
         elif isinstance(message, m.Lagging | m.DiskLagging | m.TestSpeedReply):
             self._slow.receive(broker, message)
         elif isinstance(message, m.ReportFootprint):
-            self._registry.sketch(message)
+            self._registry.add_footprint(message)
         elif isinstance(message, m.Fault):
             self._registry.fault(message)
         elif isinstance(message, m.Flushed):

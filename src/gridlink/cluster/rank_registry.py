@@ -243,17 +243,17 @@ class RankRegistry:
             if not spec.checkpoint_every
         )
 
-    def sketch(self, sketch: m.ReportFootprint) -> None:
-        view, component = self._view, sketch.component
+    def add_footprint(self, report: m.ReportFootprint) -> None:
+        view, component = self._view, report.component
         if (record := view.components[component]) is FORGOTTEN:
             return None
-        found = codec.decode(Body.of(sketch.footprint).data, Footprint)
+        found = codec.decode(Body.of(report.footprint).data, Footprint)
         footprints = view.footprints.setdefault(component, {})
-        if sketch.shard not in footprints:
-            footprints[sketch.shard] = found
+        if report.shard not in footprints:
+            footprints[report.shard] = found
             self.joined_at = self.joined_at if record.guest else self._brokers.ticks
-            self._records.write(f"footprint/{component}/{sketch.shard}", sketch.footprint)
-        elif footprints[sketch.shard] != found:
+            self._records.write(f"footprint/{component}/{report.shard}", report.footprint)
+        elif footprints[report.shard] != found:
             text = f"{component} joined again with another grid or other cells. Use a new folder."
             return self.fault(m.Fault(component, text))
         if record.registration == "open" and len(footprints) == len(record.shards):
