@@ -56,6 +56,17 @@ class _Cells(msgspec.Struct):
     index: bytes
 
 
+def _damaged(file: Path) -> ConfigError:
+    return ConfigError(f"{file} is damaged. Copy or record it again.")
+
+
+def _read_cells(file: Path) -> _Cells:
+    content = file.read_bytes()
+    if xxhash.xxh3_128_hexdigest(content) != file.stem:
+        raise _damaged(file)
+    return msgspec.msgpack.decode(content, type=_Cells)
+
+
 def read_label(path: Path) -> Label:
     try:
         content = (path / "recording.json").read_bytes()
@@ -68,7 +79,7 @@ def read_label(path: Path) -> Label:
         raise ConfigError(f"{path} is in format {label.format}. Use the release that wrote it.")
     digest = xxhash.xxh3_64_hexdigest(bytes(msgspec.json.decode(content, type=_Written).run))
     if label.digest not in ("", digest) or label.component not in label.run.components:
-        raise ConfigError(f"{path / 'recording.json'} is damaged. Copy or record it again.")
+        raise _damaged(path / "recording.json")
     return label
 
 
@@ -127,7 +138,10 @@ def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) ->
     """Move the frames that the run's rewinds have abandoned to `rewound/`."""
     with exclusively(root / ".lock"):
         note = root / "history"
-        if not (unheeded := rewinds[int(note.read_text()) if note.exists() else 0 :]):
+        heeded = note.read_bytes() if note.exists() else b"0"
+        if not (heeded.isdigit() and len(heeded) < 19):
+            raise _damaged(note)
+        if not (unheeded := rewinds[int(heeded) :]):
             return
         for coupling in inputs:
             reels: list[Reel] = [Sent(root, coupling)] if coupling.input.budget else []
@@ -209,18 +223,15 @@ class Track(Reel):
     @classmethod
     def every(cls, root: Path, coupling: Coupling) -> Iterator["Track"]:
         for path in (root / coupling.name).glob("*.cells"):
-            index = msgspec.msgpack.decode(path.read_bytes(), type=_Cells).index
-            yield cls(path.with_suffix(".frames"), coupling, np.frombuffer(index, "<i8"))
+            index = np.frombuffer(_read_cells(path).index, "<i8")
+            yield cls(path.with_suffix(".frames"), coupling, index)
 
     @classmethod
     def find(cls, root: Path, coupling: Coupling, share: LocalCells) -> list["Track"]:
         """Those that hold any of a rank's cells, the closest match first."""
         found = []
         for path in sorted((root / coupling.name).glob("*.cells")):
-            content = path.read_bytes()
-            if xxhash.xxh3_128_hexdigest(content) != path.stem:
-                raise ConfigError(f"{path} is damaged. Copy or record it again.")
-            header = msgspec.msgpack.decode(content, type=_Cells)
+            header = _read_cells(path)
             if header.grid != share.digest:
                 raise ConfigError(
                     f'"{coupling.name}" was recorded on another grid or mask than this one.'
