@@ -6,6 +6,9 @@ A refusal must leave the folder as it was. Otherwise the result must be that of 
 import logging
 import shutil
 
+from gridlink.client.offline.recording import take_back
+from gridlink.client.offline.replay import ReplayLink
+from gridlink.config.coupling import inputs_of
 from gridlink.config.runfile import parse
 from gridlink.errors import GridlinkError
 from gridlink.launch.local import local_manifest
@@ -13,9 +16,13 @@ from gridlink.launch.preview import preview
 from gridlink.launch.redecompose.export import carry_over
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.launch.rewind import branch, rewind
+from gridlink.plan.registration import register
 from gridlink.wire.folder import RunFolder
 from tests.fuzz.files import spoil_one
-from tests.runs.test_stored_experiment import CARRIED, store
+from tests.harness import Run
+from tests.plan.exchange import bits
+from tests.runs.stories import GRID
+from tests.runs.test_stored_experiment import CARRIED, EDITED, job, store
 
 _NEXT = CARRIED.replace('fields.x = { units = "K" }\n', 'fields.x = { units = "degF" }\n')
 
@@ -78,4 +85,36 @@ def experiments(scratch):
     return case
 
 
-TARGETS = {"experiments": experiments}
+def merged_recordings(scratch):
+    """One that has heeded a rewind is replayed, or hears of another."""
+    run, sound = Run(scratch, EDITED), scratch / "sound"
+    job(run.up(), 0, 120, sound)
+    rewind(run.folder, 80)
+    job(run.up(), 80, 120, sound)
+    inputs = inputs_of(run.spec.components, "air")
+
+    def replayed(place):
+        link = ReplayLink(place, "air", 0, lambda spec: register(spec, {"": GRID}, {}, {}))
+        due = ((name, t) for t in range(0, 120, 10) for name in inputs if link.due(name, t))
+        frames = [link.get(name, t) for name, t in due]
+        planes = [{n: (frame[n], frame.fraction(n)) for n in frame} for frame in frames]
+        shares = frames[-1].fraction("x", part="ice"), link.coverage("ground", part="ice")
+        return [*map(bits, planes), *(share.tobytes() for share in shares)]
+
+    expected = replayed(sound)
+
+    def case(dice):
+        place = spoil_one(dice, sound, scratch / "spoilt")
+        try:
+            if dice.random() < 0.3:
+                take_back(place, inputs.values(), [80, 40])
+            else:
+                assert replayed(place) == expected, "other frames"
+        except GridlinkError:
+            return "refused"
+        return "accepted"
+
+    return case
+
+
+TARGETS = {"experiments": experiments, "merged-recordings": merged_recordings}

@@ -17,8 +17,10 @@ import numpy as np
 
 from gridlink.config import expressions
 from gridlink.config.coupling import couplings, inputs_of
+from gridlink.config.cuts import cut_period
 from gridlink.config.description import describe
-from gridlink.config.edits import Progress, edited, other_edits, with_settings
+from gridlink.config.earlier_fields import Progress
+from gridlink.config.edits import edited, other_edits, with_settings
 from gridlink.config.runfile import parse
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
@@ -197,8 +199,11 @@ def edits(folder):
                 key: c.round_up(now - 7200) for key, c in couplings(stored.components).items()
             }
             repeated = {each for each in streams if dice.random() < 0.1}
+            period = cut_period(stored)
+            cuts = range(period, now + period, period) if period else range(0)
+            progress = Progress(dict.fromkeys(streams, now), repeated, oldest, oldest, cuts)
             try:
-                after = edited(stored, run, Progress(dict.fromkeys(streams, now), repeated, oldest))
+                after = edited(stored, run, progress)
             except ConfigError:
                 continue
             assert not other_edits(_usable(folder, after), run), "the next job would edit it again"

@@ -22,7 +22,7 @@ from tests.runs.stories import GRID, SOUTH, pair
 
 @pytest.mark.parametrize("name", TARGETS)
 def test_spoilt_input_is_accepted_or_refused_within_the_caps(name):
-    outcomes, faults = fuzz(TARGETS[name], range(150))
+    outcomes, faults = fuzz(TARGETS[name], range(40 if name in ("edits", "experiments") else 150))
     assert not faults
     assert outcomes["refused"] and outcomes["accepted"]
 

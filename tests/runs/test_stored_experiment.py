@@ -8,8 +8,10 @@ Never write an archive anew to make this pass. They were made, under that releas
 One whose name ends in `_carried` has been carried over to other ranks, which have yet to join.
 """
 
+import os
 import sys
 import tempfile
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -52,11 +54,13 @@ CARRIED = EDITED.replace("ranks = 2", "ranks = 3")
 EDIT_AT, STOP_AT = 80, 120
 
 
-def job(run, first, last):
+def job(run, first, last, recording=""):
     """All of it is checked against the arithmetic of the run file."""
     cells = (SOUTH, NORTH) if run.spec.components["ocean"].ranks == 2 else INDEX.reshape(3, -1)
     ocean = [run.join("ocean", rank, grid=GRID, cells=own) for rank, own in enumerate(cells)]
-    ice, air = run.join("ice", grid=GRID), run.join("air", grid=GRID)
+    ice = run.join("ice", grid=GRID)
+    with patch.dict(os.environ, GRIDLINK_RECORD=str(recording)):
+        air = run.join("air", grid=GRID)
     links = *ocean, ice, air
     assert {link.restart_time for link in links} == {first}
     for t in range(first, last, 10):
@@ -79,6 +83,7 @@ def job(run, first, last):
                     np.testing.assert_allclose(frame[name].filled(np.nan), field, rtol=1e-13)
         for link in links if (t + 10) % 40 == 0 else ():
             link.checkpoint(t + 10)
+    assert (air.coverage("ground", part="ice") > 0.999).all()
     for link in links:
         link.close()
     run.down()
