@@ -37,9 +37,16 @@ Restarted ranks plan nothing, which the simulator checks. In the demo on 12 name
 coordinator noticed the loss, and had frames 0.2 s after they called `join`. In `benchmarks.scale_coordinator`, the claims of 5,000 restarted ranks
 take 1.2 s.
 
+## Copying ahead
+
+Puts wait while a new holder copies the shard. If the shard still works and its source holds over 128 MiB, the next holder now
+fetches the blobs first. In the story `backlog`, with 360 MB kept for a checkpoint, one put took 4.9 s. Now four take 0.9 to 1.4 s, which is the slow
+holder's pace, and the shard is back at full speed no sooner: after 4.6 s. Under a drain, where no holder is slow, the wait should all but vanish; that was not timed.
+
+At first a copy whose move never came was kept for a minute. The simulator called that a leak in 16 seeds of 371, so the coordinator now cancels it.
+
 ## Left
 
-- Blobs are not copied ahead of a move, so puts wait for the backlog. With 600 MB kept for a checkpoint, one took 4.2 s.
 - A slow machine stays the coordinator, if it is that, and stays a deputy.
 - A machine whose puts still take under 0.1 s is not noticed.
 

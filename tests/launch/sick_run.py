@@ -57,7 +57,7 @@ def model():
     noise = np.random.default_rng(rank).random(len(cells)) / 100
     with gridlink.join(component, grid=grid, cells=cells) as link:
         for t in range(link.restart_time, 10**6):
-            if t and t % 12 == 0:
+            if t and t % link.spec.checkpoint_every == 0:
                 link.checkpoint(t)
             began = time.monotonic()
             link.put("state", t, dict.fromkeys(link.spec.outputs["state"].fields, t + noise))
@@ -71,8 +71,8 @@ def model():
 
 
 class Machines:
-    def __init__(self, path, spares=0):
-        self.run = run = Run(path, _RUN_FILE)
+    def __init__(self, path, spares=0, checkpoint_every=12):
+        self.run = run = Run(path, _RUN_FILE.replace("every = 12", f"every = {checkpoint_every}"))
         self.network = Network([f"m{machine}" for machine in range(MACHINES + spares)])
         seeds = ",".join(f"{address(seed)}:7700" for seed in (0, 1, 2))
         self.processes = []
@@ -154,6 +154,17 @@ def network(machines):
     return one_is_slow(machines, far)
 
 
+def backlog(machines):
+    """A far holder turns slow, while 60 steps of each shard are kept for a checkpoint."""
+    wait_until(lambda: len(machines.steps("ocean", 0)) > 60)
+    far, before = machines.far_holder(), len(machines.steps("ocean", 0))
+    machines.limit(far, MBIT / 20)
+    wait_until(lambda: machines.far_holder() != far, 60)
+    after = len(machines.steps("ocean", 0))
+    wait_until(lambda: len(machines.steps("ocean", 0)) > after + 2)
+    return {"puts": [round(put, 2) for _, put, *_ in machines.steps("ocean", 0)[before:]]}
+
+
 def processor(machines):
     with machines.starved(far := machines.far_holder()):
         return one_is_slow(machines, far)
@@ -205,7 +216,8 @@ def destroyed(machines):
 
 
 def main():
-    stories = {each.__name__: each for each in (network, processor, everyone, blinks, destroyed)}
+    known = network, backlog, processor, everyone, blinks, destroyed
+    stories = {story.__name__: story for story in known}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("story", choices=stories)
     parser.add_argument("folder", type=Path)
@@ -213,7 +225,8 @@ def main():
     if not leave_host_network():
         sys.exit(NO_NAMESPACES)
     try:
-        machines = Machines(options.folder.absolute(), spares=options.story == "destroyed")
+        spares, every = options.story == "destroyed", 200 if options.story == "backlog" else 12
+        machines = Machines(options.folder.absolute(), spares, every)
         print(json.dumps(stories[options.story](machines)))
     finally:
         for process in psutil.Process().children(recursive=True):

@@ -13,6 +13,7 @@ from gridlink.cluster.admission import (
     why_foreign,
     why_later,
 )
+from gridlink.cluster.backlogs import Backlogs
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import headway
@@ -59,6 +60,7 @@ class Coordinator:
             env, self.view, self._brokers, self._registry, self._publish
         )
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
+        self._backlogs = Backlogs(self._brokers)
         self._ready: dict[str, dict[int, m.Ready]] = {}
         self._broken: dict[str, m.EpochFailed] = {}
         self._deferred: list[tuple[Broker, m.Request]] = []
@@ -122,6 +124,8 @@ class Coordinator:
             earlier = self._broken.get(message.shard, message)
             self._broken[message.shard] = max(earlier, message, key=lambda b: (b.epoch, b.damaged))
             self._brokers.changed = True
+        elif isinstance(message, m.CopiedAhead):
+            self._backlogs.copied(broker, message)
         elif isinstance(message, m.Suspect):
             self._brokers.suspect(broker, message.life)
         elif isinstance(message, m.Unreachable):
@@ -383,6 +387,8 @@ class Coordinator:
                 old = replace(old, damaged=(*old.damaged, broken.damaged))
             reason = placer.reason(old, broken is not None)
             if reason and (new := placer.review(old, broken is not None)):
+                if not (broken or self._stopping.request) and self._backlogs.delay(old, new):
+                    continue
                 if new.lost:
                     log.error("shard %s is lost: %s", shard, new.lost)
                 elif new.awaits:
@@ -392,6 +398,7 @@ class Coordinator:
                     names = " and ".join(holder.name for holder in new.holders)
                     log.info("shard %s moves to %s, because %s", shard, names, reason)
                 self._place(new)
+        self._backlogs.end_review()
 
     def _retire_drained(self) -> None:
         deferred, self._deferred = self._deferred, []

@@ -13,6 +13,7 @@ import msgspec
 
 from gridlink.broker.context import Context
 from gridlink.broker.epoch import Handlers, ShardEpoch, send_blobs
+from gridlink.broker.replication.copy_ahead import CopyAhead
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Donor, Joiner, begin_epoch
@@ -39,6 +40,7 @@ class Replica:
         self.role: FarHolder | NearHolder | None = None
         self.since = context.env.now()
         self._transfer: Donor | Joiner | None = None
+        self._ahead: CopyAhead | None = None
         self._handlers: Handlers = {}
         self._epoch = 0
         self._early: list[tuple[Peer, m.ForShard, Body | None]] = []
@@ -48,6 +50,8 @@ class Replica:
         handler = self._handlers.get(type(message))
         if handler is not None and message.epoch == self._epoch:
             handler(peer, message, body)
+        elif self._ahead and peer is self._ahead.peer:
+            self._ahead.receive(message, body)
         elif message.epoch > self._epoch or (message.epoch == self._epoch and not self.role):
             kept = sum(len(early.data) for _, _, early in self._early if early) if body else 0
             if len(self._early) >= MAX_EARLY or kept > self._context.memory.budget:
@@ -69,6 +73,8 @@ class Replica:
                 self._seed(placement)
             elif placement.spare and placement.spare.name == me.name:
                 self._handlers = {m.GetBlobs: self._lend}
+        if self._ahead and placement.epoch > self._ahead.order.epoch:
+            self.cancel_copy()
         if placement.active and holds and not self.role:
             if placement.generation >= self._context.view.run.fence:
                 self._serve(placement)
@@ -78,6 +84,16 @@ class Replica:
             self.store.erase()
         early, self._early = self._early, []
         return [item for item in early if not item[0].closed]
+
+    def copy_ahead(self, order: m.CopyAhead) -> None:
+        self.cancel_copy()
+        if not self._halted and order.epoch >= self._epoch:
+            self._ahead = CopyAhead(self._context, order)
+
+    def cancel_copy(self) -> None:
+        ahead, self._ahead = self._ahead, None
+        if ahead:
+            ahead.peer.close()
 
     def abandon(self) -> None:
         """The run has been rewound. Nothing more is served until the next epoch has gone back."""
@@ -116,6 +132,8 @@ class Replica:
         if self.role:
             self.role.closed(peer)
         self.sessions.closed(peer)
+        if self._ahead and peer is self._ahead.peer:
+            self._ahead.closed()
         if self._early:
             self._early = [item for item in self._early if item[0] is not peer]
 
@@ -151,7 +169,8 @@ class Replica:
             self._transfer = Donor(context, placement, store, state, finished)
             self._handlers[m.GetLackingCuts] = partial(self._tell_lacking, state)
         else:
-            self._transfer = Joiner(context, placement, store, self.state, finished)
+            ahead = self._ahead.blobs if self._ahead else {}
+            self._transfer = Joiner(context, placement, store, self.state, ahead, finished)
         self._handlers |= self._transfer.handlers
 
     def _tell_lacking(self, state: ShardState, peer: Peer, _: m.GetLackingCuts, __: None) -> None:
@@ -176,12 +195,18 @@ class Replica:
             **epoch.handlers,
             **self.role.handlers,
             m.GetLackingCuts: partial(self._tell_lacking, self.state),
+            m.ListBlobs: self._list_blobs,
             m.Attach: self._attach,
             m.Cancel: self._aside,
             m.Timed: self._aside,
             m.Explain: self._aside,
             m.Abort: self._aside,
         }
+
+    def _list_blobs(self, peer: Peer, asked: m.ListBlobs, _: None) -> None:
+        assert self.state is not None
+        sizes = {blob.digest: blob.size for blob in freeze(self.state)[1]}
+        peer.send(m.BlobList(asked.shard, asked.epoch, sizes))
 
     def _attach(self, peer: Peer, attach: m.Attach, _: None) -> None:
         assert self.state is not None and self.role is not None

@@ -114,12 +114,14 @@ class Joiner:
         placement: Placement,
         store: ShardStore,
         old: ShardState | None,
+        copied_ahead: dict[bytes, Blob],
         finished: Callable[[ShardState], None],
     ) -> None:
         self._context, self._placement, self._store = context, placement, store
         self._finished: Callable[[ShardState], None] | None = finished
         old = old or store.load()
         self._known = {blob.digest: blob for blob in freeze(old)[1]} if old else {}
+        self._known |= copied_ahead
         self._state: ShardState | None = None
         self._lacking: list[Blob] = []
         self._window: dict[bytes, Blob] = {}
@@ -196,8 +198,8 @@ class Joiner:
             self._received.append(blob)
         elif self._placement.source and not self._placement.last_resort:
             self.seal()
-            broken = m.EpochFailed(fill.shard, fill.epoch, self._placement.source.life)
-            return self._context.tell(broken, f"epoch/{fill.shard}")
+            source, cause = self._placement.source.life, "its source's copy is damaged"
+            return self._context.end_epoch(m.EpochFailed(fill.shard, fill.epoch, source, cause))
         else:
             log.error("%s: neither holder has a sound copy of a step", self._placement.shard)
         if self._window:

@@ -4,7 +4,7 @@ from msgspec import Struct, field
 
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.messages.base import Message
-from gridlink.wire.records import DiskState, Stamp
+from gridlink.wire.records import DiskState, Holder, Stamp
 from gridlink.wire.report import Failure, Health, Pace, ProgressSummary, RankReport, WaitEdge
 
 
@@ -100,6 +100,23 @@ class EpochFailed(Message):
     damaged: int = 0
     """The life of a holder whose copy has rotted, if that is why."""
     cause: str = ""
+
+
+class CopyAhead(Message):
+    """The receiver is to hold the shard after this epoch."""
+
+    shard: str
+    epoch: int
+    source: Holder
+
+
+class CancelCopy(Message):
+    shard: str
+
+
+class CopiedAhead(Message):
+    shard: str
+    epoch: int
 
 
 class Suspect(Message):

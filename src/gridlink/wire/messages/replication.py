@@ -68,6 +68,15 @@ class Snapshot(ToShard):
     """The body is the shard's state, without the blobs that it names."""
 
 
+class ListBlobs(ToShard):
+    pass
+
+
+class BlobList(ToShard):
+    sizes: dict[bytes, int]
+    """By digest."""
+
+
 class GetBlobs(ToShard):
     digests: list[bytes]
 
