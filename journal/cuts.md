@@ -53,16 +53,40 @@ The parts of a merge share their versions, and the merged window picks one, so t
 
 ## How it is checked
 
-`tests/simulator/test_rewinds.py` rewinds a run whose ranks are at work, and crashes or pauses a broker, or cuts the power, at
-each message that follows. Every value names its history.
-`python -m tests.chaos.rewinds` kills ranks, brokers, rewinds and edits in a real run of models that restart only to round-off.
+`tests/simulator/test_rewinds.py` and `test_edits.py` crash or pause a broker, or cut the power, at each message from the command's first
+until every rank has made a step. Every value names its field and its history. The first version stopped at a fixed 230 messages, when there are
+about 300, so the sweep now finds its own end. The edits' referee first took the edit's time from the holders' memory, and was wrong: one holder may have a put
+that never returned, which the carryover rightly leaves out. It now requires a time after every put that returned, and no later than the next after those that began.
+
+`tests/runs/test_killed_halfway.py` kills the commands themselves at each change of a file: 13 for a rewind, 57 for a branch and 69 for an edit.
+`python -m tests.chaos.rewinds` does so at random in a real run of models that restart only to round-off.
 
 ## Figures
 
-The demo's Halvard run (977 ranks, 60 brokers, 2.5 GB on disk), once each, on 32 cores that had a load of 50 from other work:
+`python -m benchmarks.rewind`: 977 ranks, 60 brokers, 5 GB on disk. Each figure is one run, on 24 cores with a load of 80 to 300 from other work.
 
-| | Seconds |
+| `rewind` | Seconds |
 | --- | --- |
-| `rewind`, stopped | 1.1, and 0.7 for a second one |
-| `branch` | 6.7 |
-| `rewind` through brokers that had just started, and were still reading their disks back | 13.5 |
+| Stopped | 1.2, 1.4 |
+| Through brokers that have just started, as first written | 31.3; once 13.5 with 2.5 GB |
+| The same, asking each shard where it now is | 1.9, and 3.8 with nothing in the page cache |
+| And with the source answering before its epoch is active | 2.1, 2.4, and 3.1 with nothing in the page cache |
+
+The first guess was that the brokers were still reading their disks back. In truth the command asked each shard at the place that it had when
+the command began, and slept half a second before looking again: sixty times. The early answer gains nothing that shows here. It stays since it frees
+the command from the size of the backlog, which a test with stuck disks shows. A branch took 6.7 s, with 2.5 GB.
+
+That load hid the exchange time at full size: the medians before and after were 62 and 1,001 ms in one run, and 870 and 650 in the next. At a tenth of the size:
+
+| | Before | After |
+| --- | --- | --- |
+| Exchange p50, ms | 52, 53, 41 | 38, 48, 47 |
+| Processor in the ranks, ms a step | 118, 125, 117 | 129, 128, 126 |
+| In the brokers | 91, 97, 91 | 95, 101, 93 |
+
+## Guests that have left
+
+Each cost 12 kB for ever on the coordinator and on its holders, and 3 kB on any other broker. Most was its ended session, with its connection. The rest
+was its spec and footprints. Removing their keys would have been flat, but a broker that missed both the detach and the removal would wait for the guest for ever, and a name
+could be given again while some disk still had its cursors. So the records are replaced by one shared stub, eight departures later, when no plan is still using them.
+About 1.3 kB stays on the coordinator, and under 1 kB elsewhere.
