@@ -10,7 +10,7 @@ from gridlink.client.direct import Packets, Sender
 from gridlink.client.mismatch import DIFFERS, MISMATCHES, explain
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
-from gridlink.client.net.signals import warn
+from gridlink.client.net.signals import dies_of_sigpipe, warn
 from gridlink.client.read_cursor import ReadCursor
 from gridlink.config.spec import ComponentSpec
 from gridlink.errors import DataLost, GridlinkError, NotSaved, ReplayMismatch, UsageError
@@ -61,6 +61,8 @@ class Output:
         )
         self._replayed: Body | None = None
         """The last piece that differed from the saved one."""
+        self._send_from_file = m.ANY if dies_of_sigpipe() else _SEND_FROM_FILE
+        """Unlike other ways to send, `sendfile` raises that signal when the far holder dies."""
         self._credit_word = credit_word(spec.outputs, name)
         self.unsaved = self._held_from = joined.outputs[name]
         self.expected: int | None = None
@@ -121,7 +123,7 @@ class Output:
             put.commits = not segment.throttled
             if rows:
                 put.rows = [(p, at, at + size) for (p, at), size in zip(rows, sizes, strict=False)]
-            if put.size >= _SEND_FROM_FILE:
+            if put.size >= self._send_from_file:
                 piece.source = segment.memory.file, slot
         riders = []
         for cursor in self._cursors:

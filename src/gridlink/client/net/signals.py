@@ -15,6 +15,12 @@ def without_signals(action: Callable[[], object]) -> None:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
+def dies_of_sigpipe() -> bool:
+    """Python ignores it, unless a script says otherwise. The C library blocks it during a call."""
+    blocked = signal.SIGPIPE in signal.pthread_sigmask(signal.SIG_BLOCK, ())
+    return not blocked and signal.getsignal(signal.SIGPIPE) != signal.SIG_IGN
+
+
 def warn(text: str, *values: object) -> None:
     """`logging` swallows an exception that a signal's handler raises while it writes."""
     without_signals(lambda: logging.getLogger("gridlink").warning(text, *values))
