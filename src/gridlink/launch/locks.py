@@ -9,6 +9,7 @@ All locks are those of fcntl. On GPFS, those of flock do not reach other nodes.
 import errno
 import fcntl
 import os
+import socket
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -19,7 +20,7 @@ from typing import IO
 import psutil
 
 from gridlink.errors import ConfigError
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import RunFolder, local_address
 
 FORK_SERVER = "gridlink-nurse"
 """The process name of local brokers' parent."""
@@ -81,7 +82,18 @@ def holder(folder: RunFolder, broker: str) -> int | None:
                 return None
             return max(int(pid), 0) if file.read() == _boot() else 0
     except FileNotFoundError:
-        return None
+        return _listener(folder, broker)
+
+
+def _listener(folder: RunFolder, broker: str) -> int | None:
+    """Someone may have removed a live broker's lock, taking it for a stale one."""
+    card = folder.card(broker)
+    with suppress(OSError), socket.socket(socket.AF_UNIX) as probe:
+        if card and folder.data_dir(broker).samefile(card.data_dir):  # A copy has the same cards.
+            probe.setblocking(False)
+            probe.connect(local_address(card.life).replace("@", "\0"))
+            return card.pid
+    return None
 
 
 def supervised(folder: RunFolder) -> bool:
@@ -109,8 +121,9 @@ def crashed(folder: RunFolder, broker: str) -> bool:
 
 def running(folder: RunFolder) -> list[str]:
     """The brokers that have a process, on any machine that shares the folder."""
-    names = sorted(file.stem for file in (folder.path / "locks").glob("*.lock"))
-    return [name for name in names if holder(folder, name) is not None]
+    names = {file.stem for file in (folder.path / "locks").glob("*.lock")}
+    names |= {disk.name for disk in folder.data_dir("").glob("*/")}
+    return [name for name in sorted(names) if holder(folder, name) is not None]
 
 
 def processes(folder: RunFolder) -> dict[str, psutil.Process]:
