@@ -19,7 +19,7 @@ from pathlib import Path
 import psutil
 
 from gridlink.launch.local import ONE_THREAD
-from gridlink.wire.folder import write_whole
+from gridlink.util.durable import write_whole
 from tests.chaos.network import Network, address, leave_host_network
 
 _BEFORE_THE_LOSS = 15.0

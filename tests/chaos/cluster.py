@@ -22,8 +22,9 @@ from gridlink.cluster.store.etcd_http import Gateway
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.config.runfile import load
 from gridlink.launch.local import ONE_THREAD, broker_names, is_alive, local_manifest
+from gridlink.util.durable import write_whole
 from gridlink.util.orphans import die_with
-from gridlink.wire.folder import RunFolder, write_whole
+from gridlink.wire.folder import RunFolder
 from tests.chaos import fortran, record
 from tests.chaos.disks import Disk
 from tests.chaos.network import Network, address

@@ -24,7 +24,7 @@ from pathlib import Path
 
 import msgspec
 
-from gridlink.wire.folder import write_whole
+from gridlink.util.durable import write_whole
 from tests.chaos import checker, loads, record
 from tests.chaos.record import Fault
 from tests.chaos.summary import verdict

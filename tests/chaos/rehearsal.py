@@ -14,8 +14,8 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from gridlink.util.durable import write_whole
 from gridlink.util.orphans import die_with
-from gridlink.wire.folder import write_whole
 from tests.chaos import disks, network, record
 from tests.chaos.network import address
 from tests.harness import wait_until

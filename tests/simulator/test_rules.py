@@ -29,9 +29,9 @@ def second_holder_goes_silent_before_the_newcomer_has_the_backlog(world):
     world.start()
     after(world, OCEAN, "put", 3, pause=True)
     survivor = world.brokers[far_holder(world)]
-    with holding(world, m.Snapshot) as seeding:
+    with holding(world, m.Snapshot) as snapshots:
         faults.destroy_broker(world, HOME)
-        expect(lambda: seeding)
+        expect(lambda: snapshots)
         faults.pause(world, survivor, 10)
         faults.crash_rank(world, OCEAN, 0, differs=True)
         sleep(9)

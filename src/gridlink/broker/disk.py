@@ -14,8 +14,8 @@ from typing import Protocol
 import numpy as np
 
 from gridlink.plan.disk_use import BLOCK, PREALLOCATED
+from gridlink.util.durable import sync_folder
 from gridlink.wire.body import Buffer, SharedFile
-from gridlink.wire.folder import sync_folder
 
 Chunk = Buffer | bytes
 _STAGE = 4 << 20

@@ -13,7 +13,8 @@ import xxhash
 from gridlink.config.coupling import couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.wire.folder import RunFolder, write_whole
+from gridlink.util.durable import write_whole
+from gridlink.wire.folder import RunFolder
 
 _FILE = "maps.json"
 

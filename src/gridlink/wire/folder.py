@@ -13,8 +13,7 @@ from msgspec.structs import replace
 
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.util.durable import sync_folder as sync_folder
-from gridlink.util.durable import write_whole as write_whole
+from gridlink.util.durable import write_whole
 from gridlink.wire import stamp
 from gridlink.wire.identity import (
     UNNAMED,

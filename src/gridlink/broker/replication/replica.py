@@ -70,7 +70,7 @@ class Replica:
             self._epoch = placement.epoch
             self._seal()
             if holds:
-                self._seed(placement)
+                self._transfer_state(placement)
             elif placement.spare and placement.spare.name == me.name:
                 self._handlers = {m.GetBlobs: self._lend}
         if self._ahead and placement.epoch > self._ahead.order.epoch:
@@ -146,7 +146,7 @@ class Replica:
         self.role, self._transfer, self._handlers = None, None, {}
         self.sessions.seal()
 
-    def _seed(self, placement: Placement) -> None:
+    def _transfer_state(self, placement: Placement) -> None:
         context, store = self._context, self.store
 
         def finished(state: ShardState) -> None:

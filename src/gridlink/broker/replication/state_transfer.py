@@ -63,8 +63,8 @@ class Donor:
         """False if the other holder lacked a blob too. It may yet get it from the spare."""
         frozen, blobs = freeze(state)
         self.handlers: Handlers = {
-            m.GetSnapshot: lambda peer, seed, _: peer.send(
-                m.Snapshot(seed.shard, seed.epoch), Body.of(frozen)
+            m.GetSnapshot: lambda peer, request, _: peer.send(
+                m.Snapshot(request.shard, request.epoch), Body.of(frozen)
             ),
             m.GetBlobs: lambda peer, lack, _: send_blobs(context, store, peer, lack, blobs),
             m.BlobData: self._fill,

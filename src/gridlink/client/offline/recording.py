@@ -28,8 +28,9 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats, locate
 from gridlink.plan.cell_query import BUDGET_RANK
 from gridlink.plan.registration import LocalCells
-from gridlink.wire.exclusive import exclusively, unused
-from gridlink.wire.folder import RunFolder, write_whole
+from gridlink.util.durable import write_whole
+from gridlink.util.exclusive import exclusively, unused
+from gridlink.wire.folder import RunFolder
 
 PARTS = ("values", "mask", "fraction")
 _FORMAT = 1
