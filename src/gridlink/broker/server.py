@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 
 import psutil
 
+from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.connection import Connection
 from gridlink.broker.net.poller import Poller
 from gridlink.broker.node import Node
@@ -136,6 +137,7 @@ class Server:
         self.channel_of = transport.channels(folder, self._manifest.run)
         cores = min(16, len(os.sched_getaffinity(0)))
         self.poller = Poller(min(cores, int(card.cores)) if card.cores >= 2 else 0)
+        self.readers = BodyReaders(self.poller)
         self.inbox = Inbox(SharedMemory.create())
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}

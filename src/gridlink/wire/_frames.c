@@ -6,6 +6,7 @@
 
 #include <poll.h>
 #include <structmember.h>
+#include <sys/epoll.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
@@ -47,9 +48,14 @@ typedef struct {
     int reuse, patience;
     int awaited; /* bytes that must come before the socket counts as readable, or 0 for any */
     PyObject *spares[SPARES];
+    int readers, lent, last_error; /* see lending.h */
+    Py_ssize_t last_count;
 } Frames;
 
+static bool lend(Frames *self);
+
 #include "receiving.h"
+#include "lending.h"
 #include "sending.h"
 
 static int frames_init(Frames *self, PyObject *args, PyObject *keywords) {
@@ -58,6 +64,7 @@ static int frames_init(Frames *self, PyObject *args, PyObject *keywords) {
     if (!PyArg_ParseTuple(args, "iOOOp", &self->descriptor, &encode, &decode, &gate, &self->reuse) ||
         !(self->unsent = PyList_New(0)))
         return -1;
+    self->readers = -1;
     self->encode = Py_NewRef(encode);
     self->decode = Py_NewRef(decode);
     self->gate = gate == Py_None ? NULL : Py_NewRef(gate);
@@ -85,16 +92,20 @@ static PyTypeObject FramesType = {
     .tp_methods = (PyMethodDef[]){{"queue", (PyCFunction)queue, METH_FASTCALL},
                                   {"flush", (PyCFunction)flush, METH_NOARGS},
                                   {"receive", (PyCFunction)receive, METH_FASTCALL},
+                                  {"reclaim", (PyCFunction)reclaim, METH_NOARGS},
                                   {NULL}},
     .tp_members = (PyMemberDef[]){{"number", T_INT, offsetof(Frames, descriptor), 0},
                                   {"unsent", T_OBJECT_EX, offsetof(Frames, unsent), READONLY},
                                   {"gate", T_OBJECT, offsetof(Frames, gate), READONLY},
                                   {"landing", T_OBJECT, offsetof(Frames, landing), 0},
                                   {"patience", T_INT, offsetof(Frames, patience), 0},
+                                  {"readers", T_INT, offsetof(Frames, readers), 0},
+                                  {"lent", T_INT, offsetof(Frames, lent), READONLY},
                                   {NULL}},
 };
 
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_frames", NULL, -1, NULL};
+static PyMethodDef functions[] = {{"read_lent", read_lent, METH_VARARGS}, {NULL}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_frames", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__frames(void) {
     import_array();

@@ -1,5 +1,5 @@
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NoReturn
 
 from gridlink.regrid.blocks import Buffer
 from gridlink.wire.body import SharedFile
@@ -29,6 +29,9 @@ class Frames:
     it passes over is taken to be one that nobody reads soon, and is stored past the cache."""
     patience: int
     """The milliseconds for which `receive` waits for more of a body, a few times over."""
+    readers: int
+    """An epoll that threads serve in `read_lent`, or -1. `receive` lends them the socket for the
+    rest of a long body. It must then stay open until `reclaim`, but may be shut down."""
 
     def __init__(
         self,
@@ -47,6 +50,8 @@ class Frames:
     @property
     def gate(self) -> Callable[[Any], None] | None: ...
     @property
+    def lent(self) -> int: ...
+    @property
     def unsent(self) -> list[Any]: ...
     def queue(self, message: Any, body: Body | None = None, /) -> None: ...
     def flush(self) -> bool:
@@ -54,3 +59,8 @@ class Frames:
 
     def receive(self, read: Callable[[memoryview], int] = ..., /) -> list[tuple[Any, Body | None]]:
         """The messages that one look at the socket completes. `read` stands in for `recv_into`."""
+
+    def reclaim(self) -> list[tuple[Any, Body | None]]:
+        """As `receive`, once a reader has written the socket's descriptor to its pipe."""
+
+def read_lent(readers: int, pipe: int, /) -> NoReturn: ...

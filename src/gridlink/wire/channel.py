@@ -3,6 +3,7 @@
 import os
 import socket
 from functools import partial
+from math import inf
 from typing import Any
 
 import msgspec
@@ -20,8 +21,8 @@ Received = tuple[Any, Body | None]
 
 class Channel(Frames):
     __slots__ = ("file", "must_answer", "sock")
-    BULK = 1 << 20
-    """A body this long takes longer to read than to hand to another thread."""
+    BULK = inf
+    """For a channel that cannot be lent: a body this long is worth handing the GIL round for."""
 
     def __init__(
         self, sock: socket.socket, expect: Hello | None = None, reuse: bool = False

@@ -123,6 +123,8 @@ static bool read_body(Frames *self, PyObject *read, PyObject *found) {
     if (read) {
         while (self->lacking && (count = fill(self, read, next_byte(self), self->lacking)) > 0)
             absorb(self, next_byte(self), count);
+    } else if (lend(self)) {
+        return true;
     } else {
         PyThreadState *state = let_go(self->lacking > BRIEF);
         count = drain(self);
@@ -214,6 +216,7 @@ static bool read_frames(Frames *self, PyObject *read, PyObject *found) {
 }
 
 static PyObject *receive(Frames *self, PyObject *const *args, Py_ssize_t count) {
+    if (self->lent) return PyList_New(0);
     if (self->message && !self->lacking) return refuse("a spoilt frame"), NULL;
     PyObject *found = PyList_New(0), *read = count ? args[0] : NULL;
     if (found && !(self->lacking ? read_body : read_frames)(self, read, found)) Py_CLEAR(found);

@@ -12,6 +12,7 @@ from pathlib import Path
 from select import EPOLLIN, EPOLLOUT
 from typing import Any, Protocol
 
+from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.poller import Poller
 from gridlink.wire import sockets
 from gridlink.wire.body import Body, Buffer
@@ -30,6 +31,7 @@ _PATIENCE_MS = 1
 
 class Owner(Protocol):
     poller: Poller
+    readers: BodyReaders
     inbox: Inbox
     channel_of: Callable[..., Channel]
 
@@ -59,6 +61,7 @@ class Connection:
         """In the order of their coming, whichever thread read them."""
         self._watched = EPOLLIN
         channel.landing = partial(_landing, owner.inbox)
+        channel.readers = owner.readers.descriptor
         self._poller.add(self._descriptor, self)
         if sock is None:
             self.close()
@@ -86,6 +89,9 @@ class Connection:
                     self._received.append(error)
         if self._shared:
             self._watched = 0
+        elif channel.lent:
+            self._owner.readers.lent[self._descriptor] = self._reclaim
+            return True
         return self._shared or channel.must_answer or events & EPOLLOUT != 0
 
     def deliver(self, unflushed: bool) -> None:
@@ -102,17 +108,16 @@ class Connection:
             self._poller.flush_soon(self)
 
     def flush(self) -> None:
-        self._queued = False
+        self._queued, channel = False, self._channel
         with self._sending:
             if self.closed:
-                with self._reading:
-                    return self._channel.close()
+                return self._close_channel()
+            events = 0 if channel.lent else EPOLLIN
             try:
-                events = EPOLLIN if self._channel.flush() else EPOLLIN | EPOLLOUT
+                events |= 0 if channel.flush() else EPOLLOUT
             except OSError as error:  # Reading finds the end, after the other side's last words.
-                self._channel.unsent.clear()
+                channel.unsent.clear()
                 self._note_silence(error)
-                events = EPOLLIN
             if events != self._watched:
                 self._watched = events
                 with suppress(FileNotFoundError):  # It is being closed.
@@ -137,6 +142,21 @@ class Connection:
         except OSError:
             return False
         return stat.rpartition(b") ")[2][:1] in (b"T", b"t")
+
+    def _reclaim(self) -> None:
+        try:
+            self._received += self._channel.reclaim()
+        except OSError as error:
+            self._received.append(error)
+        self.deliver(True)
+
+    def _close_channel(self) -> None:
+        """A socket that is lent comes back once it is shut down, and is closed then."""
+        with self._reading, suppress(OSError):
+            if self._channel.lent:
+                self._channel.sock.shutdown(socket.SHUT_RDWR)
+            else:
+                self._channel.close()
 
     def _share_if_bulky(self, message: Message, body: Body) -> None:
         """Only pieces and bundles count, since they come again at every step."""

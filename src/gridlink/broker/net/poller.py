@@ -5,9 +5,8 @@ the messages to the logic. Afterwards it sends what the turn queued, with one sy
 connection, and takes another turn for what the messages made due. So bytes are copied and hashed on
 several cores at once, and the logic needs no locks.
 
-The main thread keeps the timers, and serves every socket that is not shared. Only one that carries
-long bodies is worth sharing among the other threads: for short messages, handing the GIL round
-costs more than reading them.
+The main thread keeps the timers, and serves every socket that is not shared. It leaves long bodies
+to `body_readers`. Under TLS it cannot, so a socket that carries them is shared among other threads.
 """
 
 import heapq
@@ -59,7 +58,7 @@ class Poller:
     """Only `call` may be used outside a turn, and `watch` by a socket for itself."""
 
     def __init__(self, threads: int) -> None:
-        self.threads = threads
+        self.threads, self._sharing = threads, 0
         self._main, self._shared = epoll(), epoll()
         self._sockets: dict[int, Socket] = {}
         self._turn = threading.Lock()
@@ -80,6 +79,9 @@ class Poller:
         self._main.register(descriptor, EPOLLIN)
 
     def share(self, descriptor: int) -> None:
+        if self._sharing < self.threads:
+            self._sharing += 1
+            threading.Thread(target=self._serve_shared, name="network", daemon=True).start()
         self._main.unregister(descriptor)
         self._shared.register(descriptor, EPOLLIN | EPOLLONESHOT)
 
@@ -112,8 +114,6 @@ class Poller:
         self._take_turns([(_Reader(action), None)])
 
     def run(self) -> None:
-        for _ in range(self.threads):
-            threading.Thread(target=self._serve_shared, name="network", daemon=True).start()
         timers = self._timers
         while not self._stopped:
             self._wakes_at = float("inf")  # A timer that is set meanwhile wakes this thread.
