@@ -17,6 +17,9 @@ log = logging.getLogger(__name__)
 
 ShardEndpoint = tuple[Peer, int]
 """A connection to a shard's holder, and the epoch. What was said on one holds until it changes."""
+Line = Literal["data", "control", "totals"]
+"""Two brokers have a connection for each. So heartbeats never wait behind data, nor a step's
+bundles and credit behind a day's totals, which may be a hundred times as long."""
 
 
 class Context:
@@ -31,31 +34,33 @@ class Context:
         """What every new coordinator is told again."""
         self.sweep = Timer(env, _collect)
         """An ended epoch's parts refer to each other, and would keep its pieces in memory."""
-        self._peers: dict[tuple[int, bool], Peer] = {}
+        self._peers: dict[tuple[int, Line], Peer] = {}
         self.subscriptions = Subscriptions(env, view, self.tell)
-        probe = partial(self.peer, control=True)
+        probe = partial(self.peer, line="control")
         self.tunnels = Tunnels(env, view, me, probe, self.subscriptions.follow)
 
-    def peer(self, holder: Holder, control: bool = False) -> Peer:
-        """Two brokers have a connection for control too, so that heartbeats never wait for data."""
-        peer = self._peers.get((holder.life, control))
+    def peer(self, holder: Holder, line: Line = "data") -> Peer:
+        peer = self._peers.get((holder.life, line))
         if peer is None or peer.closed:
-            peer = self._peers[holder.life, control] = self.env.dial(holder.address)
+            peer = self._peers[holder.life, line] = self.env.dial(holder.address)
         return peer
 
-    def endpoint(self, shard: str, end: Literal["far", "near"]) -> ShardEndpoint | None:
+    def endpoint(
+        self, shard: str, end: Literal["far", "near"], line: Line = "data"
+    ) -> ShardEndpoint | None:
         placement = self.view.serving(shard)
         if placement is None:
             self.subscriptions.follow(shard)
             return None
         holder = getattr(placement, end)
-        return self.tunnels.choose(shard, holder, self.peer(holder)), placement.epoch
+        way = self.tunnels.choose(shard, holder, direct := self.peer(holder))
+        return self.peer(holder, line) if way is direct else way, placement.epoch
 
     def closed(self, peer: Peer) -> None:
-        """If a broker's heartbeats have timed out, its other connection would wait in vain."""
+        """If a broker's heartbeats have timed out, its other connections would wait in vain."""
         if peer.silent_for:
-            for (life, control), each in self._peers.items():
-                if control and each is peer and (other := self._peers.get((life, False))):
+            for (life, line), other in self._peers.items():
+                if line != "control" and self._peers.get((life, "control")) is peer:
                     other.silent_for = peer.silent_for
                     other.close()
         self.tunnels.closed(peer)

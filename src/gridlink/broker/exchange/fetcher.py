@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
+from gridlink.broker.context import Line
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.config.coupling import Coupling
 from gridlink.plan.packing import Unpacker
@@ -46,6 +47,7 @@ class Fetcher:
         self._tables, self._assignments = tables, assignments
         self._origin = epoch.shard, epoch.number, coupling.key
         self._kind = m.PullSums if assignments else m.Pull
+        self._line: Line = "totals" if coupling.reduced else "data"
         self._endpoints: dict[str, tuple[Peer, int]] = {}
         self._unpacker = Unpacker(coupling, schedule)
         self.groups = sorted(set(schedule.senders.values()))
@@ -60,7 +62,7 @@ class Fetcher:
     def renew(self) -> None:
         """A sender at a new place, or on a new connection, knows of no earlier pull."""
         for sender in self._schedule.tables:
-            endpoint = self._epoch.context.endpoint(sender, "near")
+            endpoint = self._epoch.context.endpoint(sender, "near", self._line)
             if endpoint is None or endpoint == self._endpoints.get(sender):
                 continue
             self._endpoints[sender] = peer, epoch = endpoint

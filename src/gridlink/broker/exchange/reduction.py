@@ -18,12 +18,15 @@ log = logging.getLogger(__name__)
 
 BATCH = 8
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
+_HURRY_AT = 0.6
+"""The share of the memory budget past which no piece waits for its batch. A spill costs far more."""
 
 
 class TimeReducer:
     def __init__(self, epoch: ShardEpoch, folded: Callable[[str, int, int], None] | None) -> None:
         """`folded` is told the coupling, rank and read of each finished window."""
         self._epoch, self._state, self._folded = epoch, epoch.state, folded
+        self._memory = epoch.context.memory
         self._busy: set[tuple[str, int]] = set()
         for _, rank, member in self._state.everyone():
             for stream in member.streams.values():
@@ -36,20 +39,23 @@ class TimeReducer:
             if feed.unfolded:
                 spec, last = self._state.couplings[key].input, stream.next - stream.period
                 due = not (last // stream.period + rank) % BATCH or stream.next in feed.cuts
-                if due or not (last + spec.lag) % spec.every:
+                if due or not (last + spec.lag) % spec.every or self._is_hurried():
                     self._fold(key, rank)
+
+    def _is_hurried(self) -> bool:
+        return self._memory.used > _HURRY_AT * self._memory.budget
 
     def _fold(self, key: str, rank: int) -> None:
         coupling, name = self._state.couplings.get(key), (key, rank)
         if coupling is None or name in self._busy:
             return
         feed = self._state.feed(coupling, rank)
-        times = _batch(coupling, feed, rank)
+        times = _batch(coupling, feed, rank) or ([*feed.unfolded] if self._is_hurried() else [])
         if not times:
             return
         total, pieces = feed.total, [feed.unfolded[time] for time in times]
         grafts = {time: feed.grafts[time] for time in times if time in feed.grafts}
-        memory = self._epoch.context.memory
+        memory = self._memory
 
         def job(buffers: list[Buffer]) -> Body:
             puts = dict(zip(times, buffers, strict=False))

@@ -54,12 +54,12 @@ class FailureDetector:
             state.silent = min(state.silent + ticks, round((now - state.heard_at) / TICK))
             late = state.silent - state.due
             if self._ticks % every < ticks or state.peer is None:
-                state.peer = context.peer(partner, control=True)
+                state.peer = context.peer(partner, "control")
                 state.peer.send(m.Alive(context.me.life, every * TICK))
             if late >= _PING_AFTER:
                 uneasy = True
                 if late // 2 > before // 2:
-                    state.peer = context.peer(partner, control=True)
+                    state.peer = context.peer(partner, "control")
                     state.peer.send(m.Ping())
             if late >= _SUSPECT_AFTER and (late - _SUSPECT_AFTER) % 3 == 0:
                 context.tell(m.Suspect(partner.life))
