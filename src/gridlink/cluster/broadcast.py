@@ -115,7 +115,7 @@ class Broadcaster:
                 placement = view.placements[name]
                 urgent |= may_move and placement.active and placement.start == "memory"
                 holders = self._note_holders(placement)
-                if not (rest and _is_starting(placement)):
+                if key in self._pending or not (rest and _is_starting(placement)):
                     self._pending[key] = value
                     for follower in self._followers[name]:
                         follower.due[key] = None
