@@ -84,7 +84,7 @@ def a_read_is_pulled_while_its_piece_waits_for_the_disks(world):
     world.start()
     after_each(world, (OCEAN, "put", 1), (AIR, "get", 0), pause=True)
     for name in (HOME, far_holder(world)):
-        world.disks[name].slowness = 10_000
+        world.disks[name].stuck = True
     world.ranks[OCEAN].resume()
     sleep(0.5)
     for end in [end for end in world.brokers["b4"].ends if end.other.process.name == HOME]:
@@ -93,8 +93,10 @@ def a_read_is_pulled_while_its_piece_waits_for_the_disks(world):
     sleep(0.5)
     faults.crash_rank(world, OCEAN, 1.5, differs=True)
     for name in (HOME, far_holder(world)):
+        disk = world.disks[name]
+        disk.full = True  # or the write that is under way might land as its broker dies
         faults.crash_broker(world, name, 1.2)
-        world.disks[name].slowness = 1
+        disk.full = disk.stuck = False
     world.beyond = False  # A synced shard is to outlast this.
     world.finish()
 
