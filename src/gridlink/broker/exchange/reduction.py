@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 BATCH = 8
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
 _HURRY_AT = 0.6
-"""The share of the memory budget past which no piece waits for its batch. A spill costs far more."""
+"""The share of the memory budget past which no piece waits for its batch: spills cost more."""
 
 
 class TimeReducer:
