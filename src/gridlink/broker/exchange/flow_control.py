@@ -79,7 +79,8 @@ class FlowControl:
         self._stale: dict[str, None] = {}
         """The couplings whose limits are out of date."""
         self._adrift: set[str] = set()
-        """Those of which a put alone may release something: it has no live consumer to wait for."""
+        """Those of which a put alone may release something: it has no live consumer to wait for,
+        or the consumer is past the producer's next cut."""
         self._awaited: dict[str, set[str]] = {}
         """For each coupling whose cursors are coming in, the shards yet to send theirs."""
         self._held: dict[RankSession, None] = {}
@@ -275,6 +276,8 @@ class FlowControl:
                     floors[key] = raised
                     state.release(key, raised)
                     self._released(key, max(raised.values()))
+                    if any(state.feed(coupling, r).floor < floor for r, floor in raised.items()):
+                        self._adrift.add(key)
         self._release(floors, limits)
 
     def _hold_until_room(self, coupling: Coupling, ranks: Iterable[int]) -> None:
