@@ -101,10 +101,14 @@ def merged_recordings(scratch):
         shares = frames[-1].fraction("x", part="ice"), link.coverage("ground", part="ice")
         return [*map(bits, planes), *(share.tobytes() for share in shares)]
 
-    expected = replayed(sound)
+    expected, files = replayed(sound), _contents(sound)
 
     def case(dice):
         place = spoil_one(dice, sound, scratch / "spoilt")
+        for name, content in _contents(place).items():
+            if name.endswith(".frames") and content in files.values():
+                # A frame's checksum covers its time, but not its input: this would go unnoticed.
+                (place / name).write_bytes(files[name])
         try:
             if dice.random() < 0.3:
                 take_back(place, inputs.values(), [80, 40])
