@@ -58,10 +58,15 @@ Only returning before the coordinator has answered would remove that, and [that 
 
 ## A run that stands still
 
-The coordinator of up to 100 brokers surveyed them four times a second for as long as any call waited. While the same calls wait for the same
-healthy ranks, it now rests for half the time that this has lasted: up to 8 s, or 20 s at 1,000, and never past the time of an error.
+The coordinator of up to 100 brokers surveyed them four times a second for as long as any call waited. It now rests for half the time
+since any waiting or awaited rank last moved: up to 8 s, or 20 s at 1,000, and never past the time of an error.
 In the simulator, 40 s of standstill have 3 to 6 surveys. The price is that a deadlock which follows a long standstill is found that much later,
-unless a broker's first long wait or its ranks' pace gives it away.
+unless a broker's first long wait gives it away.
+
+The first version compared each survey with the last, and began anew whenever a broker's pace changed, which all do some seconds into a
+standstill. With it, Halvard on 60 separate machines had idle seeds of 2.8, 3.3 and 9.0% (before: 2.8, 3.1 and 12), and brokers of 0.7% (1.0).
+A checkpoint's step took 314 ms against a usual 148, in a build with other changes too. The second version reads the time from one survey.
+With it, heartbeats and routine reviews also come every 3 s at 60 brokers, not every second.
 
 ## The eleven epochs
 

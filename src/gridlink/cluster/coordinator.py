@@ -18,7 +18,7 @@ from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import headway
 from gridlink.cluster.generations import Generations, awaited
-from gridlink.cluster.membership import TICK, Broker, Membership
+from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds
 from gridlink.cluster.metadata import ClusterMetadata, public
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry, refusal
@@ -108,7 +108,7 @@ class Coordinator:
         self._brokers.hear(broker)
         if isinstance(message, m.Heartbeat):
             self._brokers.changed |= message.health.disk_error != broker.health.disk_error
-            if (broker.waiting, broker.pace) != (message.waiting, message.pace):
+            if broker.waiting != message.waiting:
                 self._collector.stir()
             broker.health, broker.waiting = message.health, message.waiting
             broker.pace, broker.headway = message.pace, message.headway
@@ -319,7 +319,7 @@ class Coordinator:
         if self._brokers.ticks % 10 == 0:
             self._answer_spares()
         ticks, size = self._brokers.ticks, len(self.view.placements)
-        routine = ticks % (10 if ticks < 100 else max(10, size // 20)) == 0
+        routine = ticks % (10 if ticks < 100 else 10 * beat_seconds(size)) == 0
         if self._brokers.changed or routine or self._early or self.view.run.waking:
             self._review()
 

@@ -25,7 +25,9 @@ _PROBE_TICKS = 4
 """For a suspect to answer in."""
 _SILENT_TICKS = 40
 """Past the time of a heartbeat."""
-_BEATS_A_SECOND = 200
+_QUIET_BEATS, _BEATS_A_SECOND = 20, 200
+"""From all brokers together: while each still beats every `_USUAL_BEAT` seconds, and at most."""
+_USUAL_BEAT = 5
 _GRACE_TICKS = 30
 """For brokers that nobody suspects to find a new coordinator in."""
 _QUARREL_TICKS = 15
@@ -370,7 +372,7 @@ class Membership:
 
 def beat_seconds(shards: int) -> int:
     """Between a broker's heartbeats. It is its partners who notice a failure first."""
-    return max(1, shards // _BEATS_A_SECOND)
+    return max(1, min(shards // _QUIET_BEATS, _USUAL_BEAT), shards // _BEATS_A_SECOND)
 
 
 def natural_order(name: str) -> list[tuple[str, int]]:

@@ -18,7 +18,7 @@ _REST = 0.25
 """Between surveys, for every hundred brokers or fewer."""
 _CALM_REST = 1.0
 _STILL_SHARE = 0.5
-"""While surveys find nothing new, they rest for this share of the time that it has been so."""
+"""Surveys rest for this share of the time for which no waiting or awaited rank has moved."""
 _STILL_FROM, _STILL_REST = 2.0, 8.0
 _CALM = ("computing", "absent", "behind")
 _REASSURE = 3.0
@@ -44,13 +44,12 @@ class WaitCollector:
         self._next_inquirers: list[Callable[[Status], None]] = []
         self._memory = Memory()
         self._calm = False
-        self._picture: set[object] = set()
-        self._still_since, self._still_rest = 0, 0.0
+        self._still_rest = 0.0
         self._unserved_since: dict[str, int] = {}
 
     def stir(self) -> None:
-        """Something has changed among a broker's ranks."""
-        self._still_since, self._still_rest = self._brokers.ticks, 0.0
+        """A broker's ranks have begun to wait, or have stopped."""
+        self._still_rest = 0.0
 
     def inquire(self, answer: Callable[[Status], None]) -> None:
         self._next_inquirers.append(answer)
@@ -115,16 +114,13 @@ class WaitCollector:
         rest = min(_CALM_REST * hundreds, self._view.spec.lost / 3) if hundreds > 1 else _REST
         return max(rest, self._still_rest)
 
-    def _note_stillness(self, roots: list[Root], same_calls: bool) -> None:
+    def _rest_if_still(self, roots: list[Root], findings: Findings) -> float:
         """Models may compute for hours. No rest outlasts the time at which an error is due."""
-        before = self._picture
-        self._picture = {(root.kind, root.component, root.rank, root.time) for root in roots}
-        if not (same_calls and self._picture == before and self._calm):
-            return self.stir()
-        still = (self._brokers.ticks - self._still_since) * TICK
+        ages = [report.wait.seconds for report in findings.ranks.values() if report.wait]
+        still = min([*ages, *(r.idle for r in roots if r.kind == "computing")], default=0.0)
         longest = max(_STILL_REST, 2 * _CALM_REST * len(self._brokers.known) / 100)
         limits = longest, self._view.spec.lost / 3, *(root.left for root in roots)
-        self._still_rest = min(_STILL_SHARE * still, *limits) if still >= _STILL_FROM else 0.0
+        return min(_STILL_SHARE * still, *limits) if still >= _STILL_FROM else 0.0
 
     def _awaited(self) -> bool:
         return any(self._brokers.alive(broker.holder) for broker in self._asked or ())
@@ -157,11 +153,10 @@ class WaitCollector:
             {shard: (ticks - since) * TICK for shard, since in self._unserved_since.items()},
         )
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
-        same_calls = graph.memory.calls == self._memory.calls
         roots, self._memory = graph.roots(), graph.memory
         causes = _causes(roots)
         self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
-        self._note_stillness(roots, same_calls and not partial)
+        self._still_rest = 0.0 if partial else self._rest_if_still(roots, findings)
         if not partial:
             self._announce(roots, causes, answers)
         inquirers, self._inquirers = self._inquirers, []
