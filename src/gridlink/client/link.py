@@ -371,12 +371,15 @@ class Link:
                 flow.cursor.send()
 
     def _busy(self) -> bool:
-        pending = (flow.pending for flow in self._outputs.values())
-        return bool(self._poller.backlogs) or any(call and call.reply is None for call in pending)
+        for flow in self._outputs.values():
+            if (call := flow.pending) and call.reply is None:
+                return True
+        return bool(self._poller.backlogs)
 
     def _redeem(self, output: str, call: PendingCall[m.PutAck]) -> None:
-        self._finish(output, call)
-        self._progress.mind()
+        if call.reply is None or call.reply.outcome != "same":
+            self._finish(output, call)
+            self._progress.mind()
 
     def _finish(self, output: str, call: PendingCall[m.PutAck]) -> None:
         with self._turn():
