@@ -6,7 +6,7 @@ import pytest
 import gridlink
 from tests.harness import cli
 from tests.runs.stories import GRID, INDEX, globe, values
-from tests.runs.test_edits import edit
+from tests.runs.test_edits import edit, steps, text
 from tests.runs.test_rewind import rewind
 from tests.runs.test_rewind_past_an_edit import job, source
 
@@ -83,3 +83,32 @@ def test_an_array_for_a_field_that_the_frame_lacks_is_not_left_as_it_was(story):
     assert list(air.get("ocean", 40, out=out)) == ["x"]
     assert out["x"] == pytest.approx(values(20))
     assert np.isnan(out["y"].data).all() and out["y"].mask.all()
+
+
+def test_an_edit_that_was_taken_is_no_cause_to_refuse_the_next(story):
+    def unlagged(fields, ranks):
+        plain = text(OUTPUT, fields).replace("lag = 20", "lag = 0")
+        return plain.replace("ranks = 1", f"ranks = {ranks}", 1)
+
+    run = story(unlagged('{ p = "x" }', 1))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        steps(ocean, 0, 10)
+        air.get("ocean", 0), air.get("ocean", 10)
+    run.down()
+    for ranks in (1, 2, 1):  # No rank joins in these jobs.
+        edit(run, unlagged('{ p = "y" }', ranks)).up().down()
+    steps(run.up().link("ocean"), 20)
+    assert run.link("air").get("ocean", 20)["p"].data == pytest.approx(values(21))
+
+
+def test_an_old_source_may_leave_its_output_once_no_cut_needs_it(story):
+    def renamed(output):
+        return source('{ p = "z" }', output=output).replace("checkpoints = 4", "checkpoints = 2")
+
+    run, without = after(story, '{ p = "y" }', '{ p = "z" }'), '{ z = { units = "cm" } }'
+    job(edit(run, renamed(OUTPUT)), 40, 80)
+    with pytest.raises(gridlink.ConfigError, match="once no kept cut is that old"):
+        edit(run, renamed(without)).up()
+    job(edit(run, renamed(OUTPUT)), 80, 120)
+    for (_, t), frame in job(edit(run, renamed(without)), 120, 160).items():
+        assert frame["p"].data == pytest.approx(values(t - 18))

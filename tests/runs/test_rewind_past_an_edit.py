@@ -3,10 +3,13 @@
 import pytest
 
 import gridlink
-from tests.harness import cli
+from tests.harness import Run, cli
+from tests.runs import test_rewind
+from tests.runs.experiment import run_file
 from tests.runs.stories import GRID, check, values
-from tests.runs.test_edits import edit, steps, text
+from tests.runs.test_edits import edit, steps, text, variables
 from tests.runs.test_rewind import rewind
+from tests.runs.test_rewind_by_itself import INEXACT, require_one_version
 
 OUTPUT = '{ x = { units = "K" }, y = { units = "K" } }'
 KEPT = "[storage]\nkeep_checkpoints = 4"
@@ -98,3 +101,18 @@ def test_a_recording_that_goes_back_too_replays_what_was_read(story, monkeypatch
     replay = gridlink.join("air", grid=GRID)
     for (name, t), frame in frames.items():
         assert replay.get(name, t).to_xarray().identical(frame.to_xarray())
+
+
+def test_so_it_does_when_inexact_models_go_back_by_themselves(tmp_path):
+    def with_y(days, **settings):
+        plain = run_file(days, **settings)
+        return plain.replace('fields = ["x"], every = "1d"', 'fields = ["x", "y"], every = "1d"')
+
+    test_rewind.job(run := Run(tmp_path, run_file(8, air="3d")))
+    edit(run, with_y(8, air="3d")).up().down()
+    (tmp_path / "round-off").touch()
+    said = test_rewind.job(edit(run, with_y(11, **INEXACT))).stderr
+    assert "exactly. Rewound to t=518400 (6d)" in said
+    days = sorted(variables(run.dir).items())
+    assert ["".join(fields) for _, fields in days] == ["x"] * 6 + ["xy"] * 4
+    require_one_version(run, 11, run.dir)

@@ -58,9 +58,15 @@ def with_versions(
     spanning = (s for cut in progress.cuts if (s := old.window(old.first_after(cut))[0]) < cut)
     awaited = min(awaited, next(spanning, awaited))
     begin, kept = min(oldest, awaited), list[list[Version]]()
+    edited = {
+        name
+        for was, now in zip(before, parts, strict=True)
+        for name, field in now.input.fields.items()
+        if was.input.fields.get(name) != field
+    }
     for versions in zip(*(_all_versions(part, unput) for part in before), strict=True):
         if (until := versions[0].until) > begin:
-            fitted = _fitted(versions, new, strictly=until > awaited, archived=archived)
+            fitted = _fitted(versions, new, edited, until > awaited, archived)
             kept.append(_named(fitted, parts, len(kept)))
             begin = until
     while kept and [v.fields for v in kept[-1]] == [explicit_fields(p.input) for p in parts]:
@@ -99,15 +105,15 @@ def _refuse_unarchived(old: Coupling, new: Coupling, oldest: int, unput: int) ->
 
 
 def _fitted(
-    versions: Sequence[Version], new: Coupling, strictly: bool, archived: bool
+    versions: Sequence[Version], new: Coupling, edited: set[str], awaited: bool, archived: bool
 ) -> list[Version]:
-    """One version, in each part. Unless `strictly`, its only frame is one that was read before."""
+    """One version, in each part. Unless `awaited`, its only frame is one that was read before."""
     parts, lost = new.each_part(), set[str]()
     for version, part in zip(versions, parts, strict=True):
         lost |= {n for n, field in version.fields.items() if not _is_put(field, part.output.fields)}
     lost = lost.union(*(pair for v in versions for pair in v.vectors if lost.intersection(pair)))
     frames = f"Frames of {new.key} whose windows begin before t={versions[0].until}"
-    if strictly and not archived and (missed := lost & new.input.fields.keys()):
+    if awaited and not archived and (missed := lost & new.input.fields.keys()):
         raise ConfigError(
             f'{frames} make "{min(missed)}" of a field that is no longer put, and the next job or '
             "a rewind would read them. Edit the input now, and the output once no kept cut is "
@@ -120,7 +126,7 @@ def _fitted(
             try:
                 fields[name] = _as_today(fields[name], part, name)
             except ValueError as how:
-                if strictly:
+                if awaited and name in edited:
                     raise ConfigError(
                         f'{frames} have "{name}" {how}, and the next job or a rewind would read '
                         "them. Add the new field under another name."
