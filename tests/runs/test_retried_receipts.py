@@ -3,6 +3,7 @@
 import pytest
 
 import gridlink
+from tests.harness import wait_until
 from tests.runs.stories import pair, put, read, values
 
 CALLS = {
@@ -32,3 +33,19 @@ def test_the_call_that_raised_may_be_made_again(story, failing, again):
     receipt.wait()
     put(ocean, *range(ocean.next_time("out"), 40, 10))
     read(air, 10, 20, 30)
+
+
+def test_a_put_may_be_made_again_though_it_was_saved_meanwhile(story):
+    run = story('timeouts.lost = "3s"\n' + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    put(ocean, 0)
+    read(air, 0)
+    for name in run.broker_processes():
+        run.pause_broker(name)
+    with pytest.raises(gridlink.NotSaved):
+        ocean.put("out", 10, {"x": values(10)}, wait=False).wait()
+    for name in run.broker_processes():
+        run.resume_broker(name)
+    wait_until(lambda: ocean.next_time("out") == 20)
+    put(ocean, 10, 20)
+    read(air, 10, 20)

@@ -203,7 +203,7 @@ class Output:
             sender.send(packets, call.reply.outcome == "same")
         self.unsaved = max(self.unsaved, time + self.period)
         self._held_from = max(call.reply.held_from, self.unsaved)
-        if call.reply.outcome == "same":  # Its receipt, and the next put, have nothing left to do.
+        if call.reply.outcome == "same" and not call.raised:  # Nothing is left for `redeem`.
             self.expected, self.interrupted, self.pending = time + self.period, None, None
 
     def _await_credit(self, time: int) -> None:
