@@ -79,6 +79,7 @@ class Experiment:
                 self._strike(chance.choice(FAULTS))
             self._end_job(ending, last=job == jobs - 1)
             self._between_jobs() if job < jobs - 1 else self._require_every_read()
+        self._require_the_same_bits()
 
     def _false_start(self):
         """A job in which only some ranks start, and which is stopped at once."""
@@ -217,6 +218,16 @@ class Experiment:
                     whole = len(read) == len(scenario.meshes[name].mask)
                     owed = puts[0] >= self._first_reads[name, key]
                     assert whole or not owed, f"{name} never read {key} at {t}"
+
+    def _require_the_same_bits(self):
+        """Of a cell that is read again, whatever has become of the ranks and the path."""
+        first = {}
+        for call in (call for call in self._calls() if call["kind"] == "get"):
+            read = call["who"], call["input"], call["form"], call["t"], *call["version"]
+            for field, sums in call["bits"].items():
+                for cell, bits in zip(call["cells"], sums, strict=True):
+                    same = first.setdefault((read, field, cell), bits) == bits
+                    assert same, f"{read} has other bits now in cell {cell} of {field}"
 
     def _calls(self):
         *lines, self._partial = (self._partial + self._file.read()).split(b"\n")

@@ -3,6 +3,7 @@
 import json
 import random
 import time
+import zlib
 from contextlib import suppress
 from itertools import count
 
@@ -24,6 +25,12 @@ _CHANGES = [
     lambda array: array.setflags(write=False),
     lambda array: setattr(array, "shape", (1, array.size)),
 ]
+
+
+def _form(keys):
+    """What tells an input from an earlier one of its name."""
+    parts = [(p["from"], p["every"], p["lag"], p["reduce"]) for p in oracle.parts(keys)]
+    return zlib.crc32(repr([parts, [part["fields"] for part in oracle.parts(keys)]]).encode())
 
 
 class Model:
@@ -81,8 +88,9 @@ class Model:
         self._interrupts.despite(call, lambda: link.put(name, t, fields, wait < 0.5))
 
     def _laid_out(self, array):
-        """The same values, in one of the ways in which models hold them."""
-        data, mask = np.ma.getdata(array), np.ma.getmaskarray(array)
+        """In one of the ways in which models hold them, with rubbish where it is invalid."""
+        rubbish = self._chance.choice([np.nan, np.inf, -1e30, 0])
+        data, mask = np.ma.filled(array, rubbish), np.ma.getmaskarray(array)
         forms = [
             lambda a: a,
             lambda a: a.copy("F"),
@@ -96,7 +104,12 @@ class Model:
     def _get(self, link, name, t):
         keys, frame = self._keys["inputs"][name], None
         puts = oracle.puts_of(self._scenario, keys, t)
-        read = {"input": name, "t": t, "version": [oracle.version(self._scenario, s) for s in puts]}
+        read = {
+            "input": name,
+            "form": _form(keys),
+            "t": t,
+            "version": [oracle.version(self._scenario, s) for s in puts],
+        }
         may_pass = "checkpoint_every" not in self._keys
         self._note("ask", cells=self._cells.tolist(), may_pass=may_pass, **read)
         out = self._own.get(name) if self._chance.random() < 0.4 else None
@@ -111,13 +124,23 @@ class Model:
         assert matching, f"{name} at {t} has the fields {list(frame)}"
         for field in frame:
             self._compare(frame, matching[0], field, f"{name}.{field} at {t}")
-        self._note("get", cells=self._cells.tolist(), **read)
+        self._note("get", cells=self._cells.tolist(), bits=self._bits(frame, keys), **read)
         for field, array in (out or {}).items():
             np.testing.assert_array_equal(np.ma.filled(array, np.nan), frame[field].filled(np.nan))
         if all(oracle.parts(form) == oracle.parts(keys) for form in forms) and not out:
             make = self._chance.choice([np.empty, np.ma.masked_all])
             self._own.setdefault(name, {f: make(frame[f].shape, frame[f].dtype) for f in frame})
         self._use(frame, matching[0], bool(out))
+
+    def _bits(self, frame, keys):
+        """A checksum for each field and cell."""
+        if self._is_scalar(keys):
+            return {}
+        both = {f: np.vstack([frame[f].filled(np.nan), frame.fraction(f)]).T for f in frame}
+        return {field: [zlib.crc32(cell.tobytes()) for cell in both[field]] for field in both}
+
+    def _is_scalar(self, keys):
+        return "from" in keys and self._scenario.output(keys["from"]).get("scalars")
 
     def _use(self, frame, keys, borrowed):
         """A frame is the model's to keep, and to change."""
@@ -135,8 +158,7 @@ class Model:
 
     def _compare(self, frame, keys, field, what):
         value, fraction = oracle.read(self._scenario, self._name, keys, field, frame.time)
-        scalars = "from" in keys and self._scenario.output(keys["from"]).get("scalars")
-        cells, got = 0 if scalars else self._cells, np.ma.filled(frame[field], np.nan)
+        cells, got = 0 if self._is_scalar(keys) else self._cells, np.ma.filled(frame[field], np.nan)
         value, sure = value[..., cells], np.ones(got.shape, bool)
         assert (np.ma.getmaskarray(frame[field]) == np.isnan(got)).all(), f"{what}: an odd mask"
         if fraction is None:  # Where a bilinear blend reaches is not worked out.
