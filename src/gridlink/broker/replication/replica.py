@@ -81,7 +81,9 @@ class Replica:
         elif placement.active and all(holder.name != me.name for holder in placement.holders):
             self._unswept |= self.state is not None
             self.state = None
-            self.store.erase()
+            # A copy of this very epoch has come with a holder's disk, and may be the next source.
+            if not (disk := self.store.disk_state) or disk.stamp[0] < placement.epoch:
+                self.store.erase()
         early, self._early = self._early, []
         return [item for item in early if not item[0].closed]
 

@@ -40,6 +40,8 @@ def begin_epoch(
     state.cut_period = cut_period(context.view.spec)
     state.keep_only(context.view.cuts())
     state.stored |= from_disk or placement.durable
+    # After an edit the shard begins anew. A disk from before that must not pass for a copy of it.
+    state.stored |= placement.start == "empty" and context.view.run.fence > 1
     state.epoch = placement.epoch
     return state
 
