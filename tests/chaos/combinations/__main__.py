@@ -175,9 +175,7 @@ class Experiment:
 
     def _between_jobs(self):
         run, chance = self._run, self._chance
-        if self._is_doubled and chance.random() < 0.3:
-            self._say("lost disk", broker := f"b{chance.randrange(4)}")
-            shutil.rmtree(run.folder.data_dir(broker))
+        self._misplace_disks()
         for deed in chance.sample(["rewind", "rewind", "branch", "move", "copy", "", ""], 2):
             new = self._path / f"run-{self.done.total()}"
             if deed in ("move", "copy"):
@@ -187,6 +185,24 @@ class Experiment:
                 self._go_back(deed, *[new] * (deed == "branch"))
             if new.exists():
                 run.dir, run.folder = new, RunFolder(new)
+
+    def _misplace_disks(self):
+        chance, folder = self._chance, self._run.folder
+        one, other = (folder.data_dir(f"b{k}") for k in chance.sample(range(4), 2))
+        slip, aside = chance.choice(["lost disk", "old disk", "swap", ""]), self._path / "aside"
+        old = self._path / f"old-{folder.manifest().identity.run}"
+        if not (one.exists() and other.exists()):
+            return
+        if slip == "swap":
+            self._say(slip, one.name, other.name)
+            one.rename(aside), other.rename(one), aside.rename(other)
+        elif slip and self._is_doubled:
+            self._say(slip, one.name)
+            shutil.rmtree(one)
+            if slip == "old disk" and (old / one.name).exists():
+                shutil.copytree(old / one.name, one)
+        if not old.exists():
+            shutil.copytree(folder.data_dir(""), old)
 
     def _go_back(self, *words):
         """To any cut that the command says it keeps."""
