@@ -56,6 +56,9 @@ At 1,000 the median rank's exchange took 0.40 s with a checkpoint and 0.06 witho
 a checkpoint cost 0.04 s. So the rest is the coordinator's core, which takes a packet from each shard and answers it.
 Only returning before the coordinator has answered would remove that, and [that was not chosen](quiet.md#checkpoints).
 
+On 24 namespaces with their disks in memory, the median rank waited 20–120 ms for its holders to write the steps kept since the last checkpoint, and
+a shard's last rank 20–50 ms more for the coordinator. Writing kept steps in the background would shorten the first part. It has not been tried.
+
 ## A run that stands still
 
 The coordinator of up to 100 brokers surveyed them four times a second for as long as any call waited. It now rests for half the time
@@ -67,6 +70,7 @@ The first version compared each survey with the last, and began anew whenever a 
 standstill. With it, Halvard on 60 separate machines had idle seeds of 2.8, 3.3 and 9.0% (before: 2.8, 3.1 and 12), and brokers of 0.7% (1.0).
 A checkpoint's step took 314 ms against a usual 148, in a build with other changes too. The second version reads the time from one survey.
 With it, heartbeats and routine reviews also come every 3 s at 60 brokers, not every second.
+On 60 namespaces with 120 ranks, the idle seeds then took 2.7–3.6% with their etcd, and a broker 0.36%.
 
 ## The eleven epochs
 
