@@ -2,6 +2,10 @@
 
 from functools import partial
 
+import msgspec
+
+from gridlink.cluster import broadcast
+from gridlink.cluster.broadcast import Broadcaster
 from gridlink.config.spec import RunSpec
 from gridlink.wire.folder import BrokerInfo
 from tests.simulator.broker import Broker
@@ -62,3 +66,26 @@ def test_a_thousand_brokers_seldom_dial_a_seed_that_is_late(monkeypatch):
     scenario = crowd()
     scenario.fixed_ports = True
     World(scenario, seed=0).play(script)
+
+
+def test_holders_hear_of_their_shard_though_its_empty_placement_waits_to_be_told(monkeypatch):
+    """The first brokers get all records. Here each batch also has urgent news for everyone."""
+    publish = Broadcaster.publish
+
+    def with_news(broadcaster, batch):
+        committed, view = broadcaster._records.committed, broadcaster._view
+        if any(key.partition("/")[2] in view.placements for key in batch if "placement/" in key):
+            batch = batch | {"run": committed.get("run", msgspec.msgpack.encode(view.run))}
+        publish(broadcaster, batch)
+
+    def script(world):
+        for name in world.names:
+            world.start_broker(name)
+            sleep(0.3)
+        sleep(3)
+        world.start()
+        world.finish()
+
+    monkeypatch.setattr(Broadcaster, "publish", with_news)
+    monkeypatch.setattr(broadcast, "REST_A_BROKER", 0.05)
+    World(crowd(), seed=0).play(script)
