@@ -49,7 +49,8 @@ caches, a rank's first call of a ufunc takes 20 to 70 µs whatever its size, and
 on 20 fields takes 2 to 10. So the floor in numpy is about two such calls. So the kernel's last pass now applies a factor and an
 offset to each plane, in 12 lines of C, with the same bits. An input with budgets makes its frame twice, since those are
 of the values before conversion. In two runs at 896 ranks on a quiet host, the exchange then took 1.037 and 1.035 of the
-plain one, and the ranks' processor time 1.07 and 1.04. Merges still took 1.28 and 1.32.
+plain one, and the ranks' processor time 1.07 and 1.04. Merges still took 1.28 and 1.32, until
+[the kernel made them too](wide-cases.md#merges).
 
 ## A region of a large file
 
