@@ -11,6 +11,7 @@ from gridlink import Grid
 from tests.chaos.network import leave_host_network
 from tests.harness import Run
 
+STEPS = 16
 RUN_FILE = """
 [components.ocean]
 ranks = 1
@@ -26,36 +27,34 @@ every = 1
 
 
 def put_and_get(path, source):
-    """Returns the send buffer of the connection to the far holder, if that was found congested."""
+    """Returns whether the window to the far holder was narrowed."""
     if not leave_host_network():
         return "no namespace"
     for command in (
-        "ip link set lo up",
+        "ip link set lo mtu 1500 up",
         f"ip route replace local 127.0.0.1 dev lo table local src {source}",
-        "tc qdisc add dev lo root tbf rate 200mbit burst 128kb latency 200ms",
+        "tc qdisc add dev lo root tbf rate 100mbit burst 4kb latency 200ms",
     ):
         subprocess.run(command.split(), check=True)
     grid = Grid.rectilinear(np.arange(512) * 360 / 512, np.linspace(-80, 80, 256))
     run = Run(path, RUN_FILE, brokers=2).up()
     try:
         with run.join("ocean", grid=grid) as ocean, run.join("air", grid=grid) as air:
-            for t in range(6):
+            for t in range(STEPS):
                 sst = np.random.default_rng(t).random(grid.shape)
                 ocean.put("surface", t, {"sst": sst}, wait=bool(t % 2))
                 assert (air.get("sea", t)["sst"] == sst).all()
             far = ocean._session._holders[1]
-            size = far._channel.sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
-            return far.congestion.seen and size
+            sock = far._channel.sock
+            window = sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
+            return window == 192 << 10
     finally:
         run.close()
 
 
-@pytest.mark.parametrize(
-    ("source", "window"),
-    [("127.0.0.2", 192 << 10), ("127.0.0.1", False)],
-    ids=["apart", "one host"],
-)
-def test_only_a_queue_between_machines_narrows_the_window(tmp_path, source, window):
+@pytest.mark.parametrize("apart", [True, False])
+def test_only_a_queue_between_machines_changes_how_pieces_are_sent(tmp_path, apart):
+    source = "127.0.0.2" if apart else "127.0.0.1"
     if not shutil.which("tc"):
         pytest.skip("needs iproute2")
     outside = Run(tmp_path / "outside", RUN_FILE)
@@ -65,4 +64,4 @@ def test_only_a_queue_between_machines_narrows_the_window(tmp_path, source, wind
         outside.close()
     if found == "no namespace":
         pytest.skip("needs the right to make namespaces")
-    assert found == window
+    assert found is apart

@@ -11,8 +11,10 @@ from contextlib import suppress
 
 from gridlink.wire.body import Body
 
-_ROUND_TRIPS = struct.Struct("68xI76xI")
-"""Of Linux's `tcp_info`: the smoothed one and the least, in microseconds."""
+_TCP_INFO = struct.Struct("68xI76xI8xQ")
+"""The smoothed round trip and the least, in microseconds, and the bytes delivered in a second."""
+_FAST, _TRIALS = 500e6, 4
+"""A link is not judged before it has had so many pieces in which to show that it is fast."""
 _QUEUED, _TIMES_THE_LEAST = 5000, 4
 _WINDOW = 192 << 10
 _MOST_WINDOWS = 8
@@ -20,26 +22,27 @@ _MOST_WINDOWS = 8
 
 
 class Congestion:
-    """Of one connection. Once it has been seen, it counts until the connection ends."""
+    """Of one connection. A link that is found fast, or congested, stays so until it ends."""
 
     def __init__(self, sock: socket.socket) -> None:
-        self._sock, self.seen = sock, False
+        self._sock, self._seen, self._fast, self._pieces = sock, False, False, 0
 
     def adapt(self, piece: Body) -> None:
         """Before a long piece is sent."""
-        if not self.seen and self._queues():
-            self.seen = True
+        if not (self._seen or self._fast) and self._queues():
+            self._seen = True
             if len(piece.data) <= _MOST_WINDOWS * _WINDOW:  # Linux doubles what it is given.
                 self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _WINDOW // 2)
-        if self.seen:
+        if self._seen:
             del piece.source  # A tunnel copies a file's pages anyway, and more slowly.
 
     def _queues(self) -> bool:
-        """On one host, a slow answer means a busy processor."""
-        sock = self._sock
+        """On a fast link, or on one host, a late answer means only that the broker is busy."""
+        sock, self._pieces = self._sock, self._pieces + 1
         with suppress(OSError):  # It is broken, as sending will find.
-            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIPS.size)
-            usual, least = _ROUND_TRIPS.unpack(info)
-            if usual > max(_QUEUED, _TIMES_THE_LEAST * least):
-                return bool(sock.getsockname()[0] != sock.getpeername()[0])
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            usual, least, rate = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+            self._fast = rate > _FAST or sock.getsockname()[0] == sock.getpeername()[0]
+            late = usual > max(_QUEUED, _TIMES_THE_LEAST * least)
+            return bool(late and self._pieces > _TRIALS and not self._fast)
         return False
