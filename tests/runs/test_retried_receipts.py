@@ -1,5 +1,8 @@
 """A put that did not wait outlasts `NotSaved`. Its model has reused its arrays by then."""
 
+import _thread
+import threading
+
 import pytest
 
 import gridlink
@@ -49,3 +52,21 @@ def test_a_put_may_be_made_again_though_it_was_saved_meanwhile(story):
     wait_until(lambda: ocean.next_time("out") == 20)
     put(ocean, 10, 20)
     read(air, 10, 20)
+
+
+def test_the_same_put_may_follow_a_wait_that_raised_and_one_that_was_interrupted(story):
+    run = story('timeouts.lost = "3s"\n' + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    put(ocean, 0)
+    for name in run.broker_processes():
+        run.pause_broker(name)
+    receipt = ocean.put("out", 10, {"x": values(10)}, wait=False)
+    with pytest.raises(gridlink.NotSaved):
+        receipt.wait()
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.5, _thread.interrupt_main).start()
+        receipt.wait()
+    for name in run.broker_processes():
+        run.resume_broker(name)
+    put(ocean, 10, 20)
+    read(air, 0, 10, 20)

@@ -388,12 +388,12 @@ class Link:
                 if flow.pending is call:
                     self._find(output, self._outputs, "output")
                     flow.redeem()
-                elif call.raised:  # An interrupt may have taken the place of the first report.
-                    raise call.raised.error()
-                elif call.reply is None:
-                    raise UsageError("it was broken off. Make it again.")
-                else:
+                elif call.reply is not None:  # An interrupt may have hidden the first report.
                     flow.require_same(call)
+                elif call.raised:
+                    raise call.raised.error()
+                else:
+                    raise UsageError("it was broken off. Make it again.")
             except GridlinkError as error:
                 raise self._placed(
                     error, "put", output, getattr(call.message, "time", None)

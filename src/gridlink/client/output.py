@@ -159,7 +159,8 @@ class Output:
                 segment.give_back(put.slot)
             raise
         self.unsaved = max(self.unsaved, time + self.period)
-        self.expected, self.interrupted, self.pending = time + self.period, None, None
+        again = time if call.raised else None
+        self.expected, self.interrupted, self.pending = time + self.period, again, None
         if outcome != "same":
             self.require_same(call)
             if outcome == "differs":
@@ -169,16 +170,13 @@ class Output:
     def redeem(self) -> None:
         """As `finish`, for a put that did not wait. Its model may no longer have the values, so
         after `NotSaved` it stays in flight. A model that has them may also make it again."""
-        call, time = self.pending, self._pending_time
+        call = self.pending
         assert call is not None
-        reported, call.raised = call.raised, None
         try:
             self.finish()
         except NotSaved:
             call.failure, call.taken, self.pending, self._session.torn = None, False, call, True
             raise
-        if reported:
-            self.interrupted = time
 
     def require_same(self, call: PendingCall[m.PutAck]) -> None:
         """Raise if this answered put was a replay that differs, and the component allows none."""
