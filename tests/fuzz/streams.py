@@ -3,13 +3,21 @@
 The reader may only deliver what was sent, or raise OSError. Anything else would stop a broker.
 """
 
+import logging
 import select
 import socket
 import ssl
+import threading
+import time
 from contextlib import closing, contextmanager, suppress
+from queue import Queue
+from types import SimpleNamespace
 
 from msgspec import msgpack
 
+from gridlink.broker.net.body_readers import BodyReaders
+from gridlink.broker.net.connection import Connection
+from gridlink.broker.net.poller import Poller
 from gridlink.wire import messages as m
 from gridlink.wire.certificate import derive
 from gridlink.wire.channel import Channel
@@ -82,12 +90,19 @@ class _Callee:
         return [bytes(body.data) if body else b"" for _, body in self.found]
 
 
+def _accept(listener, caller):
+    """Another test's broker may still be dialling a port that is now this one."""
+    while (found := listener.accept())[1] != caller.getsockname():
+        found[0].close()
+    found[0].setblocking(False)
+    return found[0]
+
+
 @contextmanager
 def _called(dice, listener, make):
     with socket.create_connection(listener.getsockname(), PATIENCE) as caller:
         caller.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        sock = listener.accept()[0]
-        sock.setblocking(False)
+        sock = _accept(listener, caller)
         with closing(make(sock, HELLO, dice.random() < 0.5)) as channel, suppress(OSError):
             yield _Callee(dice, caller, channel)
 
@@ -116,6 +131,39 @@ def frames(folder):
             callee.feed(b"".join(sent))
             callee.finish()
         return _verdict(callee, bodies, sent == sound)
+
+    return case
+
+
+def lent_frames(folder):
+    """As a broker reads them: its threads take the long bodies, and it may hang up at any time."""
+    logging.disable()
+    listener, poller, heard = socket.create_server(("127.0.0.1", 0)), Poller(threads=2), Queue()
+    owner = SimpleNamespace(poller=poller, readers=BodyReaders(poller), inbox=None)
+    owner.channel_of = Channel
+    owner.redeliver = lambda _, message, body: heard.put(bytes(body.data) if body else b"")
+    owner.closed = lambda _: heard.put(None)
+    threading.Thread(target=poller.run, daemon=True).start()
+
+    def case(dice):
+        bodies, sound = _conversation(dice)
+        sent, made = _spoil_one(dice, sound), Queue()
+        data, hangs_up = memoryview(b"".join(sent)), dice.random() < 0.2
+        last = dice.randrange(len(data) + 1) if hangs_up else len(data)
+        with socket.create_connection(listener.getsockname(), PATIENCE) as caller:
+            sock = _accept(listener, caller)
+            poller.call(lambda: made.put(Connection(owner, sock, HELLO)))
+            with suppress(OSError):
+                for at in range(0, last, step := dice.choice((5000, 70_000, 1 << 22))):
+                    caller.sendall(data[at : min(at + step, last)])
+                poller.call(made.get().close) if hangs_up else caller.shutdown(socket.SHUT_WR)
+            found = list(iter(heard.get, None))
+            while sock.fileno() >= 0:  # The cage ends a case in which it never is.
+                time.sleep(0.001)
+        assert not owner.readers.lent and heard.empty(), "something outlived its connection"
+        return _verdict(
+            SimpleNamespace(bodies=lambda: found), bodies, sent == sound and not hangs_up
+        )
 
     return case
 
@@ -186,4 +234,9 @@ def tls_records(folder):
     return case
 
 
-TARGETS = {"frames": frames, "messages": messages, "tls-records": tls_records}
+TARGETS = {
+    "frames": frames,
+    "lent-frames": lent_frames,
+    "messages": messages,
+    "tls-records": tls_records,
+}
