@@ -26,18 +26,18 @@ from gridlink.wire.folder import RunFolder
 
 
 def exchanges(scenario: Scenario, directory: Path) -> str:
-    """Run a job, and sum up its steps after the first cut."""
+    """Run a job, and sum up its steps after the second cut. By then both jobs have warmed up."""
     ledger, every = Ledger(directory), scenario.checkpoint_steps
     shutil.rmtree(ledger.path, ignore_errors=True)
     driver.run_here(directory, lambda _: None)
     records = {name: ledger.gather(scenario, name) for name in scenario.components}
-    steps = [step for step in range(every + 1, scenario.steps + 1) if step % every]
+    steps = range(2 * every + 1, scenario.steps + 1)
     if any(each["wrong"].any() for each in records.values()):
         sys.exit("FAILED: a wrong value was read")
     if not all(records[name]["ended"][:, steps].all() for name in MODELS):
         sys.exit("FAILED: a step was left out")
     low, median, high = np.percentile(1e3 * exchange_seconds(records)[steps], [25, 50, 75])
-    cost = Overhead.of(scenario, records, range(every + 1, scenario.steps))
+    cost = Overhead.of(scenario, records, steps[:-1])
     return (
         f"p50 {median:.1f} ms (quartiles {low:.1f} and {high:.1f}, of {len(steps)} steps); "
         f"processor {cost.rank_cpu_ms:.0f} ms a step in ranks, {cost.broker_cpu_ms:.0f} in brokers"

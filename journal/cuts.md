@@ -67,22 +67,23 @@ that never returned, which the carryover rightly leaves out. It now requires a t
 
 | `rewind` | Seconds |
 | --- | --- |
-| Stopped | 1.2, 1.4 |
+| Stopped | 1.2, 1.4, 1.4 |
 | Through brokers that have just started, as first written | 31.3; once 13.5 with 2.5 GB |
 | The same, asking each shard where it now is | 1.9, and 3.8 with nothing in the page cache |
-| And with the source answering before its epoch is active | 2.1, 2.4, and 3.1 with nothing in the page cache |
+| And with the source answering before its epoch is active | 2.1, 2.2, 2.4, and 3.1 with nothing in the page cache |
 
 The first guess was that the brokers were still reading their disks back. In truth the command asked each shard at the place that it had when
 the command began, and slept half a second before looking again: sixty times. The early answer gains nothing that shows here. It stays since it frees
 the command from the size of the backlog, which a test with stuck disks shows. A branch took 6.7 s, with 2.5 GB.
 
-That load hid the exchange time at full size: the medians before and after were 62 and 1,001 ms in one run, and 870 and 650 in the next. At a tenth of the size:
+That load hid the exchange time at full size: the medians before and after were 62 and 1,001 ms, 870 and 650, and 108 and 289. The benchmark at first also
+compared warm steps with a job's first ones, and showed 2 to 29% more processor time after the rewind in all four runs that measured it. With both warmed up, at a tenth of the size:
 
-| | Before | After |
+| Three runs | Before | After |
 | --- | --- | --- |
-| Exchange p50, ms | 52, 53, 41 | 38, 48, 47 |
-| Processor in the ranks, ms a step | 118, 125, 117 | 129, 128, 126 |
-| In the brokers | 91, 97, 91 | 95, 101, 93 |
+| Exchange p50, ms | 17, 28, 14 | 14, 22, 16 |
+| Processor in the ranks, ms a step | 115, 121, 89 | 108, 113, 106 |
+| In the brokers | 83, 90, 61 | 76, 82, 73 |
 
 ## Guests that have left
 
