@@ -92,7 +92,7 @@ def seal_takes_commits_and_then_closes(real, near, rank):
 
 
 @around(Joiner, "__init__")
-def newcomer_merges(real, joiner, context, placement, store, old, seeded):
+def newcomer_merges(real, joiner, context, placement, store, old, copied_ahead, seeded):
     def merged(state):
         for component, rank, member in state.everyone():
             if own := old and old.member(component, rank):
@@ -101,7 +101,7 @@ def newcomer_merges(real, joiner, context, placement, store, old, seeded):
                         member.streams[name] = stream
         seeded(state)
 
-    real(joiner, context, placement, store, old, merged)
+    real(joiner, context, placement, store, old, copied_ahead, merged)
 
 
 @around(RankSegment, "note_read")
