@@ -98,7 +98,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="gridlink-idle-") as name, ExitStack() as ending:
         machines, folder = start(Path(name), options.step_seconds, ending), Path(name) / "m0"
         time.sleep(10)
-        while len(admin.headway(RunFolder(folder), 60).unput) < 2:
+        while len(admin.progress(RunFolder(folder), 60).unput) < 2:
             time.sleep(1)
         brokers = admin.status(RunFolder(folder)).brokers
         time.sleep(10)

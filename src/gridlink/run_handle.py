@@ -86,7 +86,7 @@ class RunHandle:
 
     def progress(self, timeout: float = 10) -> ProgressSummary:
         """How far each output has been put. It may be some seconds old, but is cheap."""
-        return admin.headway(self._folder, timeout)
+        return admin.progress(self._folder, timeout)
 
     def cuts(self, timeout: float = 10) -> list[int]:
         """The times to which the run can be rewound."""

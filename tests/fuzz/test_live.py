@@ -183,7 +183,7 @@ def test_senseless_words_of_an_enlisted_broker_harm_nobody(live, seed):
             caller.ask(m.RegisterBroker(card, {}, Health(), live.fingerprint), m.Update)
             for _ in range(10):
                 caller.say(invent(dice, dice.choice(words), names))
-                admin.headway(folder)
+                admin.progress(folder)
         admin.status(folder)
         live.step()
     live.finish()

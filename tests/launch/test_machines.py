@@ -66,7 +66,7 @@ def test_seeds_whose_ranks_have_finished_ask_for_no_status_while_others_run(star
     shares = ["0/4", "2/4", "1/4", "3/4"]  # The first two have no ranks.
     machines = [start_machine(run, seeds, index, share) for index, share in enumerate(shares)]
     wait_until((run.path / "ocean.0.held").exists)
-    wait_until(lambda: "ocean" in admin.headway(RunFolder(run.path / "disk0")).running)
+    wait_until(lambda: "ocean" in admin.progress(RunFolder(run.path / "disk0")).running)
     time.sleep(2)  # Until that heartbeat had come, a seed was right to ask.
     for early in run.path.glob("disk*/status.json"):
         early.unlink()

@@ -45,18 +45,18 @@ def retiring(world, name):
     return holding(world, m.Shutdown, lambda end, _: end.other.process is world.brokers[name])
 
 
-def test_the_headway_tells_who_runs_and_how_far_without_a_survey():
+def test_the_progress_tells_who_runs_and_how_far_without_a_survey():
     def script(world):
         world.start()
-        assert admin.headway(world.folder).running == ["air", "archive", "ocean"]
+        assert admin.progress(world.folder).running == ["air", "archive", "ocean"]
         after(world, OCEAN, "put", 20)
         surveys = listen(world, m.CollectWaits)
-        headway = admin.headway(world.folder)
-        assert headway.running == ["air", "archive", "ocean"]
-        assert 10 < headway.unput[f"ocean.{OUTPUT}"] <= 22
+        progress = admin.progress(world.folder)
+        assert progress.running == ["air", "archive", "ocean"]
+        assert 10 < progress.unput[f"ocean.{OUTPUT}"] <= 22
         assert not surveys
         world.finish()
-        expect(lambda: not admin.headway(world.folder).running, 2)
+        expect(lambda: not admin.progress(world.folder).running, 2)
 
     World(daily(steps=101), seed=0).play(script)
 
@@ -64,7 +64,7 @@ def test_the_headway_tells_who_runs_and_how_far_without_a_survey():
 def test_a_killed_rank_does_not_count_as_running():
     def story(world):
         after(world, OCEAN, "put", 3).kill()
-        expect(lambda: "ocean" not in admin.headway(world.folder).running, 2)
+        expect(lambda: "ocean" not in admin.progress(world.folder).running, 2)
         world.start_rank(OCEAN)
 
     play(one_way(), story)

@@ -9,7 +9,7 @@ from gridlink.broker.disk import Disk
 from gridlink.broker.health.coordinator_client import CoordinatorClient
 from gridlink.broker.health.disk_watch import DiskWatch
 from gridlink.broker.health.failure_detector import OFTEN, TICK, FailureDetector
-from gridlink.broker.health.heartbeat import StallDetector, headway_of
+from gridlink.broker.health.heartbeat import StallDetector, progress_of
 from gridlink.broker.health.speed_test import SpeedTester
 from gridlink.broker.health.wait_report import report
 from gridlink.broker.replication.replica import Replica
@@ -379,17 +379,17 @@ class Node:
         """In a large run, waits that come and go with each step cause no messages for each."""
         last, shards = self._last_beat, self._subscriptions.run_shards
         news = shards <= membership.FEW and waiting != last.waiting
-        pace, headway = last.pace, last.headway
+        pace, progress = last.pace, last.progress
         if self._ticks % _LOOK_TICKS < ticks:
             self._context.forget_closed()
             pace = self._stalls.look(self.replicas.values(), self._env.now())
-            headway = headway_of(self.replicas.values())
+            progress = progress_of(self.replicas.values())
             news |= waiting > last.waiting or pace != last.pace
-            news |= headway.running != last.headway.running
+            news |= progress.running != last.progress.running
             news |= self._disk_error() != last.health.disk_error
             news |= self._ticks % (_LOOK_TICKS * membership.beat_seconds(shards)) < ticks
         if news:
-            self._last_beat = m.Heartbeat(self._health(), waiting, pace, headway)
+            self._last_beat = m.Heartbeat(self._health(), waiting, pace, progress)
             self._context.tell(self._last_beat, "beat")
 
     def _mind_waits(self, ticks: int) -> bool:

@@ -50,11 +50,11 @@ def status(folder: RunFolder, timeout: float = 10, via: BrokerInfo | None = None
     return found
 
 
-def headway(
+def progress(
     folder: RunFolder, timeout: float = 10, via: BrokerInfo | None = None
 ) -> ProgressSummary:
     """It may be some seconds old, but costs the coordinator no survey."""
-    found: ProgressSummary = _ask(folder, m.GetProgress(1), timeout, via).headway
+    found: ProgressSummary = _ask(folder, m.GetProgress(1), timeout, via).progress
     return found
 
 
@@ -67,7 +67,7 @@ def stop(
 ) -> None:
     """Have every broker write what it holds to disk and exit. `failed` is the machine to blame."""
     patience = min(timeout, _PATIENCE * _size(folder.manifest()))
-    headway(folder, patience, via)  # Without a coordinator, give up early.
+    progress(folder, patience, via)  # Without a coordinator, give up early.
     if keep_status:
         (folder.path / _LAST_STATUS).unlink(missing_ok=True)  # It may be an earlier job's.
         with suppress(Timeout):

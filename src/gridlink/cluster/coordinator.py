@@ -16,7 +16,7 @@ from gridlink.cluster.admission import (
 from gridlink.cluster.backlogs import Backlogs
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
-from gridlink.cluster.diagnosis.status import headway
+from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.generations import Generations, awaited
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds
 from gridlink.cluster.metadata import ClusterMetadata, public
@@ -111,7 +111,7 @@ class Coordinator:
             if broker.waiting != message.waiting:
                 self._collector.stir()
             broker.health, broker.waiting = message.health, message.waiting
-            broker.pace, broker.headway = message.pace, message.headway
+            broker.pace, broker.progress = message.pace, message.progress
         elif isinstance(message, m.Request):
             self._request(broker, message)
         elif isinstance(message, m.Follow):
@@ -215,7 +215,7 @@ class Coordinator:
             )
         if isinstance(request, m.GetProgress):
             return broker.peer.send(
-                m.GetProgressReply(request.ticket, headway(self.view, self._brokers))
+                m.GetProgressReply(request.ticket, progress(self.view, self._brokers))
             )
         if isinstance(request, m.Drain) and request.lost and not run.stopping:
             return self._give_up(broker, request)

@@ -74,7 +74,7 @@ class Broker:
     silent: bool = False
     waiting: bool = False
     pace: Pace = "overdue"
-    headway: ProgressSummary = field(default_factory=ProgressSummary)
+    progress: ProgressSummary = field(default_factory=ProgressSummary)
     stored: bool = False
 
 

@@ -249,7 +249,7 @@ class PerMachineLauncher(Launcher):
 
     def _all_finished(self) -> bool:
         """A status keeps a large run's coordinator busy for seconds, so it only has to confirm."""
-        running = admin.headway(self.folder, via=self._card).running
+        running = admin.progress(self.folder, via=self._card).running
         states = {"running"} if self.run.components.keys() & running else self._states()
         if states - {"closed", "lost"}:
             self._idle_since = inf

@@ -28,4 +28,4 @@ def recover(folder: RunFolder) -> None:
         time.sleep(0.1)
     if (member / REFUSAL).exists():
         raise ConfigError(f"Nothing was changed: {(member / REFUSAL).read_text()}.")
-    admin.headway(folder, _PATIENCE)
+    admin.progress(folder, _PATIENCE)

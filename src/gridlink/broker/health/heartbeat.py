@@ -65,7 +65,7 @@ def _troubled(session: RankSession | None, now: float) -> bool:
     return waiting is not None and waiting.call == "put" and now - waiting.since > _HELD
 
 
-def headway_of(replicas: Iterable[Replica]) -> ProgressSummary:
+def progress_of(replicas: Iterable[Replica]) -> ProgressSummary:
     """How far the ranks of the broker's shards have come, in a few bytes for its heartbeat."""
     running, unput = [], []
     for replica in replicas:

@@ -1,4 +1,4 @@
-"""The run's status from a survey, and its headway from the heartbeats."""
+"""The run's status from a survey, and its progress from the heartbeats."""
 
 from gridlink.cluster.diagnosis.root_cause import Findings
 from gridlink.cluster.diagnosis.wait_graph import call_text
@@ -66,14 +66,14 @@ def overview(
     return status
 
 
-def headway(view: ClusterMetadata, brokers: Membership) -> ProgressSummary:
+def progress(view: ClusterMetadata, brokers: Membership) -> ProgressSummary:
     """A component counts as running too while some of its ranks have yet to join."""
     running = [
         name
         for name, record in view.components.items()
         if record.registration == "open" and not (record.fault or record.detached)
     ]
-    parts = [broker.headway for broker in brokers.live()]
+    parts = [broker.progress for broker in brokers.live()]
     running += [name for part in parts for name in part.running]
     return ProgressSummary.of(running, (pair for part in parts for pair in part.unput.items()))
 

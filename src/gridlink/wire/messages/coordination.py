@@ -81,7 +81,7 @@ class Heartbeat(Message):
     health: Health
     waiting: bool
     pace: Pace = "overdue"
-    headway: ProgressSummary = field(default_factory=ProgressSummary)
+    progress: ProgressSummary = field(default_factory=ProgressSummary)
 
 
 class Ready(Message):

@@ -133,7 +133,7 @@ class GetProgress(Request):
 
 
 class GetProgressReply(Reply):
-    headway: ProgressSummary
+    progress: ProgressSummary
 
 
 class GetStatus(Request):
