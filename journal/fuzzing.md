@@ -60,7 +60,35 @@ misread. `budget = True` was told to add quotes, and a table in braces over two 
 parser's "Invalid initial character"; such mistakes now have hints. The first pattern for one of those
 took 37 s on a line of 240 kB, so the run-file target now has long lines.
 
+## The parsers of 0.4.0
+
+`make fuzz` builds the C under both sanitizers, and runs every target and the live tests with it.
+
+| Target | Its oracle | Cases | What it found |
+| --- | --- | --- | --- |
+| Every key of the run file | The folder and the wire give the run back unchanged | 9,000 | Nothing |
+| Chains of edits | The same, and the next job finds nothing to edit | 1,300 | `valid = [0, inf]` was stored as null, and the folder then "held no run" |
+| Expressions | Python's own arithmetic | 18,000 | Nothing |
+| Units | The opposite conversion undoes it | 18,000 | Nothing |
+| Every kind of message | It can be sent on | 30,000 | Nothing |
+| Shard files of all four formats | The state is one that the log has had | 2,500 | Nothing |
+| An experiment, rewound, branched or edited | The sound folder's result, or a refusal that changes nothing | 3,400 | A changed digit of `run.json` passed for an edit, and a changed letter gave a KeyError |
+| Recordings of merges and rewinds | The sound one's frames | 8,000 | A damaged `history` or `.cells` ended a rewound run's join with a traceback |
+| Frames that a broker's threads read | Only bodies that were sent, and every socket is closed | See below | Nothing certain |
+
+Random cases stay small, so twelve run files were written by hand to be as costly as their 256 KiB allow. Three took over
+25 s: 10,000 expressions among 1,000 hyphenated fields, units with 4,000 spaces, and merges with 512 vectors. Each had a
+quadratic loop. The first two now take 1.0 s and under 0.1 s. The third is linear, but still takes over 25 s to reach the
+limit of a million fields.
+
+One of the first 3,000 cases of lent frames hung, on a sound stream. It did not recur in six minutes of that seed, nor in four of
+fresh seeds under the sanitizers. Other tests' brokers were dialling old ports of the same host, and the target took whichever
+connection came first, which would hang just so. It now checks whose it has. That this was the cause is not proven.
+
 ## Decisions
+
+**`run.json` ends with a digest of the bytes before it.** A digest of the decoded manifest would survive reformatting, but would
+change whenever a later release added a key with a default.
 
 **Bounds go in the types.** msgspec checks them while decoding, so they hold for every path by which
 a spec or a time arrives, and the handlers need no checks of their own.
@@ -85,5 +113,7 @@ cell can hide; clipping the source grid against itself would find it, at the cos
 The token is the only trust. Whoever has it can stop the run or speak for a rank or broker, and the
 messages kept for a coming epoch are bounded in number, not in bytes.
 
-`run.json`, `status.json` and `history.jsonl` have no digest. Of 6,000 damaged folders, `gridlink report`
-took two thirds as they were, and 5 with a spoilt date or calendar ended it with a traceback.
+`status.json` and `history.jsonl` have no digest, and `gridlink report` takes most damage to them as it is.
+
+A recorded frame's checksum covers its time, but not its input. A file that is copied over another input's, of the same
+fields and cells, is replayed as that input. Mending that takes a new format of recordings.

@@ -192,3 +192,18 @@ What a seed does changes with the protocol. Two of these 3,250 failed, neither w
 | `--first 40000 --seeds 1200 --varied` | 6 | 40755: a false `Deadlock`, now mended |
 | `--first 30000 --seeds 300 --harsh --varied` | 3 | None |
 | `--first 50000 --seeds 350 --harsh --varied --dense` | 5 | 50230: a false alarm about storage |
+
+## Making 50,000 seeds affordable
+
+A harsh seed took 1.3 s of processor time, and a worker 1.4 GB. Each simulated segment was 8 MB from `np.zeros`, which the
+allocator cleared for real. As an anonymous mapping, a seed takes 0.87 s and a worker 100 MB. The rest of the profile is flat: the
+collector has 6%, and no line more than 2%. With `--mixed` a seed takes 1.0 to 1.3 s.
+
+| Seed, with `--harsh --mixed` | At | Breach | Cause |
+| --- | --- | --- | --- |
+| 1300470 | 2f4532e | A receipt raised `UsageError` | An interrupt took the place of its put's own error, which was not kept |
+| 1310091, 1310224 | 43380e3 | Storage was unbounded | A floor stops at the producer's next cut, and rose again only when a cursor moved. After a power cut, a rank far behind its reader kept every step |
+| 1310228 | 43380e3 | A put could not be made again after `NotSaved` | A second wait forgot that error at its start, and was then interrupted |
+
+The scripted cases run with seed 0. Under six other seeds all 39 keep the promises, and 38 always catch their mutant. That of a
+zombie's read at a replaced near holder is caught under 16 seeds of 30: in two misses that were read, the producer's shard had moved too.

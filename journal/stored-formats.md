@@ -42,6 +42,15 @@ part-filled means, sums and maxima, invalid cells, three methods, budgets, and a
 The archive's files had the same bytes, and the recordings replayed to the same bits. The etcd runs compared
 only the reads.
 
+For 0.4.0, `tests/runs/released.py` was run under each of the three releases. It stops two models and an archiver at 18:00,
+and keeps the folder, the recording and the half-made archive, beside what that release gives when it goes on. Under 0.4.0 all
+frames agree to 1e-13, and the 28 days and their month are equal. Such a run cannot be rewound to a checkpoint that the
+earlier release took, since that release kept no cuts.
+
+The tutorial, the pages on replay, on OASIS and on Fortran and C, and the three examples of 0.3.0 ran unchanged. Its commands'
+options, Python's public signatures and the keys of four `--json` outputs were compared by program. Two keys are gone: the
+demo's `overruns` and the plan's `relayed`. Its Slurm script was not run.
+
 ## What a stable format does not give
 
 - A run keeps its weights, the wrong ones too. The fix for OASIS's `FRACNNEI` maps does not reach a stored plan.
