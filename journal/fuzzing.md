@@ -81,7 +81,7 @@ Random cases stay small, so twelve run files were written by hand to be as costl
 quadratic loop. The first two now take 1.0 s and under 0.1 s. The third is linear, but still takes over 25 s to reach the
 limit of a million fields.
 
-One of the first 3,000 cases of lent frames hung, on a sound stream. It did not recur in six minutes of that seed, nor in four of
+One of the first 3,000 cases of lent frames hung, on a sound stream. It did not recur in five minutes of that seed, nor in four of
 fresh seeds under the sanitizers. Other tests' brokers were dialling old ports of the same host, and the target took whichever
 connection came first, which would hang just so. It now checks whose it has. That this was the cause is not proven.
 

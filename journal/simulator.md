@@ -204,6 +204,7 @@ collector has 6%, and no line more than 2%. With `--mixed` a seed takes 1.0 to 1
 | 1300470 | 2f4532e | A receipt raised `UsageError` | An interrupt took the place of its put's own error, which was not kept |
 | 1310091, 1310224 | 43380e3 | Storage was unbounded | A floor stops at the producer's next cut, and rose again only when a cursor moved. After a power cut, a rank far behind its reader kept every step |
 | 1310228 | 43380e3 | A put could not be made again after `NotSaved` | A second wait forgot that error at its start, and was then interrupted |
+| 1312546 | 82fc1ae | A first get skipped three reads | A shard that had never served was carried into a new generation, and took itself to have forgotten calls |
 
 The scripted cases run with seed 0. Under six other seeds all 39 keep the promises, and 38 always catch their mutant. That of a
 zombie's read at a replaced near holder is caught under 16 seeds of 30: in two misses that were read, the producer's shard had moved too.

@@ -34,7 +34,7 @@ def begin_epoch(
         state = (store.load() if from_disk else None) or ShardState(placement.generation)
     if from_disk or state.generation < placement.generation:
         # Cursors are synced only by `down`, so a disk that has every put may still lack reads.
-        exact = placement.start == "memory" or state.disk_state().stamp >= placement.closed_at
+        exact = not from_disk or state.disk_state().stamp >= placement.closed_at
         state.resume(placement.generation, context.view.run.fence, exact)
     state.follow(context.view.run.rewinds, context.view.couplings)
     state.cut_period = cut_period(context.view.spec)
