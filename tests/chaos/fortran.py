@@ -54,7 +54,7 @@ class FortranLink:
     def __init__(self, workload, records, name, rank, run):
         component = workload.components[name]
         mesh, cells = component.mesh, component.cells(rank)
-        self._sizes = len(cells), workload.levels
+        self._sizes = len(cells), component.levels or workload.levels
         self._arrays = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
         descriptor, lattice = self._arrays.fileno(), isinstance(mesh, Lattice)
         self._program = subprocess.Popen(
