@@ -58,7 +58,7 @@ and 290, so only figures in one row, which were taken in turns, can be compared.
 
 ## What is left
 
-[A later try](wide-cases.md#a-synced-put) measured these more finely, and gained 3%.
+[A later try](wide-cases.md#a-synced-put) measured these more finely, and gained 2%.
 
 A small put is still four times its roofline, which is a put in memory and one sync. It takes 2.9 ms on tmpfs too, so that is not the
 disk. It is the way through the log, with two more messages and a hand-over to a thread on each holder, all on cold caches. The far

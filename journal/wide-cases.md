@@ -101,8 +101,8 @@ sleep makes every cache cold, as a model does.
 | Over zeros, as the log does | 0.73 | 0.67 |
 | The same with `O_DSYNC` | 0.74 | 0.68 |
 
-In later turns the disk alone took 0.56 ms and a put in memory 0.67, so the roofline was 1.2. A synced put
-took 2.56 before the changes below, and 2.47 after. **It is still twice its roofline.**
+In later turns the disk alone took 0.49 ms and a put in memory 0.58, so the roofline was 1.1. A synced put
+took 2.32 before the changes that were kept, and 2.28 after. **It is still twice its roofline.**
 
 | Change | Median, alone | Kept |
 | --- | --- | --- |
@@ -115,7 +115,7 @@ took 2.56 before the changes below, and 2.47 after. **It is still twice its roof
 
 A trace shows where the other 1.2 ms go, and no part is large. The near holder hears of the put 0.35 ms after
 the far one. Each then takes 0.25 to lay out its record, 0.25 until its thread is in the system call, 0.1 to
-see that the file is still in its place, and 0.2 to answer. All of it is some fifty cold Python calls.
+see that the file is still in its place, and 0.2 to answer. Most of it is cold Python, and waking.
 
 Writing on the broker's own thread was the largest gain, and is the wrong trade on a real disk. A slow flush
 would stop the heartbeats, and a broker's two shards would sync one after the other. Linux's asynchronous
@@ -137,6 +137,10 @@ to 1%. With thin pieces in lock step, nothing can overlap, and a step with a rec
 
 C and Fortran give 1.01 to 1.03, since the receipt is one more call into Python. **So it is still not quite
 free** where there is nothing to overlap.
+
+Run side by side on the same cores, so that all suffer alike, a thin step takes 1.07 of Python's time in C and
+1.09 in Fortran. That is 85 and 105 µs of a rank's processor time, for `out=` and for describing 40 arrays.
+Taken in turns on a busy host, the same ratios ranged from 1.01 to 1.27.
 
 ## Merges
 
