@@ -41,16 +41,20 @@ Then whole runs. Each cell has the usual exchange's p50 and p99 in ms, and the o
 | 0.3.0 | 195, 448, 53%; 193, 397, 71% | 215, 388, 52%; 278, 546, 48% | 365, 456, 89% |
 | The new step, as it was | 217, 442, 64% | 258, 492, 50% | |
 | No `sendfile` | 245, 633, 74% | 237, 328, 61% | |
-| **That and a 192 KiB buffer, where pieces queue** | 159, 292, 66% | 142, 264, 69%; 148, 282, 56%; 123, 253, 52% | 186, 370, 99% |
+| **That and a 192 KiB buffer, where pieces queue** | 159, 292, 66%; 143, 215 | 142, 264, 69%; 148, 282, 56%; 123, 253, 52% | 186, 370, 99% |
 | Far copies spread, no `sendfile` | 179, 314, 56% | 150, 209, 58% | |
 | Far copy at a consumer, no `sendfile` | 177, 431, 53% | 218, 458, 56% | |
 | Every long piece coded | 146, 274, 56% | 134, 231, 73% | |
 | The bold row, and spread | | | 285, 400, 142% |
 | The bold row, and coded where pieces queue | 155, 241, 68% | 138, 272, 60% | 194, 374, 99% |
 
-**Kept: the small buffer** (`client/net/congestion.py`). It takes 27–45% off the exchange, and does nothing measurable for the overhead,
-since working ranks put one after another. Spreading and coding had gained for the same reason, by keeping the queue from overflowing.
+**Kept: the small buffer** (`client/net/congestion.py`). It takes 27–52% off the exchange, and does nothing measurable for the overhead,
+perhaps since working ranks put one after another. Spreading and coding had gained for the same reason, by keeping the queue from overflowing.
 With checkpoints counted, p50 is 0.45–0.77 of 0.3.0's and p99 0.37–0.63. Dense has 0.51 and 0.36.
+
+The large demo has 10 ranks a machine, which seldom overflow the queue. In two rounds on 56 machines its usual exchange took 104 and 97 ms
+as it was, 105 and 108 with the small buffer, 106 and 83 coded too, and 122 and 124 in 0.3.0. Their p99s were 325 and 300, 264 and 170, 148 and 240,
+and 516 and 332. On 60 machines, one coded run took 99 ms, and 0.3.0 only 82.
 
 A rank narrows its buffer when its round trip passes 5 ms and four times its least. At first that also fired for 16% of the puts between
 namespaces of one overloaded host, because a late broker delays its acknowledgements. So a link that has once delivered 500 MB/s is left
@@ -76,11 +80,14 @@ An ocean machine sends up to 7.4 MB a step, and its core is never idle until the
 77. The exchange waits for the slowest of 24, which in a usual step ends its puts at 100–130 ms (the probe: 167, or 77 with four holders), and
 the last bundle takes 20–30 more. We measure 123–159. What is left is the first copy of the bytes.
 
-A working step grows by the busiest machine's processor time: 25 ms in ranks, 25 in the broker, and 30–60 in the tunnel. Checkpoints add
+A working step grows by the busiest machine's processor time: 25 ms in ranks, 25 in the broker, and by the probe 30–60 in the tunnel. Checkpoints add
 15–25 ms a step, and the last bundle 25. That is 120–160 ms on 270, or 45–60%. The probe has 61% with copies placed as ours, and 45% spread, without
 checkpoints, archiver or viewer. So 0.7 of 0.3.0's, about 40%, is below what two copies cost on these machines.
 
-For the same reason whole machines use 0.78–0.88 of 0.3.0's processor time in an exchange, checks and barriers included. Brokers use 0.6–0.75, and
+On a 2 s step those 120–160 ms are 5–7%. Thirty-six such steps on A gave 8.6% against 0.3.0's −1.7%, whose free steps were 9% longer:
+the drift is larger than the figure. Ranks and brokers used 5.1 s of processor time for a step, against 5.7.
+
+Whole machines use 0.78–0.88 of 0.3.0's processor time in an exchange, checks and barriers included. Brokers use 0.6–0.75, and
 ranks 1.05–1.1, since they now make the rows.
 
 Not tried: the ice's bundles are needed only in the next step, yet go at once, and bring each ocean machine 1 MB while it is busiest. 0.3.0 sent
