@@ -31,6 +31,10 @@ def test_a_map_whose_rows_are_rescaled_may_have_subnormal_weights():
     assert fuzz(TARGETS["map-files"], [9505960]) == ({"accepted": 1}, {})
 
 
+def test_a_map_may_use_no_cell_of_a_curvilinear_source():
+    assert not fuzz(TARGETS["map-files"], [9000005, 9000069])[1]
+
+
 def _many(output, fields):
     reads = (
         f"inputs.i{k} = {{ from = 'a.o', fields = {{ {f} }} }}\n" for k, f in enumerate(fields)

@@ -28,6 +28,8 @@ def refuse_overlaps(source: Cells, used: Ints, grid: str) -> None:
     if source.rectilinear:
         return
     counts = source.mask & ~source.repeats() & np.isin(source.index, used)
+    if not counts.any():
+        return
     cells = source if counts.all() else source.take(counts)
     is_wrapped_twice = cells.area().sum() > 4 * np.pi * (1 + TWICE)
     rim = cells if is_wrapped_twice else cells.take(_at_a_rim(cells))
