@@ -35,6 +35,8 @@ _STANDBY_SECONDS = 0.1
 _LOOKERS = 3
 _KNOCKS = 6
 """How often, in `timeouts.lost`, a machine whose ranks have finished looks for the seeds."""
+_LEAST_KNOCKS = 3
+"""Time alone does not show that they are gone, since this job may have been suspended."""
 _WITNESSES = 16
 """Only the first machines keep the last status of a run that failed, since all may fail at once."""
 
@@ -96,7 +98,7 @@ class PerMachineLauncher(Launcher):
         self._told: tuple[int, dict[str, int]] | None = None
         """The broker's life and the restarts with which this machine last said it had finished."""
         self._next_knock = 0.0
-        self._unanswered_knocks = 0
+        self._unanswered_knocks: list[float] = []
 
     def tasks(self) -> list[Task]:
         """Producers fill the machines in blocks. Each pure consumer is spread over all of them."""
@@ -173,7 +175,6 @@ class PerMachineLauncher(Launcher):
                 if self._all_finished():
                     admin.stop(self.folder, via=self._card, keep_status=False)
                     self.await_stop()
-                self._unanswered_knocks = 0  # There is a coordinator, perhaps this very seed.
         return not self._broker_process.watch() or self._is_left_behind()
 
     def await_stop(self) -> None:
@@ -238,18 +239,21 @@ class PerMachineLauncher(Launcher):
 
     def _is_left_behind(self) -> bool:
         """A broker that was cut off or starved while the run stopped will never be told."""
-        if time.monotonic() > self._next_knock:
-            self._next_knock = time.monotonic() + self.run.lost / _KNOCKS
+        knocks = self._unanswered_knocks
+        if (now := time.monotonic()) > self._next_knock:
+            self._next_knock = now + self.run.lost / _KNOCKS
             seeds = enumerate(self.folder.manifest().seeds)
-            answered = any(_listens(seed) for at, seed in seeds if at != self._config.seed)
-            self._unanswered_knocks = 0 if answered else self._unanswered_knocks + 1
-        if left := self._unanswered_knocks > _KNOCKS:
+            knocks.append(now)
+            if any(_listens(seed) for at, seed in seeds if at != self._config.seed):
+                knocks.clear()
+        if left := len(knocks) >= _LEAST_KNOCKS and knocks[-1] - knocks[0] >= self.run.lost:
             log.warning("Leaving: the ranks here have finished, and the seeds are gone.")
         return left
 
     def _all_finished(self) -> bool:
         """A status keeps a large run's coordinator busy for seconds, so it only has to confirm."""
         running = admin.progress(self.folder, via=self._card).running
+        self._unanswered_knocks.clear()  # There is a coordinator, perhaps this very seed.
         states = {"running"} if self.run.components.keys() & running else self._states()
         if states - {"closed", "lost"}:
             self._idle_since = inf
