@@ -19,6 +19,7 @@ MEMORY = 3 << 30
 CPU_SECONDS = 20
 """For one case. A case that sleeps instead has `PATIENCE`."""
 _BROKEN = 70
+_TOO_MUCH = "!too much memory"
 
 
 def fuzz(target, seeds):
@@ -42,7 +43,7 @@ def fuzz(target, seeds):
                 words = lines.read().splitlines()
             status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
             assert status != _BROKEN, "the target could not make its samples"
-            if len(words) < len(seeds) and status:
+            if len(words) < len(seeds) and words[-1:] != [_TOO_MUCH]:
                 words.append(f"!ended by {signal.Signals(-status).name if status < 0 else status}")
             for seed, word in zip(seeds, words, strict=False):
                 if word.startswith("!"):
@@ -66,7 +67,7 @@ def _try_each(case, seeds, writer):
         try:
             word = case(random.Random(seed))
             if resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10 > most_resident:
-                os.write(writer, b"!too much memory\n")
+                os.write(writer, f"{_TOO_MUCH}\n".encode())
                 return
         except Exception as error:
             place = traceback.extract_tb(error.__traceback__)[-1]

@@ -41,7 +41,8 @@ def test_a_new_one_replays_lagged_frames_as_they_were_read(edited, monkeypatch, 
     assert [(each["x"].units, "y" in each) for each in live] == [("degC", False)] * 2 + [
         ("degC", True)
     ]
-    assert live[0]["x"].values == pytest.approx(values(20) - 273.15)
+    for put, each in zip((20, 30, 40), live, strict=True):
+        assert each["x"].values == pytest.approx(values(put) - 273.15)
     monkeypatch.delenv("GRIDLINK_RECORD")
     monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "after"))
     replay = gridlink.join("air", grid=GRID)

@@ -71,6 +71,19 @@ def test_the_steps_that_are_put_anew_have_its_fields_and_its_inputs(story, way, 
         check(frames["more", t], t - 15)
 
 
+@pytest.mark.parametrize("cut", [0, 40])
+def test_they_have_its_units(story, cut):
+    run = story(source('["x", "y"]'), up=False)
+    job(run, 0, 80)
+    job(edit(run, source('{ x = { units = "degC" }, y = {} }')), 80, 120)
+    rewind(run, "--to", cut)
+    frames = job(run, cut, 120)
+    assert [t for _, t in frames] == [*range(max(cut, 20), 120, 10)]
+    for (_, t), frame in frames.items():
+        assert "y" in frame
+        assert frame["x"].data == pytest.approx(values(t - 20) - 273.15)
+
+
 def test_a_field_that_was_redefined_two_edits_ago_is_still_in_the_cut_s_lagged_frames(story):
     run = story(source('{ p = "x" }'), up=False)
     job(run, 0, 40)

@@ -39,8 +39,20 @@ def edited(run):
     return replace(run, components=components)
 
 
+def first_unput(world, pick):
+    """By the holders' memory. They differ only where one has a put that never returned."""
+
+    def of(holder, shard):
+        members = world.brokers[holder.name].node.replicas[shard].state.everyone()
+        return max((each.next for *_, m in members for each in m.streams.values()), default=0)
+
+    return max(pick(of(h, shard) for h in p.holders) for shard, p in world.placements().items())
+
+
 def carry_over(world):
     """The launcher's own code, on the simulated disks and store. Only the carryovers are files."""
+    earliest = max(first_unput(world, min), world.last_saved + 1)
+    latest = min(first_unput(world, max), world.last_begun + 1)
     disks, keys = [(disk, disk.files()) for disk in world.disks.values()], {}
     world.scratch = TemporaryDirectory()
     draft = RunFolder(Path(world.scratch.name))
@@ -58,8 +70,8 @@ def carry_over(world):
         stored = stored_run.StoredRun(world.folder)
         run = export.prepare(edited(world.before), stored, draft, new_cells=False)
     world.edited_at = run.components["air"].inputs[INPUT].versions[-1].until
-    if not world.last_saved < world.edited_at <= world.last_begun + 1:
-        raise Breach("edit", f"it holds from t={world.edited_at}; t={world.last_saved} was saved")
+    if not earliest <= world.edited_at <= latest:
+        raise Breach("edit", f"it holds from t={world.edited_at}, not {earliest} to {latest}")
     for disk in world.disks.values():
         disk.become("empty")
     world.keys, world.scenario.run = keys, run

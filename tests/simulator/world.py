@@ -136,8 +136,8 @@ class World:
             known, me = broker.node.view.placements, broker.card.holder
             own = [shard for shard, each in placements.items() if me in each.holders]
             small = max(len(self.names), broker.card.machines) <= membership.FEW
-            shards = placements if small else [*known, *own]
-            if any(known.get(s) != placements.get(s) for s in [*shards, *broker.node.replicas]):
+            shards = [*known, *(placements if small else own), *broker.node.replicas]
+            if any(known.get(shard) != placements.get(shard) for shard in shards):
                 return False
         return True
 
