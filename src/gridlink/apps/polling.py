@@ -5,7 +5,7 @@ A status takes the coordinator's whole attention, for a time that grows with the
 
 from gridlink.spec import RunSpec
 
-ON_SCREEN, IN_BACKGROUND = 1000, 300
+ON_SCREEN, IN_BACKGROUND = 1000, 100
 """Ranks a second."""
 
 

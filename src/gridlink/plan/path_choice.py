@@ -53,3 +53,8 @@ def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
 def value_bytes(coupling: Coupling, tables: Iterable[SendTable]) -> int:
     widths = [field_group.row_bytes for field_group in field_groups(coupling)]
     return sum(len(table.routes[k].operator) * w for table in tables for k, w in enumerate(widths))
+
+
+def source_bytes(coupling: Coupling, tables: Iterable[SendTable]) -> int:
+    widths = [field_group.row_bytes for field_group in field_groups(coupling)]
+    return sum(sum(t.routes[k].sizes) * w for t in tables for k, w in enumerate(widths))

@@ -32,6 +32,8 @@ class CursorReporter:
         self._endpoints: dict[str, tuple[Peer, int]] = {}
         self._reported: dict[str, _Report] = {}
         self._reports = 0
+        self.final = False
+        """Whether what `unread` last gave will stand until a rank sends a message."""
 
     @property
     def members(self) -> dict[int, RankState]:
@@ -63,6 +65,7 @@ class CursorReporter:
         taken to be where the rank's other calls are, or a put held for it could starve them.
         """
         coupling, word, unread = self._coupling, self.word, {}
+        self.final = True
         for rank, member in self.members.items():
             cursor = member.cursors[coupling.name]
             known = cursor.unread
@@ -74,6 +77,8 @@ class CursorReporter:
                 known += cursor.every  # No more, or credit would outrun the cursor and its release.
             if cursor.reach == m.ANY and member.time is not None:
                 known = max(known, coupling.round_up(member.time))
+            if not (made and rank in self.watched) or cursor.reach == m.ANY:
+                self.final = False
             unread[rank] = known
         return unread
 

@@ -22,7 +22,7 @@ from gridlink.broker.sessions import RankSession
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.packing import rank_schedule
-from gridlink.plan.path_choice import value_bytes
+from gridlink.plan.path_choice import source_bytes, value_bytes
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -31,6 +31,8 @@ from gridlink.wire.report import Failure
 
 WINDOW = 6
 """The most reads that are pulled ahead. They may fill an eighth of the memory budget, or be two."""
+_LARGE = 12 << 20
+"""A read of so many source bytes is reported by itself, to have its pieces released the sooner."""
 
 
 class ReadServer:
@@ -59,6 +61,8 @@ class ReadServer:
         second."""
         self._reported: dict[int, int] = {}
         self._last_seen: dict[int, int] = {}
+        self._settled = False
+        """All is reported, and no rank can make another read without a message."""
         self._timer = epoch.timer(self._advance)
 
     def review(self) -> None:
@@ -91,13 +95,14 @@ class ReadServer:
 
     def members_changed(self) -> None:
         self.cursors.forget_closed()
+        self._settled = False
         self._timer.set()
 
     def passed(self, rank: int, unread: int, session: RankSession | None) -> None:
         """Both holders have this cursor. The rank may now make the next read without a message."""
         if session is not None and session.segment is not None:
             self.cursors.watched[rank] = unread, session.segment
-        self._position[rank] = unread
+        self._position[rank], self._settled = unread, False
         if unread >= self._due:
             laggards = self._laggards
             if rank in laggards:
@@ -115,7 +120,7 @@ class ReadServer:
     def tick(self) -> None:
         """Hasten the gets that wait, and report what the ranks have noted once they are still."""
         fetcher = self.fetcher
-        if fetcher is None:
+        if fetcher is None or (self._settled and not self._asking):
             return
         self._asking = {
             r: each for r, each in self._asking.items() if each[0].waits_on(each[1].ticket)
@@ -130,6 +135,7 @@ class ReadServer:
             unread[r] != at and unread[r] == last_seen.get(r) for r, at in self._reported.items()
         ):
             self._advance()
+        self._settled = self.cursors.final and self._reported.items() <= unread.items()
 
     def get(self, rank: int, session: RankSession | None, get: m.Get) -> None:
         given_up = session is None or get.ticket == session.cancelled
@@ -182,7 +188,8 @@ class ReadServer:
         size = max(1, value_bytes(coupling, schedule.tables.values()))
         self._window = max(2, min(WINDOW, epoch.context.memory.budget // 8 // size))
         slack = spec.max_behind - spec.lag // spec.every
-        self._stride = max(1, min(slack // 2, self._window // 3))
+        large = source_bytes(coupling, loaded.followed.values()) > _LARGE
+        self._stride = 1 if large else max(1, min(slack // 2, self._window // 3))
         self._slack = max(1, min(slack, self._window) - 1) * spec.every
         if not schedule.direct:
             self._numbers = {sender: k for k, sender in enumerate(schedule.tables)}

@@ -8,7 +8,6 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from select import EPOLLIN, EPOLLOUT
 from typing import Any, Protocol
 
@@ -138,7 +137,8 @@ class Connection:
         if self.closed or self._network:
             return False
         try:
-            stat = Path(f"/proc/{sockets.peer_of(self._channel.sock)[0]}/stat").read_bytes()
+            with open(f"/proc/{sockets.peer_of(self._channel.sock)[0]}/stat", "rb", 0) as file:
+                stat = file.read(256)
         except OSError:
             return False
         return stat.rpartition(b") ")[2][:1] in (b"T", b"t")

@@ -17,6 +17,8 @@ from gridlink.wire.status import Cause, Status
 _REST = 0.25
 """Between surveys, for every hundred brokers or fewer."""
 _CALM_REST = 1.0
+_FEW_RANKS = 100
+"""A survey costs about a tenth of a millisecond for each rank, at each of its holders."""
 _STILL_SHARE = 0.5
 """Surveys rest for this share of the time for which no waiting or awaited rank has moved."""
 _STILL_FROM, _STILL_REST = 2.0, 8.0
@@ -101,7 +103,7 @@ class WaitCollector:
         """A small run is cheap to survey, and so has its waits explained at once."""
         records = self._view.components.values()
         return (
-            len(self._brokers.known) > membership.FEW
+            (len(self._brokers.known) > membership.FEW or self._view.spec.ranks > _FEW_RANKS)
             and paces - {"none"} == {"steady"}
             and not self._unserved_since
             and all(record.registration == "sealed" or record.detached for record in records)
@@ -111,8 +113,8 @@ class WaitCollector:
         hundreds = len(self._brokers.known) / 100
         if not self._calm or self._next_inquirers or self._unserved_since:
             return _REST * max(1, hundreds)
-        rest = min(_CALM_REST * hundreds, self._view.spec.lost / 3) if hundreds > 1 else _REST
-        return max(rest, self._still_rest)
+        size = hundreds if hundreds > 1 else min(1, self._view.spec.ranks / _FEW_RANKS / 4)
+        return max(_REST, min(_CALM_REST * size, self._view.spec.lost / 3), self._still_rest)
 
     def _rest_if_still(self, roots: list[Root], findings: Findings) -> float:
         """Models may compute for hours. No rest outlasts the time at which an error is due."""
