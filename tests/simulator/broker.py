@@ -9,6 +9,7 @@ from gridlink.broker.exchange import read_server
 from gridlink.broker.node import Node
 from gridlink.broker.replication import state_transfer
 from gridlink.broker.storage.shard_store import Unreadable
+from gridlink.client import ahead, direct
 from gridlink.cluster import membership
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import GridlinkError
@@ -43,6 +44,8 @@ def thresholds(scenario):
             stack.enter_context(patch.object(early_sums, "_WORTH", 1))
             stack.enter_context(patch.multiple(offload, SOURCES=2, FEWEST=1, COARSER=0))
             stack.enter_context(patch.object(segment, "SLOTS", 6))
+            stack.enter_context(patch.object(direct, "LEAST_IN_SLOT", 0))
+            stack.enter_context(patch.object(ahead, "pays", lambda _: True))
             stack.enter_context(patch.object(membership, "FEW", 2))
         yield
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from math import prod
 from typing import Any, Literal
 
 import numpy as np
@@ -166,6 +167,7 @@ class FrameAssembler:
             name: (field_shape(spec, self._cells), np.dtype(spec.dtype))
             for name, spec in self._specs.items()
         }
+        self.frame_bytes = sum(prod(shape) * kind.itemsize for shape, kind in self._forms.values())
         self._outs = [each.outs for each in self._field_groups if not each.field_group.budget]
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
         self._lag, self._span = coupling.input.lag, coupling.span

@@ -5,6 +5,7 @@ brings the table by which its packets are to be packed. It counts on a route onl
 has announced every read so far; for any other read it turns to the holders.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -17,10 +18,13 @@ from gridlink.plan import codec
 from gridlink.plan.packing import Packer
 from gridlink.plan.schedule import SendTable
 from gridlink.wire import messages as m
-from gridlink.wire.body import Body, Buffer
+from gridlink.wire.body import Body, Buffer, SharedFile
+from gridlink.wire.shared_memory import SharedMemory
 
 _REDIAL = 1.0
 _MAX_SKIPPED = 64
+LEAST_IN_SLOT = 300_000
+"""A packet this long is made in its put's slot, so that the kernel sends it without a copy."""
 
 Packets = list[tuple[Connection, m.Packet | None, Body | None]]
 """With no message, the connection is to be closed."""
@@ -40,12 +44,16 @@ class _Outgoing:
     skipped: int = 0
     order: tuple[Any, ...] | None = None
     """Memory and programs for the put's own pass, once a first packet has shown that they fit."""
+    source: tuple[SharedFile, int] | None = None
+    """Where that memory is, if it is in a slot."""
 
 
 class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
         self.routes: dict[str, dict[Connection, _Outgoing]] = {}
+        self.room: dict[str, int] = {}
+        """By output: the bytes of each slot that its long packets need."""
         self.lanes = 0
         """How many routes have ever come."""
 
@@ -63,18 +71,29 @@ class Sender:
         self.routes.setdefault(spec.output, {})[connection] = route
         self.lanes += 1
 
-    def due(
-        self, output: str, time: int, orders: list[tuple[Any, ...]] | None, first_lane: int = 0
-    ) -> list[_Outgoing]:
-        """The routes that this put feeds. Adds to `orders` those that its own pass can pack."""
+    def due(self, output: str, time: int, first_lane: int = 0) -> list[_Outgoing]:
+        """The routes that this put feeds."""
         due = []
         for route in self.routes.get(output, {}).values():
             if not (time + route.lag) % route.every and route.number >= first_lane:
                 route.skipped = route.skipped + 1 if route.connection.backlog else 0
-                if orders is not None and route.order and not route.skipped:
-                    orders.append(route.order)
                 due.append(route)
         return due
+
+    def orders(
+        self, due: list[_Outgoing], memory: SharedMemory | None, at: int, end: int
+    ) -> Iterator[tuple[Any, ...]]:
+        """For the packets that the put's own pass makes. Its slot has room from `at` to `end`."""
+        for route in due:
+            if route.order and not route.skipped:
+                size = route.packer.capacity
+                if memory and LEAST_IN_SLOT <= size <= end - at:
+                    route.order = memory.view(at, size), *route.packer.programs
+                    route.source, at = (memory.file, at), at + size
+                elif route.source:
+                    route.order = np.empty(size, np.uint8), *route.packer.programs
+                    route.source = None
+                yield route.order
 
     def pack(self, due: list[_Outgoing], time: int, piece: Body, sizes: list[int]) -> Packets:
         """While the acknowledgement is on its way. `sizes` are of what the put's pass has made."""
@@ -84,6 +103,7 @@ class Sender:
                 body = None
             elif route.order:
                 body = Body(route.order[0][: next(made)])
+                body.source = route.source
             else:
                 body = self._pack_apart(route, piece)
             packet = m.Packet(time + route.lag) if route.skipped < _MAX_SKIPPED else None
@@ -111,6 +131,9 @@ class Sender:
             return piece
         if packer.reads_one_piece:
             route.order = np.empty(packer.capacity, np.uint8), *packer.programs
+            for output, routes in self.routes.items():
+                sizes = (each.packer.capacity for each in routes.values() if each.order)
+                self.room[output] = sum(size for size in sizes if size >= LEAST_IN_SLOT)
         return Body(rows)
 
 

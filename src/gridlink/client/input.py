@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 from math import inf
-from typing import Protocol
 
+from gridlink.client import ahead
 from gridlink.client.assembler import FrameAssembler, Layout
 from gridlink.client.bundled import BoardSource
 from gridlink.client.direct import DirectSource
@@ -11,6 +11,7 @@ from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out
 from gridlink.client.net.session import Session
 from gridlink.client.read_cursor import ReadCursor
+from gridlink.client.source import Source
 from gridlink.client.unit_conversion import assembler_for
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
@@ -22,20 +23,6 @@ from gridlink.wire.body import Buffer
 
 LEAST_TIMEOUT = 0.1
 """Time to ask the holders, without which polling with no timeout would never find a read."""
-
-
-class Source(Protocol):
-    """Where a read's rows come unbidden: on the machine's board, or in packets."""
-
-    trust: float
-    """How long a rank waits for them, before it asks its holders."""
-
-    def await_rows(self, time: int, until: float) -> list[Buffer] | None:
-        """None if they have not come by then, or will not."""
-
-    def is_intact(self) -> bool: ...
-
-    def passed(self, time: int) -> None: ...
 
 
 class Input:
@@ -60,6 +47,8 @@ class Input:
         self._direct: DirectSource | None = None
         self._source: Source | None = None
         self._layout: Layout = "bundles"
+        self._builds_ahead = self.wants_building = False
+        self._next_frame: Frame | None = None
         self.waited = 0.0
         self.has_sources: bool | None = None
         if coupling.first < self._unread <= self._reach < m.ANY:  # Far may not know yet.
@@ -99,7 +88,15 @@ class Input:
         if self._source is not None:
             self._source.passed(time)
         cursor.passed(time, noted)
+        if self._builds_ahead:
+            self._next_frame, self.wants_building = None, out is None
         return frame
+
+    def build_ahead(self) -> None:
+        assembler, source, time = self._assembler, self._source, self.cursor.next
+        if self.wants_building and assembler and source and time is not None:
+            self._next_frame = ahead.build(assembler, self._layout, source, time)
+            self.wants_building = self._next_frame is None
 
     def _from_source(
         self, source: Source, time: int, until: float, deadline: float, out: Out | None
@@ -132,8 +129,10 @@ class Input:
     ) -> Frame | None:
         """None if the rows have changed under it, or the rank's word has been closed."""
         assert self._assembler is not None
+        frame = self._next_frame
         try:
-            frame = self._assembler.frame(time, self._layout, rows, out)
+            if frame is None or frame.time != time or out is not None:
+                frame = self._assembler.frame(time, self._layout, rows, out)
         except ValueError:
             return None
         return frame if source.is_intact() and (wordless or self.cursor.note(time)) else None
@@ -187,6 +186,7 @@ class Input:
             self._source = self._direct = DirectSource(self._session, self.coupling, part.lanes)
             self._layout = "packets"
         self._assembler = self._assembler_type()(self.coupling, schedule, self._registration)
+        self._builds_ahead = ahead.pays(self._assembler)
         del self._session.schedules[self._name]
         if out is not None:
             self._assembler.check(out)

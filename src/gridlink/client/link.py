@@ -77,7 +77,10 @@ class Link:
         self._closed = False
         self._stopwatch = Stopwatch(session, [*inputs.values(), *outputs.values()])
         self._account = self._stopwatch.account
-        self._progress = ProgressThread(session, self._busy, self._recover, self._save_reads)
+        self._unmerged = [flow for flow in inputs.values() if isinstance(flow, Input)]
+        self._progress = ProgressThread(
+            session, self._busy, self._recover, self._save_reads, self._build_ahead
+        )
         self._lock = self._progress.lock
         _links.add(self)
 
@@ -192,7 +195,9 @@ class Link:
                 except GridlinkError as error:
                     raise self._placed(error, "get", input, t) from None
                 self._account(began, time, flow)
-            if self._poller.backlogs or self._progress.minding:
+            if type(flow) is Input and flow.wants_building:
+                self._progress.rouse()
+            elif self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
             return frame
         except BaseException as error:
@@ -370,7 +375,13 @@ class Link:
             for flow in self._inputs.values():
                 flow.cursor.send()
 
+    def _build_ahead(self) -> None:
+        for flow in self._unmerged:
+            flow.build_ahead()
+
     def _busy(self) -> bool:
+        if any(flow.wants_building for flow in self._unmerged):
+            return True
         for flow in self._outputs.values():
             if (call := flow.pending) and call.reply is None:
                 return True

@@ -91,7 +91,8 @@ class Output:
             self._take_row_plans()
         segment = session.segment
         unanswered = session.unanswered_slots() if session.calls else ()
-        slot = -1 if segment is None else segment.take_slot(self._slot_size, unanswered)
+        room = sender.room.get(name, 0) if self._send_from_file < m.ANY else 0
+        slot = -1 if segment is None else segment.take_slot(self._slot_size + room, unanswered)
         orders: list[tuple[Any, ...]] = []
         rows: list[tuple[int, int]] = []
         if segment is None or slot < 0:
@@ -105,7 +106,9 @@ class Output:
                     rows.append((plan, at))
                 at += capacity
         put = m.Put(name, time, {}, slot, self._extent)
-        lanes = sender.due(name, time, orders) if sender.routes else None
+        if lanes := sender.due(name, time) if sender.routes else None:
+            at, shared = slot + self._slot_size, segment.memory if segment and slot >= 0 else None
+            orders += sender.orders(lanes, shared, at, at + room)
         try:
             put.size, put.digest, sizes = self._writer.write(fields, memory, orders)
             self._lanes, piece = sender.lanes, Body(memory[: put.size], put.digest)
@@ -196,7 +199,7 @@ class Output:
         if call.reply.outcome != "same":
             self._replayed = piece if call.reply.outcome == "differs" else None
         if sender.lanes > self._lanes and piece:
-            packets += sender.pack(sender.due(self._name, time, None, self._lanes), time, piece, [])
+            packets += sender.pack(sender.due(self._name, time, self._lanes), time, piece, [])
         if packets:
             sender.send(packets, call.reply.outcome == "same")
         self.unsaved = max(self.unsaved, time + self.period)

@@ -57,4 +57,4 @@ def value_bytes(coupling: Coupling, tables: Iterable[SendTable]) -> int:
 
 def source_bytes(coupling: Coupling, tables: Iterable[SendTable]) -> int:
     widths = [field_group.row_bytes for field_group in field_groups(coupling)]
-    return sum(sum(t.routes[k].sizes) * w for t in tables for k, w in enumerate(widths))
+    return sum(sum(r.sizes) * w for t in tables for r, w in zip(t.routes, widths, strict=False))

@@ -1,7 +1,7 @@
 """A thread that minds a rank's sockets while the model computes.
 
 It follows failovers, so that the brokers always know that the rank lives, and it sends what a
-call left unsent. It never runs while a call does.
+call left unsent. It may build the next frame. It never runs while a call does.
 """
 
 import threading
@@ -20,10 +20,12 @@ class ProgressThread:
         busy: Callable[[], bool],
         recover: Callable[[], None],
         tend: Callable[[], None],
+        build: Callable[[], None],
     ) -> None:
         """`busy` says whether something is still on its way. `recover` is called first
-        whenever the thread wakes, and `tend` about once a second."""
+        whenever the thread wakes, `build` last, and `tend` about once a second."""
         self._session, self._busy, self._recover, self._tend = session, busy, recover, tend
+        self._build = build
         self.lock = threading.RLock()
         self.minding = False
         """Whether something was on its way at the last look."""
@@ -37,6 +39,11 @@ class ProgressThread:
         self.minding = not self._session.fatal and (self._busy() or not self._session.attached)
         if self.minding:
             self._waker.arm()
+
+    def rouse(self) -> None:
+        """As `mind`, but the thread also wakes now."""
+        self.mind()
+        self._waker.ring()
 
     def stop(self) -> None:
         """To be called with the lock held."""
@@ -59,6 +66,7 @@ class ProgressThread:
                     tend_at = poller.now() + _ROUND
                     session.tend()
                     self._tend()
+                self._build()
                 self.mind()
             finally:
                 self.lock.release()

@@ -1,8 +1,8 @@
 """What a rank's progress thread sleeps on."""
 
-import os
 from contextlib import suppress
 from select import EPOLLIN, EPOLLONESHOT, epoll
+from socket import MSG_NOSIGNAL, socketpair
 
 
 class Waker:
@@ -10,7 +10,8 @@ class Waker:
 
     def __init__(self, descriptor: int) -> None:
         self._descriptor, self._epoll = descriptor, epoll()
-        self._heard, self._rung = os.pipe()
+        self._heard, self._rung = socketpair()
+        self._rung.setblocking(False)
         self._epoll.register(descriptor, 0)
         self._epoll.register(self._heard, EPOLLIN)
         self.armed = False
@@ -21,12 +22,14 @@ class Waker:
             self._epoll.modify(self._descriptor, armed * (EPOLLIN | EPOLLONESHOT))
 
     def ring(self) -> None:
-        os.write(self._rung, b"!")
+        with suppress(OSError):
+            self._rung.send(b"!", MSG_NOSIGNAL)
 
     def wait(self, timeout: float) -> None:
-        self._epoll.poll(timeout)
+        if (self._heard.fileno(), EPOLLIN) in self._epoll.poll(timeout):
+            self._heard.recv(4096)
 
     def close(self) -> None:
         self._epoll.close()
-        os.close(self._heard)
-        os.close(self._rung)
+        self._heard.close()
+        self._rung.close()

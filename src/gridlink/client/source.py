@@ -1,0 +1,17 @@
+"""Where a read's rows come unbidden: on the machine's board, or in packets."""
+
+from typing import Protocol
+
+from gridlink.wire.body import Buffer
+
+
+class Source(Protocol):
+    trust: float
+    """How long a rank waits for them, before it asks its holders."""
+
+    def await_rows(self, time: int, until: float) -> list[Buffer] | None:
+        """None if they have not come by then, or will not."""
+
+    def is_intact(self) -> bool: ...
+
+    def passed(self, time: int) -> None: ...
