@@ -35,6 +35,7 @@ _EXPECTED = (OSError, StoreUnavailable, Unreadable, GridlinkError)
 def thresholds(scenario):
     """Lowered, they send a tiny run down the paths that large ones take."""
     with ExitStack() as stack:
+        stack.enter_context(patch.object(ahead, "pays", lambda _: scenario.builds_ahead))
         if scenario.as_if_large:
             stack.enter_context(patch.object(state_transfer, "WINDOW", 200))
             stack.enter_context(patch.multiple(epoch, ALONE=0, SHARED=0))
@@ -45,7 +46,6 @@ def thresholds(scenario):
             stack.enter_context(patch.multiple(offload, SOURCES=2, FEWEST=1, COARSER=0))
             stack.enter_context(patch.object(segment, "SLOTS", 6))
             stack.enter_context(patch.object(direct, "LEAST_IN_SLOT", 0))
-            stack.enter_context(patch.object(ahead, "pays", lambda _: True))
             stack.enter_context(patch.object(membership, "FEW", 2))
         yield
 

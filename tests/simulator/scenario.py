@@ -73,6 +73,7 @@ class Scenario:
     """The mean time that a rank computes in a step."""
     one_machine: bool = False
     fixed_ports: bool = False
+    builds_ahead: bool = False
     as_if_large: bool = False
     hiccups: float = 0.0
     window: int = 1000
@@ -200,6 +201,7 @@ def with_variety(scenario, random):
         scenario.homes = {key: f"b{random.randrange(scenario.brokers)}" for key in scenario.homes}
     if ("guest", 1) in scenario.homes and random.random() < 0.3:
         scenario.guest = replace(scenario.guest, ranks=2)
+    scenario.builds_ahead = random.random() < 0.5
     return scenario
 
 

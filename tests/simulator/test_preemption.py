@@ -4,6 +4,7 @@ from itertools import count
 
 import pytest
 
+from gridlink.client import ahead
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
 from tests.simulator.clock import Breach, sleep
@@ -159,6 +160,30 @@ def test_a_read_goes_wrong_without(mutation, meanwhile, breach, monkeypatch):
     mutation(monkeypatch)
     with pytest.raises(Breach, match=breach):
         in_a_read(meanwhile)
+
+
+def in_building_ahead():
+    def reach(world):
+        air = after(world, AIR, "get", 2, pause=True)
+        sleep(1)
+        air.resume()
+        return air
+
+    air = {"delivery": "bundled", "ranks": 2, "checkpoint_every": 8}
+    scenario = one_way(air=air, steps=6, as_if_large=True, builds_ahead=True)
+    scenario.homes["air", 1] = scenario.homes[AIR]
+    return at_each_point(scenario, reach, (ahead.build,), its_neighbour_goes_back)
+
+
+def test_a_rank_stops_anywhere_in_building_a_frame_ahead():
+    places = in_building_ahead()
+    assert all(step in places for step in ("await_rows", "frame", "is_intact"))
+
+
+def test_a_frame_built_ahead_goes_wrong_without_the_second_look_at_the_stamp(monkeypatch):
+    without.stamp_is_not_read_again(monkeypatch)
+    with pytest.raises(Breach, match=r"^wrong"):
+        in_building_ahead()
 
 
 @pytest.mark.parametrize("delivery", ["bundled", "direct"])

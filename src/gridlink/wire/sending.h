@@ -29,7 +29,7 @@ static PyObject *queue(Frames *self, PyObject *const *args, Py_ssize_t count) {
         *header = (Header){htole32(length), htole64(size)};
         if (body) memcpy(header->digest, PyBytes_AS_STRING(body->digest), DIGEST);
         memcpy(header + 1, PyBytes_AS_STRING(text), length);
-        if (size) rest = body->source ? extent_of(body) : Py_NewRef(body->data);
+        if (size) rest = body->source && body->source != Py_None ? extent_of(body) : Py_NewRef(body->data);
     }
     bool queued = start && (rest || !size) && !PyList_Append(self->unsent, start) &&
                   (!rest || !PyList_Append(self->unsent, rest));
