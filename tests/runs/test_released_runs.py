@@ -4,7 +4,9 @@ archive. Never write an archive anew to make this pass: `released.py` says how t
 import numpy as np
 import pytest
 import xarray
+from msgspec.structs import replace
 
+from gridlink.wire.folder import RunFolder
 from tests.runs import released, stored
 
 
@@ -13,11 +15,18 @@ def assert_as_released(found, expected):
         np.testing.assert_allclose(found[key], expected[key], rtol=1e-13, err_msg=key)
 
 
+def as_if_from_another_file_system(folder):
+    """Unpacked on the one that it was made on, it would be a copy, with a recording of its own."""
+    if (manifest := folder.manifest()).home:
+        folder.write_manifest(replace(manifest, home=replace(manifest.home, device=0)))
+
+
 @pytest.mark.parametrize(
     "archive", sorted(stored.HERE.glob("released_*.tar.xz")), ids=lambda path: path.name
 )
 def test_its_frames_recording_and_archive_are_those_of_the_release(archive, tmp_path, monkeypatch):
     stored.unpack(archive, tmp_path)
+    as_if_from_another_file_system(RunFolder(tmp_path / "run"))
     with np.load(tmp_path / "frames.npz") as file:
         expected = dict(file)
     found = released.job(tmp_path, released.END)

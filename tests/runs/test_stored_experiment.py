@@ -6,16 +6,19 @@ Never write an archive anew to make this pass. They were made, under that releas
     python -m tests.runs.test_stored_experiment tests/runs/experiment_0.4.0.tar.gz
 
 One whose name ends in `_carried` has been carried over to other ranks, which have yet to join.
+One that ends in `_recording` has only what the air has read.
 """
 
 import os
 import sys
 import tempfile
+from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
+import gridlink
 from gridlink.config.runfile import load
 from tests.harness import Run, cli
 from tests.runs import stored
@@ -54,8 +57,27 @@ CARRIED = EDITED.replace("ranks = 2", "ranks = 3")
 EDIT_AT, STOP_AT = 80, 120
 
 
+def check_reads(air, t):
+    """Against the arithmetic of the run file."""
+    sea, share = values(t - 10) + 273.15, INDEX / 24
+    expected = {
+        "mean": {"x": (values(t - 25) + 1) / 2},
+        "ground": {"x": share * values(-t) + (1 - share) * sea},
+        "late": {"x": values(t - 50) + 273.15},
+    }
+    if t - 50 >= EDIT_AT:
+        expected["late"]["y"] = values(t - 50) + 7
+    for input, fields in expected.items():
+        if air.due(input, t):
+            frame = air.get(input, t)
+            assert frame.keys() >= fields.keys()
+            for name, field in fields.items():
+                np.testing.assert_allclose(frame[name].filled(np.nan), field, rtol=1e-13)
+            if input == "ground":
+                np.testing.assert_allclose(frame.fraction("x", part="ice"), share, rtol=1e-13)
+
+
 def job(run, first, last, recording=""):
-    """All of it is checked against the arithmetic of the run file."""
     cells = (SOUTH, NORTH) if run.spec.components["ocean"].ranks == 2 else INDEX.reshape(3, -1)
     ocean = [run.join("ocean", rank, grid=GRID, cells=own) for rank, own in enumerate(cells)]
     ice = run.join("ice", grid=GRID)
@@ -67,20 +89,7 @@ def job(run, first, last, recording=""):
         for link, own in zip(ocean, cells, strict=True):
             link.put("out", t, {"x": values(t, own)})
         ice.put("out", t, {"x": values(-t), "cover": INDEX / 24})
-        sea, share = values(t - 10) + 273.15, INDEX / 24
-        expected = {
-            "mean": {"x": (values(t - 25) + 1) / 2},
-            "ground": {"x": share * values(-t) + (1 - share) * sea},
-            "late": {"x": values(t - 50) + 273.15},
-        }
-        if t - 50 >= EDIT_AT:
-            expected["late"]["y"] = values(t - 50) + 7
-        for input, fields in expected.items():
-            if air.due(input, t):
-                frame = air.get(input, t)
-                assert frame.keys() >= fields.keys()
-                for name, field in fields.items():
-                    np.testing.assert_allclose(frame[name].filled(np.nan), field, rtol=1e-13)
+        check_reads(air, t)
         for link in links if (t + 10) % 40 == 0 else ():
             link.checkpoint(t + 10)
     assert (air.coverage("ground", part="ice") > 0.999).all()
@@ -97,6 +106,9 @@ def under(run, text):
 
 def store(archive):
     with tempfile.TemporaryDirectory() as scratch:
+        if "recording" in str(archive):
+            job(Run(scratch, EDITED).up(), 0, STOP_AT, recording := Path(scratch, "recording"))
+            return stored.pack(recording, archive, ["*"])
         run = Run(scratch, FIRST)
         job(run.up(), 0, EDIT_AT)
         job(under(run, EDITED), EDIT_AT, STOP_AT)
@@ -130,6 +142,15 @@ def test_it_branches_before_its_edit(run):
         job(branch.up(), 40, 200)
     finally:
         branch.close()
+
+
+def test_its_recording_replays_with_the_parts_of_its_merge(tmp_path, monkeypatch):
+    stored.unpack("experiment_0.4.0_recording.tar.gz", tmp_path)
+    monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path))
+    with gridlink.join("air", rank=0, grid=GRID) as air:
+        for t in range(0, STOP_AT, 10):
+            check_reads(air, t)
+        np.testing.assert_allclose(air.coverage("ground", part="ice"), 1)
 
 
 if __name__ == "__main__":
