@@ -237,7 +237,7 @@ def lanes(_folder):
         own = {name: values[..., exchange.a.cells[rank]] for name, values in put.items()}
         for _ in range(2):  # The second packet is made in the put's own pass.
             due = sender.due("out", 0)
-            orders = [*sender.orders(due, None, 0, 0)]
+            orders = [*sender.orders(due)]
             sizes = writer.write(own, np.empty(writer.capacity, np.uint8), orders)[2]
             sender.send(sender.pack(due, 0, Body(pieces[rank]), sizes), True)
         return line.word

@@ -1,4 +1,4 @@
-"""Frames that are built before their get, from packets that were made in their put's slot."""
+"""Frames that are built before their get, from packets that were made in a shared file."""
 
 import numpy as np
 import pytest

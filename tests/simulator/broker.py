@@ -2,7 +2,7 @@
 
 from contextlib import ExitStack, contextmanager
 from functools import partial
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
@@ -45,7 +45,8 @@ def thresholds(scenario):
             stack.enter_context(patch.object(early_sums, "_WORTH", 1))
             stack.enter_context(patch.multiple(offload, SOURCES=2, FEWEST=1, COARSER=0))
             stack.enter_context(patch.object(segment, "SLOTS", 6))
-            stack.enter_context(patch.object(direct, "LEAST_IN_SLOT", 0))
+            stack.enter_context(patch.object(direct, "LEAST_IN_FILE", 0))
+            stack.enter_context(patch.object(direct, "SharedMemory", Mock(create=Memory)))
             stack.enter_context(patch.object(membership, "FEW", 2))
         yield
 

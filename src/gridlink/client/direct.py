@@ -6,25 +6,30 @@ has announced every read so far; for any other read it turns to the holders.
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import cycle
 from typing import Any
 
 import numpy as np
 
 from gridlink.client.net.poller import Connection
 from gridlink.client.net.session import Session
+from gridlink.client.net.signals import dies_of_sigpipe
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.packing import Packer
 from gridlink.plan.schedule import SendTable
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer, SharedFile
-from gridlink.wire.shared_memory import SharedMemory
+from gridlink.wire.shared_memory import Allocator, SharedMemory
 
 _REDIAL = 1.0
 _MAX_SKIPPED = 64
-LEAST_IN_SLOT = 300_000
-"""A packet this long is made in its put's slot, so that the kernel sends it without a copy."""
+LEAST_IN_FILE = 300_000
+"""A packet this long is made in a shared file, so that the kernel sends it without a copy."""
+_IN_SOCKETS = 16 << 20
+"""More than the two ends of a connection usually hold."""
 
 Packets = list[tuple[Connection, m.Packet | None, Body | None]]
 """With no message, the connection is to be closed."""
@@ -39,21 +44,32 @@ class _Outgoing:
     connection: Connection
     every: int
     lag: int
+    max_behind: int
     packer: Packer
     number: int
     skipped: int = 0
     order: tuple[Any, ...] | None = None
     """Memory and programs for the put's own pass, once a first packet has shown that they fit."""
+    ring: Iterator[tuple[Buffer, tuple[SharedFile, int]]] | None = None
     source: tuple[SharedFile, int] | None = None
-    """Where that memory is, if it is in a slot."""
+    """Where that memory is, if it is in a file."""
+
+
+def _ring(size: int, max_behind: int) -> Iterator[tuple[Buffer, tuple[SharedFile, int]]]:
+    """Places for packets, in turn. The kernel reads each until its consumer has it all.
+
+    Should one be written again before that, the digest fails, and the holders deliver.
+    """
+    allocator = Allocator(memory := SharedMemory.create())
+    offsets = [allocator.take(size) for _ in range(2 + min(max_behind, _IN_SOCKETS // size))]
+    return cycle([(memory.view(at, size), (memory.file, at)) for at in offsets])
 
 
 class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
         self.routes: dict[str, dict[Connection, _Outgoing]] = {}
-        self.room: dict[str, int] = {}
-        """By output: the bytes of each slot that its long packets need."""
+        self._sends_files = not dies_of_sigpipe()
         self.lanes = 0
         """How many routes have ever come."""
 
@@ -67,7 +83,7 @@ class Sender:
         except (ValueError, LookupError):
             return connection.close()
         spec = message.coupling.input
-        route = _Outgoing(connection, spec.every, spec.lag, packer, self.lanes)
+        route = _Outgoing(connection, spec.every, spec.lag, spec.max_behind, packer, self.lanes)
         self.routes.setdefault(spec.output, {})[connection] = route
         self.lanes += 1
 
@@ -80,19 +96,13 @@ class Sender:
                 due.append(route)
         return due
 
-    def orders(
-        self, due: list[_Outgoing], memory: SharedMemory | None, at: int, end: int
-    ) -> Iterator[tuple[Any, ...]]:
-        """For the packets that the put's own pass makes. Its slot has room from `at` to `end`."""
+    def orders(self, due: list[_Outgoing]) -> Iterator[tuple[Any, ...]]:
+        """For the packets that the put's own pass makes."""
         for route in due:
             if route.order and not route.skipped:
-                size = route.packer.capacity
-                if memory and LEAST_IN_SLOT <= size <= end - at:
-                    route.order = memory.view(at, size), *route.packer.programs
-                    route.source, at = (memory.file, at), at + size
-                elif route.source:
-                    route.order = np.empty(size, np.uint8), *route.packer.programs
-                    route.source = None
+                if route.ring:
+                    place, route.source = next(route.ring)
+                    route.order = place, *route.packer.programs
                 yield route.order
 
     def pack(self, due: list[_Outgoing], time: int, piece: Body, sizes: list[int]) -> Packets:
@@ -131,9 +141,9 @@ class Sender:
             return piece
         if packer.reads_one_piece:
             route.order = np.empty(packer.capacity, np.uint8), *packer.programs
-            for output, routes in self.routes.items():
-                sizes = (each.packer.capacity for each in routes.values() if each.order)
-                self.room[output] = sum(size for size in sizes if size >= LEAST_IN_SLOT)
+            if self._sends_files and packer.capacity >= LEAST_IN_FILE:
+                with suppress(OSError):  # At the process's limits, the kernel has to copy.
+                    route.ring = _ring(packer.capacity, route.max_behind)
         return Body(rows)
 
 

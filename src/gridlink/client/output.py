@@ -91,8 +91,7 @@ class Output:
             self._take_row_plans()
         segment = session.segment
         unanswered = session.unanswered_slots() if session.calls else ()
-        room = sender.room.get(name, 0) if self._send_from_file < m.ANY else 0
-        slot = -1 if segment is None else segment.take_slot(self._slot_size + room, unanswered)
+        slot = -1 if segment is None else segment.take_slot(self._slot_size, unanswered)
         orders: list[tuple[Any, ...]] = []
         rows: list[tuple[int, int]] = []
         if segment is None or slot < 0:
@@ -107,8 +106,7 @@ class Output:
                 at += capacity
         put = m.Put(name, time, {}, slot, self._extent)
         if lanes := sender.due(name, time) if sender.routes else None:
-            at, shared = slot + self._slot_size, segment.memory if segment and slot >= 0 else None
-            orders += sender.orders(lanes, shared, at, at + room)
+            orders += sender.orders(lanes)
         try:
             put.size, put.digest, sizes = self._writer.write(fields, memory, orders)
             self._lanes, piece = sender.lanes, Body(memory[: put.size], put.digest)
