@@ -8,8 +8,9 @@ from typing import Any, Literal
 import numpy as np
 
 from gridlink.client.budgets import budget, integrals
+from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out, check_out
-from gridlink.client.frame_pool import Field, FramePool, OutPool, handed_over
+from gridlink.client.frame_pool import Field, FrameBuffer, FramePool, OutPool, handed_over
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan.field_groups import FieldGroup, field_groups, planes_of
@@ -171,14 +172,15 @@ class FrameAssembler:
         self._outs = [each.outs for each in self._field_groups if not each.field_group.budget]
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
         self._lag, self._span = coupling.input.lag, coupling.span
+        self._recognised: FrameBuffer | None = None
         first, *others = self._field_groups
         self._plain = None if others or first.summing else first
         """Most inputs are one field group of weighted sums."""
 
     def frame(self, t: int, layout: Layout, rows: list[Buffer], out: Out | None = None) -> Frame:
-        """`rows` are in the order of the rank's senders or lanes. `out` has passed `check`."""
+        """`rows` are in the order of the rank's senders or lanes. `out` is as last accepted."""
         plain = self._plain
-        if plain and (buffer := plain.pool.take() if out is None else plain.outs.find(out)):
+        if plain and (buffer := plain.pool.take() if out is None else self._recognised):
             last, program = t - self._lag, plain.programs[layout]
             masks = _apply.finish(program, rows, buffer.memory, buffer.flags, plain.conversion)
             fraction = partial(plain.fraction, masks)
@@ -186,6 +188,15 @@ class FrameAssembler:
         count = len(self._field_groups)
         parts = [blocks.split(each, count) for each in rows]
         return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)], out)
+
+    def accept(self, out: Out) -> Out:
+        """As arrays for `frame` to fill. A model gives the same ones at each step."""
+        plain, self._recognised = self._plain, None
+        if plain and type(out) is dict and len(out) == len(self._forms):
+            self._recognised = plain.outs.find(out)
+        if self._recognised is None:
+            self.check(out := viewed_out(out))
+        return out
 
     def check(self, out: Out) -> None:
         """Raises UsageError unless `out` holds arrays that can be filled with their fields."""

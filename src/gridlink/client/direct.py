@@ -73,7 +73,7 @@ class Sender:
         self.lanes = 0
         """How many routes have ever come."""
 
-    def receive(self, connection: Connection, message: Any, body: Body | None) -> None:
+    def receive(self, connection: Connection, message: m.Message | None, body: Body | None) -> None:
         for routes in self.routes.values():
             routes.pop(connection, None)
         if not isinstance(message, m.Lane) or body is None:
@@ -210,7 +210,9 @@ class DirectSource:
         for route in self._routes.values():
             route.packets.pop(time, None)
 
-    def _receive(self, connection: Connection, message: Any, body: Body | None) -> None:
+    def _receive(
+        self, connection: Connection, message: m.Message | None, body: Body | None
+    ) -> None:
         if type(message) is not m.Packet:
             return self._hang_up(connection)
         route, spec = self._by_connection[connection], self._coupling.input

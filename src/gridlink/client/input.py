@@ -76,9 +76,7 @@ class Input:
         if time != cursor.next:
             self._check_order(time, deadline)
         if out is not None:
-            out = viewed_out(out)
-            if self._assembler:
-                self._assembler.check(out)
+            out = self._assembler.accept(out) if self._assembler else viewed_out(out)
         if source is not None and self._session.fatal is None:
             until = began + (source.trust if timeout is None else min(source.trust, timeout / 2))
             frame = self._from_source(source, time, until, deadline, out)

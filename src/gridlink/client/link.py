@@ -11,6 +11,7 @@ from weakref import WeakSet
 import numpy as np
 from numpy.typing import ArrayLike
 
+from gridlink.client import checkpoint
 from gridlink.client.frame import Frame, Out
 from gridlink.client.input import LEAST_TIMEOUT, Input
 from gridlink.client.labels import Labels
@@ -20,6 +21,7 @@ from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.progress_thread import ProgressThread
 from gridlink.client.net.session import Session
 from gridlink.client.output import Output
+from gridlink.client.parting import parting
 from gridlink.client.stopwatch import Stopwatch
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -39,8 +41,6 @@ from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.report import Failure
 from gridlink.wire.status import Timing
-
-_PASSED_ON = ("PeerLost", "PeerStalled", "Deadlock", "EndOfStream", "DataLost", "ConfigError")
 
 
 class Receipt:
@@ -242,18 +242,13 @@ class Link:
         """Say that this rank can restart at `t`. It returns when that is on two disks."""
         with self._turn():
             self._finish_puts()
-            session = self._session
             try:
                 time = t if type(t) is int else model_time(self.run, t)
-                self._check_checkpoint(time)
-                if time > session.restart_time:
-                    write = m.Checkpoint(time, session.restart_time)
-                    if lives := session.wait(session.submit(write, m.CheckpointStored)).lives:
-                        mark = m.CommitCheckpoint(
-                            0, self.component, self.rank, session.life, time, lives
-                        )
-                        complete = session.request(mark, m.CommitCheckpointReply).restart_time
-                        session.restart_time = max(session.restart_time, complete)
+                if self._closed:
+                    raise UsageError("the link is closed.")
+                inputs = {name: f for name, f in self._inputs.items() if name not in self._aside}
+                checkpoint.check(self.run, self.component, self.spec, time, self._outputs, inputs)
+                checkpoint.take(self._session, time)
             except GridlinkError as error:
                 raise self._placed(error, "checkpoint", None, t) from None
 
@@ -361,7 +356,7 @@ class Link:
         with self._sole_turn():
             if not self._closed:
                 if error is not None:
-                    self._session.tell_both(m.Abort(_parting(error)))
+                    self._session.tell_both(m.Abort(parting(error)))
                 self._end()
 
     def _end(self) -> None:
@@ -415,26 +410,6 @@ class Link:
             if flow.pending:
                 self._finish(output, flow.pending)
 
-    def _check_checkpoint(self, time: int) -> None:
-        every = self.spec.checkpoint_every
-        if self._closed:
-            raise UsageError("the link is closed.")
-        if not every:
-            raise UsageError(f"the run file gives {self.component} no checkpoint_every.")
-        if time < 0 or time % every:
-            raise UsageError(f"checkpoints are taken at multiples of checkpoint_every, {every}.")
-        inputs = (spec for other in self.run.components.values() for spec in other.inputs.values())
-        read = {spec.output for spec in inputs if spec.producer == self.component}
-        owed = [(self._outputs[name].unsaved, "put", name) for name in read]
-        owed += [
-            (flow.made_before, "get", name)
-            for name, flow in self._inputs.items()
-            if name not in self._aside
-        ]
-        if owed and min(owed)[0] < time:
-            first, call, name = min(owed)
-            raise UsageError(f'{call}("{name}", t={first}) has to come first.')
-
     def _find(self, name: str, known: Mapping[str, Any], kind: str) -> Any:
         if self._closed:
             raise UsageError("the link is closed.")
@@ -453,7 +428,7 @@ class Link:
         placed = f"{self.component} rank {self.rank}: {call}({', '.join(arguments)}): {error}"
         error.args = (placed,)
         if isinstance(error, PeerLost | PeerStalled | Deadlock):
-            self._session.tell_both(m.Abort(_parting(error)))
+            self._session.tell_both(m.Abort(parting(error)))
         elif isinstance(error, StepReleased) and error.rank is None:  # It has been detached.
             self._aside = frozenset(self._inputs)
         return error
@@ -472,12 +447,3 @@ def _disown_links() -> None:
 
 _links: WeakSet[Link] = WeakSet()
 os.register_at_fork(after_in_child=_disown_links)
-
-
-def _parting(error: BaseException) -> Failure:
-    """Only an error whose root cause lies with another rank is passed on as it is."""
-    kind, text = type(error).__name__, str(error)[:2000]
-    if isinstance(error, GridlinkError) and kind in _PASSED_ON:
-        text = text.partition("): ")[2] or text  # without the call that `_placed` put before it
-        return Failure(kind, text, error.component, error.rank, error.time)
-    return Failure(kind, text)

@@ -11,7 +11,6 @@ import logging
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from typing import Any
 
 from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.bundle_server import BundleServer
@@ -317,7 +316,7 @@ class NearHolder:
         if reader := self.readers.get(answer.coupling):
             reader.oldest_reads.answer(answer)
 
-    def _to_fetcher(self, _: Peer, message: Any, body: Body | None) -> None:
+    def _to_fetcher(self, _: Peer, message: m.Bundle | m.Refusal, body: Body | None) -> None:
         reader = self.readers.get(message.coupling) or self.workers.get(message.coupling)
         if reader is not None and reader.fetcher is not None:
             reader.fetcher.receive(message, body)

@@ -7,7 +7,6 @@ been acknowledged, whatever the other holder believes.
 
 from collections.abc import Callable
 from functools import partial
-from typing import Any
 
 import msgspec
 
@@ -231,7 +230,7 @@ class Replica:
             else:
                 peer.send(m.Okay(attach.ticket))
 
-    def _aside(self, peer: Peer, call: Any, _: None) -> None:
+    def _aside(self, peer: Peer, call: m.Call, _: None) -> None:
         """What a rank says about itself, which changes nothing in the shard."""
         session = self.sessions.by_peer.get(peer)
         if session is None:

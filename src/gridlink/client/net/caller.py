@@ -4,7 +4,6 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import count
-from typing import Any
 
 from gridlink.client.net.poller import Connection, Poller
 from gridlink.wire import messages as m
@@ -57,7 +56,7 @@ class Caller:
             else:
                 time.sleep(pause)
 
-    def _receive(self, _: Connection, message: Any, body: Body | None) -> None:
+    def _receive(self, _: Connection, message: m.Message | None, body: Body | None) -> None:
         if isinstance(message, m.Reply) and self.reply is None:
             self.reply, self.body = message, body
 

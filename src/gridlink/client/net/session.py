@@ -282,21 +282,22 @@ class Session:
         self.bootstrap.dismiss()
         self._send_unsent()
 
-    def _receive(self, connection: Connection, message: Any, body: Body | None) -> None:
-        kind = type(message)
-        if kind is m.Stored:
+    def _receive(
+        self, connection: Connection, message: m.Message | None, body: Body | None
+    ) -> None:
+        if type(message) is m.Stored:
             self._commit(connection, message)
         elif isinstance(message, m.Reply):
             self._answer(connection, message, body)
-        elif kind is m.Moved:
+        elif type(message) is m.Moved:
             self._move(message.placement)
-        elif kind is m.Checkpointed:
+        elif type(message) is m.Checkpointed:
             self.restart_time = max(self.restart_time, message.time)
-        elif kind is m.Restarting:
+        elif type(message) is m.Restarting:
             if message.restarts > self._restarts:
                 self.fatal = self.fatal or RESTARTING
         elif self._holders and connection in self._holders:
-            if kind is m.MakeRows:
+            if type(message) is m.MakeRows:
                 self.row_plans[message.coupling.key] = message, body
             elif message is None:
                 self._detach()
