@@ -25,11 +25,11 @@ The probe suggested eight ideas.
 | 1. One pass on the rank's core: copy, hash and regrid | Kept, where a rank's rows halve what its broker reads |
 | 2. The far holder answers the rank | Kept |
 | 3. One wake-up: bundles in shared memory | Kept |
-| 4. Holders read in parallel | Kept only for long bodies: see below |
+| 4. Holders read in parallel | Kept for bodies from 128 kB, [on threads without the GIL](#a-core-for-each-rank) |
 | 5. `sendfile` from the slot | Kept, from 128 kB |
 | 6. Uncached stores | Kept, from 256 kB |
 | 7. Fold once | Lost: see below |
-| 8. Brokers' threads use idle cores | Kept for long folds and bundles. Building frames ahead was not tried |
+| 8. Brokers' threads use idle cores | Kept for long folds and bundles. Large frames are [built ahead](#a-core-for-each-rank), but by the rank's own thread |
 
 Ideas 1, 2, 3, 5 and 6 are measured one at a time with [the figures](step-figures.md). Only idea 3 gained
 more than those runs' noise, so the other four are kept on the probe's evidence, not on the product's.
@@ -93,13 +93,77 @@ short message passed the GIL round. Exchange p50, in ms, three runs each:
 | 4 + 4 ranks with small pieces | 2.7, 2.6, 2.0 | 1.8, 1.9, 2.0 |
 | 96 + 128 ranks on two brokers | 43, 47, 48 | 27, 36, 32 |
 
-So a connection now moves to the threads when it first carries a piece or bundle of a megabyte. The first
+So the second draft moved a connection to the threads only when it carried a megabyte. That remains under TLS. The first
 draft is commit `184e196`.
+
+## A core for each rank
+
+With few, large ranks the interpreter hardly matters, and timelines showed other causes. These runs are on 32 EPYC Milan cores,
+variants in turns.
+
+**Small pieces waited for one thread.** In `small`, 1.7 to 3 ms passed between a piece's sending and its answer, because far read
+sixteen of them in turn. Threads had lost there, but only through the GIL. So the main thread now reads a frame's header, and lends
+the socket to a thread in C, which reads and hashes the body and never takes the GIL.
+
+| Exchange p50, ms | Before | Lent |
+| --- | --- | --- |
+| `small` | 5.56, 5.64 | 3.99, 4.15 |
+| `fat` | 24.4, 25.1 | 21.0, 21.4 |
+
+A trace of system calls shows what is left in `small`: five wake-ups of idle virtual cores in a row, at 100 to 200 µs each, and
+about 150 µs of far's main thread for each put. YAC makes one hop, and keeps no copy.
+
+**The job of 29 ranks lost more in a few steps than in all the usual ones.** Its median step was 28 to 33 ms, but its mean 31 to 77.
+
+| Stall | Cause | Change | After |
+| --- | --- | --- | --- |
+| 150 to 340 ms, a few steps after each day's end | A bundle of 138 MB shared a connection with the answer that gives the ice its credit | Totals have their own connection | At most 70 ms |
+| 1.4 to 2 s, in two runs of three | Ten ocean ranks' steps passed three quarters of the budget of 2 GiB, and spilt | Fold at once past 60% of the budget | Still in 3 of 8 runs |
+| The same | Cursors went at every second read, so the viewer alone kept four steps of 138 MB | A read of over 12 MB of sources is reported by itself | None in 24 runs |
+
+The ice then sets the pace. Of its 33 ms, writing the piece and rows takes 6, sending 6.5, hashing packets 1.3, receiving 3.5,
+building frames 3.5, the benchmark's own work 9.5, and waiting 4. Two changes take from that:
+
+| The step, ms | In the quiet turn, and after "and" in calm minutes of two starved ones | What the ice gains |
+| --- | --- | --- |
+| Neither | 36.5, 33.4 | |
+| Long packets are made in the slot, and go by `sendfile` | 36.3, 34.3 | Sending 6.7 → 4.8 |
+| Frames are built ahead | 35.0, 35.7, and 32.1 | Receiving and building 7.1 → 4.6, but it waits 2.5 longer |
+| Both | 32.4, 33.3, and 31.0, 29.3 | |
+
+Neither shows alone, since the ocean's own 20 ms then close the cycle. Together they gave the best figure in five rounds of six, so both
+are kept. The probe builds ahead in the broker. A frame is the model's to keep and to change, though, so it cannot lie in memory that a
+broker takes back. Sending everything in bundles, which moves the work to brokers' threads as the probe does, took 43 to 47 ms:
+packing, sending and landing 16 MB in turn lengthens the cycle by more than it spares the ice.
+
+The floor of this design is the ice's passes over its bytes with the benchmark's own work, about 24 ms, which is the probe's figure.
+
+## Working models
+
+With a step of 2 s, brokers took three times the processor time of the back-to-back job. A third of all coupling went on surveys: a run of up to 16
+brokers was surveyed four times a second whenever a daily reader waited, however many ranks it had, and the timeline asked for
+300 ranks a second. Now size counts ranks too, the timeline asks for 100, and a tick skips inputs that cannot have moved. At a third of Halvard,
+the brokers went from 840 to 540 ms a step, and surveys from 20% of the samples to 3%. The later run was the longer one, which flatters the first figure.
+
+Through the first day, a consumer's checkpoint keeps every piece, so every put writes fresh memory. That takes 450 µs for an ocean piece at near
+and 300 at far, against 39 for used memory. `MADV_POPULATE_WRITE` saves 10 to 25% of that. Huge pages save nearly all or cost five times
+as much, by whether the host has backed them yet. Neither is used.
+
+## The roofline at 977 ranks
+
+A load that misses every cache takes 640 ns on these virtual machines, and 360 in huge pages, so most of it is the walk of two page tables.
+For one put and its gets, a rank runs 3,000 of our bytecodes and the brokers 7,000, at 115 and 50 ns each.
+
+| Tried on the quarter job, six runs each | Ranks' processor time | Brokers' | Step |
+| --- | --- | --- | --- |
+| Every heap collapsed into huge pages | −2% | −3% | Within the noise |
+| Brokers nap 6 ms before each look: a third of the wake-ups | 0 | −15% | Unchanged |
+| Ranks under `SCHED_BATCH` | +1% | +2% | Unchanged |
+
+So it is not the number of wake-ups that costs, but each rank's own objects, at both holders and in the rank, which are cold once a step
+whatever the order. That is why we did not build a doorbell only for the ranks that a bundle waits for.
 
 ## Not tried
 
-- A doorbell only for the ranks that a bundle is waiting for. About half of them could go. By the profile
-  that is worth 2 to 3%, and it needs a rule in the model first.
-- Readers that never take the GIL, for pieces between 100 kB and 1 MB on a broker with idle cores.
 - Cursors at every step rather than every second one. A rank would keep one slot fewer, and the 3.5% of puts
   that ask for credit would not, for twice the messages between brokers.
