@@ -1,6 +1,8 @@
 """Tests a folder of records against each promise: `python -m tests.chaos.checker RECORDS`.
 
-Each check yields a sentence for each breach. None of them asks Gridlink anything.
+Each check yields a sentence for each breach. None of them asks Gridlink anything. Up to 96 cells of
+a frame are compared one by one, and all of them by their step, their number and their integral.
+After each round, the brokers may hold 1.5 times what `gridlink plan` counts, and their schedules.
 """
 
 import sys
