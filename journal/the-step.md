@@ -119,7 +119,7 @@ about 150 µs of far's main thread for each put. YAC makes one hop, and keeps no
 | --- | --- | --- | --- |
 | 150 to 340 ms, a few steps after each day's end | A bundle of 138 MB shared a connection with the answer that gives the ice its credit | Totals have their own connection | At most 70 ms |
 | 1.4 to 2 s, in two runs of three | Ten ocean ranks' steps passed three quarters of the budget of 2 GiB, and spilt | Fold at once past 60% of the budget | Still in 3 of 8 runs |
-| The same | Cursors went at every second read, so the viewer alone kept four steps of 138 MB | A read of over 12 MB of sources is reported by itself | None in 24 runs |
+| The same | Cursors went at every second read, so the viewer alone kept four steps of 138 MB | A read of over 12 MB of sources is reported by itself | None in the 8 runs of a quiet turn |
 
 The ice then sets the pace. Of its 33 ms, writing the piece and rows takes 6, sending 6.5, hashing packets 1.3, receiving 3.5,
 building frames 3.5, the benchmark's own work 9.5, and waiting 4. Two changes take from that:
