@@ -136,6 +136,9 @@ are kept. The probe builds ahead in the broker. A frame is the model's to keep a
 broker takes back. Sending everything in bundles, which moves the work to brokers' threads as the probe does, took 43 to 47 ms:
 packing, sending and landing 16 MB in turn lengthens the cycle by more than it spares the ice.
 
+Packets in the slot stayed there until the next checkpoint, outside the memory budget: 86 MB of pieces held 343 MB. So each route now has a ring of its own,
+which [the figures](step-figures.md) include, but which was not timed alone.
+
 The floor of this design is the ice's passes over its bytes with the benchmark's own work, about 24 ms, which is the probe's figure.
 
 ## Working models

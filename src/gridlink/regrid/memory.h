@@ -4,6 +4,7 @@
 #define NPY_NO_DEPRECATED_API NPY_2_0_API_VERSION
 #define NPY_TARGET_VERSION NPY_2_0_API_VERSION
 #include <numpy/arrayobject.h>
+#include <fenv.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -39,10 +40,26 @@ INLINE void end_streams(void) {
 #endif
 }
 
+/* A model may have set its thread to flush tiny numbers to zero, or to round another way. Kernels run
+ * between `let_go` and `take_back`, in the standard mode. */
+#ifdef __SSE2__
+static _Thread_local unsigned own_mode;
+INLINE void enter_standard_mode(void) { own_mode = _mm_getcsr(), _mm_setcsr(_MM_MASK_MASK); }
+INLINE void leave_standard_mode(void) { _mm_setcsr(own_mode); }
+#else
+static _Thread_local fenv_t own_mode;
+INLINE void enter_standard_mode(void) { fegetenv(&own_mode), fesetenv(FE_DFL_ENV); }
+INLINE void leave_standard_mode(void) { fesetenv(&own_mode); }
+#endif
+
 /* Giving up the GIL for a few microseconds can cost a whole switch interval to win it back. */
-static inline PyThreadState *let_go(bool long_enough) { return long_enough ? PyEval_SaveThread() : NULL; }
+static inline PyThreadState *let_go(bool long_enough) {
+    enter_standard_mode();
+    return long_enough ? PyEval_SaveThread() : NULL;
+}
 
 static inline void take_back(PyThreadState *state) {
+    leave_standard_mode();
     end_streams();
     if (state) PyEval_RestoreThread(state);
 }

@@ -47,7 +47,7 @@ static int send_extent(Frames *self, PyObject *extent) {
     PyObject *file;
     if (!PyArg_ParseTuple(extent, "iLLO", &descriptor, &start, &end, &file)) return -1;
     off_t at = start;
-    PyThreadState *state = PyEval_SaveThread();
+    PyThreadState *state = let_go(true);
     ssize_t sent = sendfile(self->descriptor, descriptor, &at, end - start);
     take_back(state);
     if (sent < 0) return send_failed();
