@@ -5,9 +5,11 @@ from contextlib import suppress
 import psutil
 import pytest
 
+import gridlink
 from tests.harness import cli, gridlink_command, wait_until
 from tests.runs.experiment import DAY, STEP, run_file
 from tests.runs.mishaps import cut_power
+from tests.runs.stories import pair, put, values
 from tests.runs.test_rewind_by_itself import require_one_version
 
 
@@ -35,3 +37,14 @@ def test_no_state_or_archive_mixes_two_versions(start_run, redecompose):
     supervisor = run.start(gridlink_command(*words, *["--redecompose"] * redecompose))
     assert supervisor.wait() == 0, supervisor.output
     require_one_version(run, 8, run.dir)
+
+
+def test_a_synced_run_has_kept_those_steps_and_needs_no_rewind(story):
+    text = pair({"checkpoint_every": 20, "replay": "rewind"}, {"checkpoint_every": 20})
+    run = story(text, simulate_machines=False)
+    ocean = run.link("ocean")
+    put(ocean, 0, 10), ocean.checkpoint(20), put(ocean, 20), ocean.abort()
+    cut_power(run, [])
+    ocean = run.up().link("ocean")
+    with pytest.raises(gridlink.ReplayMismatch):
+        ocean.put("out", 20, {"x": values(21)})

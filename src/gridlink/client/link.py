@@ -340,10 +340,12 @@ class Link:
                 self._recover()
                 self._finish_puts()
                 session.post(m.Timed(self.timing))
+                broken_off: dict[str, int] = {}
                 for flow in self._inputs.values():
                     flow.cursor.send()
+                    broken_off |= flow.cursor.broken_off()
                 with suppress(RunStopped, StepReleased):
-                    session.wait(session.submit(m.Close(), m.Okay))
+                    session.wait(session.submit(m.Close(broken_off), m.Okay))
                     if self.component not in self.run.components and self.spec.ranks == 1:
                         session.request(m.Detach(0, self.component, session.life), m.Okay)
             except BaseException as error:

@@ -61,6 +61,10 @@ class MergedCursor:
         for part in self._parts.values():
             part.cursor.take_back(time)
 
+    def broken_off(self) -> dict[str, int]:
+        cursors = (part.cursor for part in self._parts.values())
+        return {name: time for cursor in cursors for name, time in cursor.broken_off().items()}
+
 
 class MergedInput:
     def __init__(

@@ -13,7 +13,17 @@ from gridlink.wire import messages as m
 
 
 class ReadCursor:
-    __slots__ = ("_anxious", "_every", "_session", "_word", "carrier", "name", "next", "put_since")
+    __slots__ = (
+        "_anxious",
+        "_every",
+        "_session",
+        "_taken_back",
+        "_word",
+        "carrier",
+        "name",
+        "next",
+        "put_since",
+    )
 
     def __init__(self, session: Session, coupling: Coupling, word: int) -> None:
         self._session, self._word = session, word
@@ -25,6 +35,7 @@ class ReadCursor:
         """The call of this attachment that tells the holders of `next`."""
         self.put_since = False
         """Whether the rank has put since its last get of this input."""
+        self._taken_back: int | None = None
         session.on_attach.append(self._attached)
 
     def is_saved(self) -> bool:
@@ -59,8 +70,14 @@ class ReadCursor:
 
     def take_back(self, time: int) -> None:
         """Its get was broken off. The holders still keep the read."""
+        self._taken_back = time
         if self.next is not None and self.next > time:
             self.next, self.carrier = time, None
+
+    def broken_off(self) -> dict[str, int]:
+        """The read that was taken back, unless it has been made since."""
+        time = self._taken_back
+        return {self.name: time} if time is not None and self.next in (None, time) else {}
 
     def _attached(self) -> None:
         self.carrier = None

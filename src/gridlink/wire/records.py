@@ -79,6 +79,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     """Why no copy is left, if none is."""
     awaits: tuple[str, ...] = ()
     """The absent brokers that may have the shard's only sound and whole copy."""
+    unheld: int = 0
+    """How many of the latest epochs had no holders. No disk can be of one of those."""
 
     @property
     def holders(self) -> tuple[Holder, ...]:
@@ -147,7 +149,7 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     """How many of its ranks each shard has, once all are known."""
     registration: Literal["open", "suspect", "sealed"] = "open"
     fault: str = ""
-    """What is wrong with a suspect registration."""
+    """What is wrong with a suspect registration, or why the disks have no room for another."""
     fault_kind: str = "ConfigError"
     checkpoint: int = 0
     inherited: int = 0
@@ -195,3 +197,5 @@ class DiskState(Struct, frozen=True):
     stamp: Stamp
     checkpoints: dict[str, int]
     """For each component, the last checkpoint that all its ranks in the shard had taken."""
+    generation: int = 0
+    """An earlier release did not say."""

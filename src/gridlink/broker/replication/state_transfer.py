@@ -36,6 +36,8 @@ def begin_epoch(
         # Cursors are synced only by `down`, so a disk that has every put may still lack reads.
         exact = not from_disk or state.disk_state().stamp >= placement.closed_at
         state.resume(placement.generation, context.view.run.fence, exact)
+        if placement.start == "rollback" and not exact:
+            state.recovered_in = len(state.rewinds)
     state.follow(context.view.run.rewinds, context.view.couplings)
     state.cut_period = cut_period(context.view.spec)
     state.keep_only(context.view.cuts())

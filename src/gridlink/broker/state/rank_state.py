@@ -91,6 +91,11 @@ class Cursor(Struct):
                 self.kept = unread - self.every
             self.reach = self.kept + self.every
 
+    def take_back(self, time: int) -> None:
+        """The last get did not return. Its read is still kept."""
+        if self.kept <= time < self.unread:
+            self.unread = time
+
     def last_start(self, watched: bool = False) -> int:
         """The last read at which a new life may begin, if the rank's word is `watched` or not."""
         past_advance = self.advance + self.every if self.advance and not watched else 0

@@ -42,7 +42,7 @@ class ShardState(Struct):
     rewinds: tuple[int, ...] = ()
     """Those that it has heeded."""
     recovered_in: int = -1
-    """How many it had heeded when it last came from a disk that may have lacked calls."""
+    """How many it had heeded when it last came from a disk that may have lacked puts."""
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)
@@ -70,7 +70,9 @@ class ShardState(Struct):
                 member.cursors[write.input].passed(write.unread, write.notes)
             elif isinstance(write, m.Checkpoint):
                 self.checkpoint(member, write.time, write.complete)
-            else:
+            elif isinstance(write, m.Close):
+                for name in write.broken_off.keys() & member.cursors.keys():
+                    member.cursors[name].take_back(write.broken_off[name])
                 self.close(member)
         elif isinstance(write, m.SetCouplings):
             self.wire(write)
@@ -216,8 +218,6 @@ class ShardState(Struct):
 
     def resume(self, generation: int, fence: int, exact: bool) -> None:
         """Carry the shard into a later generation. Unless `exact`, it may have lost writes."""
-        if not exact:
-            self.recovered_in = len(self.rewinds)
         for _, _, member in self.everyone():
             if not exact:
                 member.recovered = True
@@ -283,7 +283,7 @@ class ShardState(Struct):
             component: min(member.checkpoint for member in ranks.values())
             for component, ranks in self.members.items()
         }
-        return DiskState((self.epoch, self.number), checkpoints)
+        return DiskState((self.epoch, self.number), checkpoints, self.generation)
 
     def _connect(self, component: str, member: RankState, unput: Mapping[str, int]) -> None:
         """A new coupling begins where neither holder has an earlier step."""

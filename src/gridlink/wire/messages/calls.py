@@ -106,7 +106,8 @@ class Checkpoint(Call):
 
 
 class Close(Call):
-    pass
+    broken_off: dict[str, Time] = {}
+    """By input: a get that did not return, though the holders may have heard that it was made."""
 
 
 class Cancel(Call):
