@@ -100,6 +100,12 @@ def down(folder: RunFolder) -> bool:
         if told and manifest.seeds:
             _outliving(processes.values(), _SEEING_OFF)
         _end(processes.values(), relatives)
+        has_store = manifest.outer_seed or not manifest.seeds
+        if processes and has_store and not (folder.store_file.exists() or folder.removed):
+            raise NotSaved(
+                f"The brokers have stopped, but {folder.store_file} is gone, and without the "
+                "coordinator's records the run cannot resume. If it was moved, put it back."
+            )
         drop_taken(folder)
     if unsaved:
         raise unsaved
