@@ -54,6 +54,10 @@ class RankRegistry:
         self._view, self._records, self._brokers, self._publish = view, records, brokers, publish
         self._ranks: dict[str, Ranks] = records.load("ranks/", Ranks)
         self._departed: dict[str, None] = {}
+        self._checked: dict[str, dict[str, int]] = records.load("checked/", dict[str, int])
+        """For each producer, the `max_behind` of its readers for which the disks had room."""
+        self._roomy: set[str] = set()
+        """The components that need no further check in this job."""
         self.joined_at = -inf
         """The last tick at which a rank of the run file began a life, or a shard had all of its."""
 
@@ -265,13 +269,49 @@ class RankRegistry:
     def review(self) -> None:
         """A component that was refused for want of disk space is let in once there is some."""
         for component, record in list(self._view.components.items()):
-            if record.registration == "open" and record.fault:
-                holders = [h for s in record.shards for h in self._view.placements[s].holders]
-                if all(map(self._brokers.alive, holders)) and not self._shortage(component):
-                    self._seal(component)
+            if (
+                record.registration == "sealed"
+                and not record.guest
+                and component not in self._roomy
+            ):
+                self._check_again(component, record)
+            refused = record.registration == "open" and record.fault
+            if refused and self._is_held(record) and not self._shortage(component):
+                self._seal(component)
+
+    def _is_held(self, record: ComponentRecord) -> bool:
+        holders = [h for s in record.shards for h in self._view.placements[s].holders]
+        return all(map(self._brokers.alive, holders))
+
+    def _backlogs(self, component: str) -> dict[str, int]:
+        return {
+            key: coupling.input.max_behind
+            for key, coupling in self._view.couplings.items()
+            if coupling.producer == component and coupling.consumer in self._view.spec.components
+        }
+
+    def _note_room(self, component: str) -> None:
+        self._roomy.add(component)
+        if (backlogs := self._backlogs(component)) != self._checked.get(component, {}):
+            self._checked[component] = backlogs
+            self._records.write(f"checked/{component}", backlogs)
+
+    def _check_again(self, component: str, record: ComponentRecord) -> None:
+        """For a `max_behind` that was raised between jobs. An earlier release noted none."""
+        checked, shortage = self._checked.get(component, {}), ""
+        if any(now > checked.get(key, now) for key, now in self._backlogs(component).items()):
+            placed = all(self._view.placements[shard].holders for shard in record.shards)
+            shortage = self._shortage(component)
+            if not (shortage or (placed and self._is_held(record))):
+                return
+        if not shortage:
+            self._note_room(component)
+        if bool(shortage) != bool(record.fault):
+            self._change(component, fault=shortage)
 
     def _seal(self, component: str) -> None:
-        shortage = self._shortage(component)
+        if not (shortage := self._shortage(component)):
+            self._note_room(component)
         self._change(component, registration="open" if shortage else "sealed", fault=shortage)
 
     def fault(self, fault: m.Fault) -> None:
