@@ -54,7 +54,7 @@ class RankSession:
     ended: float | None = None
     waiting: Waiting | None = None
     cancelled: int = 0
-    """The last ticket given up. The news may overtake a call that comes by the log."""
+    """The latest ticket given up. The news may overtake several gets that come by the log."""
     parting: Failure | None = None
     timing: Timing | None = None
     speed: float | None = None
@@ -75,7 +75,7 @@ class RankSession:
         self.peer.send(m.Failed(ticket, failure))
 
     def cancel(self, ticket: int) -> None:
-        self.cancelled = ticket
+        self.cancelled = max(self.cancelled, ticket)
         if self.waits_on(ticket):
             self.waiting, self.last_call = None, self.env.now()
 

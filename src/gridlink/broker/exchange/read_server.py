@@ -138,7 +138,7 @@ class ReadServer:
         self._settled = self.cursors.final and self._reported.items() <= unread.items()
 
     def get(self, rank: int, session: RankSession | None, get: m.Get) -> None:
-        given_up = session is None or get.ticket == session.cancelled
+        given_up = session is None or get.ticket <= session.cancelled
         if not given_up or get.time > self._position.get(rank, -1):
             self.passed(rank, get.time, session)
         if session is None or given_up:
