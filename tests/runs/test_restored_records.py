@@ -3,8 +3,8 @@
 import shutil
 import subprocess
 
-from tests.harness import cli
-from tests.runs.stories import check, pair, values
+from tests.harness import cli, gridlink_command, wait_until
+from tests.runs.stories import check, pair, put, table, values
 
 
 def job(run, end, drift):
@@ -34,3 +34,23 @@ def test_old_records_never_serve_the_steps_of_a_later_history(story):
     ocean, air = run.up().link("ocean"), run.link("air")
     assert ocean.restart_time == air.restart_time == 80
     check(air.get("ocean", 80), 70)
+
+
+def test_nor_do_they_once_a_shard_has_waited_for_its_holders(story):
+    run = story(table("timeouts", lost=2) + pair({"checkpoint_every": 40}))
+
+    def short_job(t):
+        with run.link("ocean", broker="b0") as ocean:
+            put(ocean, t)
+            holders = run.holders("ocean")
+        run.down()
+        return holders
+
+    (other,) = {"b0", "b1", "b2"} - set(short_job(0))
+    records = run.folder.store_file.read_bytes()
+    run.up(), short_job(10)
+    run.folder.store_file.write_bytes(records)
+    run.start(gridlink_command("broker", run.file, "--dir", run.dir, "--name", other))
+    wait_until(lambda: "shard b0 waits" in run.folder.log_file(other).read_text())
+    refused = cli("up", run.file, "--dir", run.dir)
+    assert refused.returncode == 1 and "records are older than" in refused.stderr

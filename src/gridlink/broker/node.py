@@ -182,6 +182,8 @@ class Node:
             self.replicas[message.shard].cancel_copy()
         elif isinstance(message, m.Flush):
             self._flush(message.shard)
+        elif isinstance(message, m.NameClaimed) and not self._halting:
+            self._context.tell(m.NameInUse(message.life))
         elif isinstance(message, m.Shutdown) and message.refusal:
             self.refusal = message.refusal
             self.terminate()

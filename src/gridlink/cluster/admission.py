@@ -2,9 +2,11 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.identity import UNNAMED, Identity
-from gridlink.wire.records import Placement
+from gridlink.wire.records import DiskState, Placement
 from gridlink.wire.status import SEEDS
 
 PATIENCE = 10.0
@@ -41,10 +43,29 @@ def identity_by_seeds(
     return Identity(f"{own.life:016x}", tuple(sorted(parents))) if copies else recorded
 
 
+def caught_up(old: Placement, disk: DiskState) -> Placement | None:
+    """The shard's next epoch, if the disk shows that the records have missed a move, as after
+    `recover`. Records that have missed a later job or a rewind cannot be mended.
+
+    The memory of the holders on record may be out of date, so their lives count as over.
+    """
+    held = disk.stamp[0]
+    if held <= _last_held(old) or not old.complete or disk.generation != old.complete_in:
+        return None
+    past = tuple(replace(holder, life=0) for holder in old.complete)
+    idle = replace(old, far=None, near=None, source=None, active=False, awaits=(), lost="")
+    epoch = max(old.epoch, held) + 1
+    return replace(idle, epoch=epoch, unheld=epoch - held, complete=past, floor=(held, 0))
+
+
+def _last_held(placement: Placement) -> int:
+    return placement.epoch - placement.unheld
+
+
 def why_later(epochs: Mapping[str, int], placements: Mapping[str, Placement], disk: object) -> str:
     """Why a disk with these epochs of its shards must be refused: the records are an old copy."""
     for shard, epoch in epochs.items():
-        if epoch > (placements[shard].epoch if shard in placements else 0):
+        if epoch > (_last_held(placements[shard]) if shard in placements else 0):
             return (
                 f"the coordinator's records are older than the steps in {disk}, as when a backup "
                 "is copied over a run that has gone on. Put the latest records back, or restore "

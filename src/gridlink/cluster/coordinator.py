@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridlink.cluster.admission import (
     PATIENCE,
+    caught_up,
     identity_by_seeds,
     run_identity,
     why_foreign,
@@ -20,6 +21,7 @@ from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.generations import Generations, awaited
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds
 from gridlink.cluster.metadata import ClusterMetadata, public
+from gridlink.cluster.namesakes import Namesakes
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.slow_machines import SlowMachines
@@ -61,6 +63,9 @@ class Coordinator:
         )
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
         self._backlogs = Backlogs(self._brokers)
+        self._namesakes = Namesakes(self._brokers, self.receive)
+        self._served: set[str] = set()
+        """The shards of which this coordinator has made an epoch active."""
         self._ready: dict[str, dict[int, m.Ready]] = {}
         self._broken: dict[str, m.EpochFailed] = {}
         self._deferred: list[tuple[Broker, m.Request]] = []
@@ -100,6 +105,8 @@ class Coordinator:
             if isinstance(message, m.RegisterBroker) and message.run == self._fingerprint:
                 self._settle_identity(message.card)
             return
+        if self._namesakes.holds(peer, message):
+            return
         if isinstance(message, m.RegisterBroker):
             return self._enlist(peer, message)
         broker = self._brokers.by_peer.get(peer)
@@ -128,6 +135,8 @@ class Coordinator:
             self._backlogs.copied(broker, message)
         elif isinstance(message, m.Suspect):
             self._brokers.suspect(broker, message.life)
+        elif isinstance(message, m.NameInUse):
+            self._namesakes.answered(broker, message.life)
         elif isinstance(message, m.Unreachable):
             self._brokers.unreachable(message.life)
         elif isinstance(message, m.Lagging | m.DiskLagging | m.TestSpeedReply):
@@ -149,6 +158,7 @@ class Coordinator:
             self._held = [each for each in self._held if each[0] is not peer]
             return
         self._brokers.closed(peer)
+        self._namesakes.closed(peer)
         self._review_alarm.set()
 
     def _publish(self, key: str, record: Any) -> None:
@@ -185,12 +195,19 @@ class Coordinator:
         if foreign := why_foreign(enlist.card, identity):
             log.warning("broker %s is refused: its disk is another run's", enlist.card.name)
             return peer.send(m.Shutdown(refusal=foreign))
+        for shard, disk in enlist.disks.items():
+            old = None if shard in self._served else self.view.placements.get(shard)
+            if old and (new := caught_up(old, disk)):
+                log.warning("the records lack a move of shard %s; going by its disks", shard)
+                self._place(new)
         epochs = {shard: state.stamp[0] for shard, state in enlist.disks.items()}
         if later := why_later(epochs, self.view.placements, enlist.card.data_dir):
             self._publish("run", self.view.run)  # It fails if this coordinator was replaced.
             return self._records.after(partial(peer.send, m.Shutdown(refusal=later)))
         if self._brokers.overtaken(enlist.card):
             return peer.close()
+        if self._namesakes.contests(peer, enlist):
+            return None
         run = self.view.run
         broker = self._brokers.enlist(peer, enlist, run.generation + run.waking)
         if broker is None:
@@ -305,6 +322,7 @@ class Coordinator:
             damaged=placement.damaged if placement.last_resort else (),
         )
         self._place(active)
+        self._served.add(ready.shard)
         self._brokers.changed = True
 
     def _place(self, placement: Placement) -> None:
@@ -314,6 +332,7 @@ class Coordinator:
     def _tick(self) -> None:
         self._tick_alarm.set(TICK)
         self._brokers.tick(len(self.view.placements))
+        self._namesakes.review()
         self._collector.tick()
         self._slow.tick()
         if self._brokers.ticks % 10 == 0:

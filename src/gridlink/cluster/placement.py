@@ -77,7 +77,8 @@ class Placer:
 
     def _without_holders(self, old: Placement) -> Placement:
         idle = replace(old, far=None, near=None, source=None, active=False, awaits=())
-        return replace(idle, epoch=old.epoch + 1, generation=self._view.run.generation)
+        generation = self._view.run.generation
+        return replace(idle, epoch=old.epoch + 1, unheld=old.unheld + 1, generation=generation)
 
     def suspend(self, old: Placement) -> Placement | None:
         """The next epoch of a shard with no source, if there is news of whom it waits for.
@@ -297,6 +298,7 @@ class Placer:
             durable=self._view.spec.durability == "disk" or far.machine == near.machine,
             lost="",
             awaits=(),
+            unheld=0,
         )
         self._count(old, -1)
         self._count(new, 1)

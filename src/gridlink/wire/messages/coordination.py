@@ -181,6 +181,18 @@ class Halted(Message):
     disks: dict[str, DiskState]
 
 
+class NameClaimed(Message):
+    """Another life has come under this broker's name."""
+
+    life: int
+
+
+class NameInUse(Message):
+    """The answer, from a broker that goes on."""
+
+    life: int
+
+
 class Shutdown(Message):
     """The broker is to exit."""
 
