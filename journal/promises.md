@@ -41,11 +41,22 @@ makes numpy's warnings errors.
 
 ## Seen and left
 
-- An interrupt in the last few calls of a get, followed at once by `close`, lets the next life begin after that read.
-  No library can close this window, since the same signal may come just after the get returns.
-- A second broker under a live broker's name displaces it. Two such at the same moment could take both copies of a shard.
-- `down` succeeds although `cluster.sqlite` was removed under the run. The next `up` refuses, and says why.
-- A `max_behind` that is raised between jobs, or a guest's, is not checked against the disks.
+- A guest's `max_behind` is not checked against the disks, nor one that is raised in the first job after 0.3.0.
+- A script that restores SIGPIPE only after `join` still dies of it.
+- A namesake that reaches a new coordinator before the live broker does still displaces it.
+
+## A second reading
+
+| Slip | What happened | Now | Test |
+| --- | --- | --- | --- |
+| An interrupt at a get's end, then `close` | The next life began after that read | `Close` names the read. A signal after the return is the caller's | `interrupted_then_closed` |
+| A live broker's name is used again | It was displaced | It is asked, and has 1.5 s to answer. A heartbeat would not do, since it may be a dead broker's last | `name_in_use` |
+| `cluster.sqlite` is removed | `down` succeeded | It fails. Writing the records back was not tried: the path may be another run's by then | `removed_records` |
+| `max_behind` is raised | Never checked | Checked once. A check in every job could refuse a run that only needs to drain | `raised_max_behind` |
+| `recover` from a seed that missed a move | The only copy's broker was refused for good | Within one generation, the disks decide | `recovery_from_a_stale_seed` |
+| Old records, and a shard that has waited | Waiting raised its epoch, so later disks passed | Epochs without holders do not count | `restored_records` |
+| A power cut in a synced run | `replay = "rewind"` rewound, though no put was lost | Only a rollback counts | `inexact_after_a_power_cut` |
+| Two cancellations overtake their gets (seed 1600423, one of 500) | The first get displaced a wait for credit, and the put raised `NotSaved` | Every earlier ticket counts as given up | `overtaken_gets` |
 
 ## Separate machines
 
