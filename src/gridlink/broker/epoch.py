@@ -10,6 +10,7 @@ from gridlink.broker.sessions import Sessions
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.shard_store import ShardStore, Unreadable
+from gridlink.broker.storage.write_ahead import WriteAhead
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Peer, Pool, Timer
@@ -49,6 +50,7 @@ class ShardEpoch:
         self._timers: list[Timer] = []
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None
+        self._write_ahead = WriteAhead(state, store)
 
     def scrub(self) -> None:
         """Read all that is only on disk, so that what has rotted is repaired while it can be."""
@@ -130,6 +132,8 @@ class ShardEpoch:
         self.env.work(where, lambda: job([read() for read in readers]), finished, raised)
 
     def tick(self) -> None:
+        if not self.sealed:
+            self._write_ahead.tick(self.view.specs)
         if self._repairs and self._repair_peer and self._repair_peer.closed:
             self._ask_for(list(self._repairs))
 
