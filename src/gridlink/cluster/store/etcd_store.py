@@ -2,7 +2,8 @@
 
 A swap may reach etcd twice, or long after its caller gave up, from the queue of a member that was
 frozen. Each swap therefore replaces one stamp key, and applies only if that key is still as it was
-just before. So it applies at most once, and never after a later swap.
+just before. So it applies at most once, and never after a later swap. A store expects the stamps
+that its own last swap left, so it reads them first only after a failure or with another guard.
 
 Large values are deflated, because each etcd member keeps its last 6,000 writes in memory.
 """
@@ -39,6 +40,8 @@ class EtcdStore:
         self._gateway = Gateway(endpoints, login or Login())
         self._keys = f"{prefix}/keys/".encode()
         self._stamp_key = f"{prefix}/stamps".encode()
+        self._last: tuple[tuple[str, bytes | None], bytes | None] | None = None
+        """The guard and its value, and the stamps, as its last swap left them."""
 
     def get(self, key: str) -> bytes | None:
         value = first_value(self._gateway.call("kv/range", {"key": self._keys + key.encode()}))
@@ -62,18 +65,25 @@ class EtcdStore:
             {"request_range": {"key": key}}
             for key in (self._keys + guard.encode(), self._stamp_key)
         ]
-        held, stamps = _values(self._gateway.call("kv/txn", {"success": reads}))
+        last, self._last = self._last, None
+        if last and last[0] == (guard, expected):
+            held, stamps = expected and _deflated(expected), last[1]
+        else:
+            held, stamps = _values(self._gateway.call("kv/txn", {"success": reads}))
         while (held and _inflated(held)) == expected:
             # The key holds the latest stamps, oldest first, so a doubled swap can find its own.
             stamp = secrets.token_bytes(STAMP_BYTES)
             before = stamps or b""
+            stamped = (before + stamp)[-STAMPS_KEPT:]
             transaction = {
                 "compare": [_holds(self._stamp_key, stamps)],
-                "success": [*puts, _put(self._stamp_key, (before + stamp)[-STAMPS_KEPT:])],
+                "success": [*puts, _put(self._stamp_key, stamped)],
                 "failure": reads,
             }
             reply = self._gateway.call("kv/txn", transaction, deadline - time.monotonic())
             if reply.get("succeeded"):
+                if guard not in writes:
+                    self._last = (guard, expected), stamped
                 return True
             held, stamps = _values(reply)
             after = stamps or b""
