@@ -43,6 +43,8 @@ makes numpy's warnings errors.
 
 - A guest's `max_behind` is not checked against the disks, nor one that is raised in the first job after 0.3.0.
 - A script that restores SIGPIPE only after `join` still dies of it.
+- After `recover` from a seed that was away, brokers that kept running may ignore its coordinator, whose term is too low.
+  The manual therefore has them restarted, which also puts their later epochs on disk, where they are noticed.
 - A namesake that reaches a new coordinator before the live broker does still displaces it.
 
 ## A second reading

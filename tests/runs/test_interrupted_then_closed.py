@@ -5,7 +5,9 @@ from itertools import count
 
 import pytest
 
+from tests.runs import test_merges
 from tests.runs.stories import pair, put, read
+from tests.runs.test_merges import AIR, LAND, SEA, Surfaces, merge
 
 
 def break_off_at_the_end(link, t):
@@ -63,3 +65,13 @@ def test_a_get_that_was_made_again_stays_read(story):
     read(air, 0)
     air.close()
     assert run.link("air").next_time("ocean") == 10
+
+
+def test_a_merged_input_keeps_the_read_of_every_part(story):
+    run = story(test_merges.air(merge("ocean", sea=SEA, land=LAND)))
+    surfaces, air = Surfaces(run), run.link("air", grid=AIR)
+    surfaces.put(0), surfaces.put(1)
+    air.get("ocean", 0)
+    break_off_at_the_end(air, 1)
+    air.close()
+    assert run.link("air", grid=AIR).next_time("ocean") == 1
