@@ -93,5 +93,6 @@ two hops at several thousand machines is an extrapolation. Parcels in C would lo
 ## Where the code is
 
 Relays went when the step was rebuilt (`cb4a05c`), and so did drafts. Both were woven into the old step, so no patch
-against a later commit would run. They are whole, with their tests, at `8d9e8c3`: see `broker/relay.py` there, and give an
-input `delivery = "relayed"`.
+against a later commit would run. [The relays' first form](paths/relays.patch) and [drafts](paths/drafts.patch) are kept as
+patches against the commits before them. Both are whole, with their tests, at `8d9e8c3`: see `broker/relay.py` there, and give
+an input `delivery = "relayed"`.
