@@ -42,7 +42,7 @@ def test_a_chain_of_jobs_with_an_edit_each_loses_and_doubles_nothing(tmp_path):
         assert old in text
         text = text.replace(old, new).replace(f' {days}"', f' {until}"')
         chain.file.write_text(text)
-        assert "From the next job on" in cli("check", chain.file, "--dir", chain.dir).stdout
+        assert "Edit for the next job" in cli("check", chain.file, "--dir", chain.dir).stdout
         job(chain)
         days = until
     for calls in plain.path.glob("*.calls"):

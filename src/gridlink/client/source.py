@@ -1,4 +1,4 @@
-"""Where a read's rows come unbidden: on the machine's board, or in packets."""
+"""Where a read's rows arrive without a request: on the machine's board, or in packets."""
 
 from typing import Protocol
 

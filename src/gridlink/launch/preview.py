@@ -21,7 +21,7 @@ def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
     edits += map_digests.in_words(maps := map_digests.rewritten(run, folder))
     if not (settings or edits):
         yield f"The run in {folder.path} goes on unchanged."
-    yield from (f"From the next job on, {change}." for change in settings + edits)
+    yield from (f"Edit for the next job: {change}." for change in settings + edits)
     if not edits:
         return
     refuse_at_sight(stored, run)

@@ -1,4 +1,4 @@
-"""One write of a shard: laid out on the broker's turn, and carried out on another thread."""
+"""One write to a shard's file: laid out by the broker's logic, and made on another thread."""
 
 from collections.abc import Iterable, Mapping
 from contextlib import suppress

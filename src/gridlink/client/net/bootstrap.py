@@ -1,4 +1,4 @@
-"""A rank's lines to any brokers, to reach the coordinator and to learn where its shard is."""
+"""A rank's connections to any brokers, to reach the coordinator and learn where its shard is."""
 
 from itertools import count
 
