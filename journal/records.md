@@ -57,7 +57,7 @@ a checkpoint cost 0.04 s. So the rest is the coordinator's core, which takes a p
 Only returning before the coordinator has answered would remove that, and [that was not chosen](quiet.md#checkpoints).
 
 On 24 namespaces with their disks in memory, the median rank waited 20–120 ms for its holders to write the steps kept since the last checkpoint, and
-a shard's last rank 20–50 ms more for the coordinator. Writing kept steps in the background would shorten the first part. It has not been tried.
+a shard's last rank 20–50 ms more for the coordinator. [Writing ahead](writing-ahead.md) shortens the first part.
 
 ## A run that stands still
 
