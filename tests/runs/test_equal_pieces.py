@@ -13,7 +13,7 @@ from tests.runs.stories import globe, model, pair, put, table, values
 @pytest.mark.parametrize("durability", ["memory", "disk"])
 def test_equal_pieces_outlive_the_release_of_their_twins(story, durability):
     chance, grid, behind = random.Random(1), globe(256, 128), 24
-    inputs = {"ocean": {"max_behind": behind + 1}}  # A power cut may forget the last read.
+    inputs = {"ocean": {"max_behind": behind}}
     inputs["mean"] = {"source": "ocean", "every": 30, "lag": 10, "reduce": "mean", "max_behind": 11}
     text = table("storage", durability=durability, memory="1MiB")
     run = story(text + model("ocean", 2, puts=True) + model("air", reads=inputs))
@@ -22,6 +22,15 @@ def test_equal_pieces_outlive_the_release_of_their_twins(story, durability):
     def join():
         oceans = [run.link("ocean", k, "b1", grid=grid, cells=c) for k, c in enumerate(halves)]
         return *oceans, run.link("air", broker="b2", grid=grid)
+
+    def read(step):
+        found = links[2].get("ocean", 10 * step)["x"].filled(np.nan).reshape(2, -1)
+        np.testing.assert_allclose(found.T, np.broadcast_to(saved[step], found.T.shape))
+
+    def read_mean(last):
+        found = links[2].get("mean", 10 * last + 10)["x"].filled(np.nan).reshape(2, -1)
+        mean = np.mean(saved[last - 2 : last + 1], axis=0)
+        np.testing.assert_allclose(found.T, np.broadcast_to(mean, found.T.shape))
 
     links = join()
     for fault in ("near", "far", "stop") * 3:
@@ -33,16 +42,16 @@ def test_equal_pieces_outlive_the_release_of_their_twins(story, durability):
                         "out", 10 * len(saved) - 10, {"x": np.full(halves[0].shape, 1.0 * value)}
                     )
             for step in range(unread, unread := unread + chance.randrange(1, behind)):
-                found = links[2].get("ocean", 10 * step)["x"].filled(np.nan).reshape(2, -1)
-                np.testing.assert_allclose(found.T, np.broadcast_to(saved[step], found.T.shape))
+                read(step)
                 if step % 3 == 2:
-                    found = links[2].get("mean", 10 * step + 10)["x"].filled(np.nan).reshape(2, -1)
-                    mean = np.mean(saved[step - 2 : step + 1], axis=0)
-                    np.testing.assert_allclose(found.T, np.broadcast_to(mean, found.T.shape))
+                    read_mean(step)
         if fault == "stop":
             run.down() if durability == "memory" else cut_power(run, links)
             run.up()
             links = join()
+            # A power cut may forget the latest reads, for which this one thread's puts would wait.
+            read(unread - 1)
+            read_mean(unread // 3 * 3 - 1)
         else:
             run.kill_broker(run.holders("ocean")[fault == "near"])
             run.up()
