@@ -41,12 +41,21 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
     """The user's etcd, if any."""
     share: str = ""
 
-    def serve(self, folder: RunFolder, claimed: Callable[[], None] = lambda: None) -> None:
-        """Return when the run is stopped, or on SIGTERM."""
+    def serve(
+        self,
+        folder: RunFolder,
+        claimed: Callable[[], None] = lambda: None,
+        failed: Callable[[BaseException], None] = lambda _: None,
+    ) -> None:
+        """Return when the run is stopped, or on SIGTERM.
+
+        `failed` is called while the claim is held, since `up` reads the log as soon as it is not.
+        """
         from gridlink.broker.server import serve
 
         folder.hold()
         with locks.claim(folder, self.name), ExitStack() as cleanup:
+            cleanup.push(lambda _, error, __: failed(error) if error else None)
             identity = self._take_disk(folder)
             claimed()
             if store := self._store(folder):

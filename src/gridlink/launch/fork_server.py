@@ -16,6 +16,7 @@ from importlib import import_module
 from pathlib import Path
 from typing import NoReturn
 
+from gridlink.errors import GridlinkError
 from gridlink.launch import locks
 from gridlink.launch.broker_config import BrokerConfig, local_config
 from gridlink.util.logs import log_as_broker, open_log
@@ -46,7 +47,6 @@ def _become(config: BrokerConfig, folder: RunFolder, turn: int) -> NoReturn:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
         os.close(turn)
 
-    status = 1
     try:
         # No session of its own: Linux shares the cores equally among sessions, so each broker
         # would outweigh all the ranks of a launcher.
@@ -55,12 +55,20 @@ def _become(config: BrokerConfig, folder: RunFolder, turn: int) -> NoReturn:
             os.dup2(log.fileno(), sys.stderr.fileno())
         log_as_broker()
         Path("/proc/self/comm").write_text(f"gridlink-{config.name}")
-        config.serve(folder, claimed=let_go)
-        status = 0
-    except BaseException:
-        traceback.print_exc()
+        config.serve(folder, claimed=let_go, failed=_die)
+    except BaseException as error:
+        _die(error)
+    os._exit(0)
+
+
+def _die(error: BaseException) -> NoReturn:
+    try:
+        if isinstance(error, GridlinkError):
+            print(f"{type(error).__name__}: {error}", file=sys.stderr, flush=True)
+        else:
+            traceback.print_exception(error)
     finally:
-        os._exit(status)
+        os._exit(1)
 
 
 if __name__ == "__main__":

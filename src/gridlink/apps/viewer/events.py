@@ -24,10 +24,10 @@ def _of_brokers(before: Status, after: Status) -> Iterator[Finding]:
         name, old = broker.name, earlier.get(broker.name)
         if old is None:
             yield Finding("well", f"Broker {name} has joined.")
+        elif (broker.host, broker.pid) != (old.host, old.pid):  # It is down until it is admitted.
+            yield Finding("slow", f"Broker {name} was lost, and has restarted.")
         elif broker.state == "down" != old.state:
             yield Finding("fault", f"Broker {name} was lost.")
-        elif (broker.host, broker.pid) != (old.host, old.pid):
-            yield Finding("slow", f"Broker {name} was lost, and has restarted.")
         elif broker.state != old.state:
             yield Finding("well", f"Broker {name} is {broker.state}.")
         elif broker.coordinator and not old.coordinator:
