@@ -73,7 +73,7 @@ consumer's are spared.
 is not explained. The demo's fields flatter it too: they shrink 1.51 times, and 20 surface fields of Veros 1.26, so real ones save 60% as many bytes.
 That does not earn a dependency.
 
-## The roofline
+## The roofline on 60
 
 An ocean machine sends up to 7.4 MB a step, and its core is never idle until the last put returns. The same core runs the ranks (25 ms), the broker
 (20–25 ms in a whole step) and the tunnel, at about 90 MB/s all told. So 80 ms is the floor on a middling machine, and the bare probe takes
@@ -93,14 +93,71 @@ ranks 1.05–1.1, since they now make the rows.
 Not tried: the ice's bundles are needed only in the next step, yet go at once, and bring each ocean machine 1 MB while it is busiest. 0.3.0 sent
 them later. Holding them back might shorten the exchange by 5–10%, but not the step.
 
-## What went wrong at 1,000
+## The first runs on 1,000
+
+The usual exchange took 432 and 610 ms (p50, p99), against 252 and 344 on 60 other machines. The overhead was 8.1% of a 2.9 s step.
 
 The benchmark compared clocks again after the first frames, when its gatherer shared a core with the viewer and ten ranks. That took over
 a minute, and 162 machines got offsets of 0.06 to 4 s. Their ranks began each exchange early and counted the offset, so the raw p50 was 4.2 s.
-The page leaves them out. The overhead uses each rank's own clock. Clocks are now compared once, before the ranks start.
+Those figures leave them out. The overhead uses each rank's own clock. Clocks are now compared once, before the ranks start.
 
 The lost minute cost the second job. In the next run the machine was destroyed only after the last step, so it timed nothing.
 Neither 0.3.0 nor a dense schedule was run at that size.
 
 Eleven shards began a new epoch on the same holders, in two bursts, because "a holder cannot go on". No broker logged why. A guess is that
 the tunnels held packets for longer than `TCP_USER_TIMEOUT`. None of 26 billion values was wrong.
+
+## The second runs on 1,000, beside 0.3.0
+
+Commit 02a874a ran the large demo, then 0.3.0 did on the same machines, then 02a874a lost a machine. The machines were held for 33 minutes.
+The rows marked † are from the earlier builds on 60 machines, above. Processor times are coupling's, for one step, in all ranks and brokers.
+
+| Measure | Must; aim | Result | 0.3.0 | |
+| --- | --- | --- | --- | --- |
+| † Halvard's exchange, p50 and p99, checkpoints counted | 0.5; 0.3 of 0.3.0's | Blocks 0.45–0.77 and 0.37–0.63. Dense 0.51 and 0.36 | 1 | Missed |
+| † Its overhead on 2 s | half; 2.5% | 8.6%, with 5.1 s of processor time | −1.7%, 5.7 s | Missed |
+| † On 0.2 s | 0.7; half | 52–69%, 2.7 s. Dense 99%, 3.9 s | 48–71%, 3.0–3.3 s. Dense 89%, 4.6 s | Missed |
+| † Processor time of whole machines | 0.7; half | 0.78–0.88 | 1 | Missed |
+| The same at 1,000, in ranks and brokers only | | Working 67 s (0.66). Exchanging 37 s (0.80) | 102 s; 47 s | |
+| An idle broker; a seed with its etcd | 1%, 5%; 0.3%, 2% | 0.37%, at most 0.9; 1.7–3.5% | 4%; 27%, measured earlier | Met |
+| Overhead at 1,000, over the 35 steps that both finished | half; 2% | 9.3% of 3.20 s, 67 s | 8.8% of 4.26 s, 102 s | Missed |
+| A checkpoint's step, in usual exchanges | 1.5; 1.1 | 1.65: 793 and 442 ms on 373 | 2.68: 1,043 and 978 on 377 | Missed |
+| Growth of the exchange's p99, from 60 | 2; 1.5 | 629 ms at 1,000. Earlier builds had 170–344 on 56 or 60, so 1.8–3.7 | 1,030 ms; 332–516 | Not measured on one build |
+| † A far holder at a twentieth of its bandwidth | 3 s; 1 s | Named after 1.0 s, and its copy moved at once | 12 s, never named | Met |
+| A destroyed machine: the longest put | 2 s; 1 s | 1.41 s | Not run | Met |
+| All step again, less start-up and replay | 15 s; 5 s | 8.6 s: 23.6, less 9.1 and 5.9 | 43 s in all, on 300, earlier | Met |
+| First frames, new, from the last `join` | 20 s; 10 s | 9.7 s, and 7.7 in the run with the loss | 5.0 s | Met |
+| The same from the last rank's start | | 21.9 s and 15.4 | 13.6 s | Missed once |
+| From the stored plan, from the last `join` | 10 s; 5 s | 1.1 s | Not run | Met |
+| The same from the last rank's start | | 14.1 s | | Missed |
+| Dense at 1,000 | runs; 5% | No first frames in two minutes, on 995 | Not run | Missed |
+
+The overheads cannot rank the two. In each 12 steps ours was 3.4, 7.5 and 18.4%, and 0.3.0's −0.8, 4.6 and 25.5% (its last 11). A coupled step took
+3.50 s against 4.63, but 0.3.0's free steps were a third longer too, for no known reason. Its first frames came sooner than in either of our runs.
+
+None of 23.9 billion values was wrong. Without a fault no shard moved and no epoch ended, by all brokers' logs of both runs, until they were stopped. The loss
+moved two shards, and the spare's arrival two. 0.3.0 moved shards 26 times with no fault, mostly because "a holder cannot go on".
+
+### The roofline at 1,000
+
+**The exchange** is its tail. An ocean machine's last put returns after 40 ms on the middling one, 80 at the 90th percentile, 290 at the 99th, and 350 on
+the slowest of 400. 0.3.0's slowest put takes the same. The gap is about TCP's least timeout, so a lost piece is the guess, but retransmissions were not counted.
+Without that gap the exchange would take about 100 ms, as on 60, and its p99 would hardly grow.
+
+**The overhead** is 300 ms a step. Ranks and brokers use 67 ms of an average machine's core. In an exchange everything else there takes 80 ms, which bounds the
+tunnel's share. So the floor for today's work is 2.1–4.6% of the step, against the 4.4% asked. The rest is the wait for the slowest machine.
+
+**A checkpoint** takes a middling ocean machine's exchange from 60 ms to 560 the first time, and 310 the second. The second fits inside the usual tail, for a
+ratio of 1.18, and the floor is 1. Two samples do not show whether only the first is slow.
+
+**First frames** wait for ten ranks to load Python on the slowest core. That is 12–13 s of the 21.9 and of the 14.1, and alone more than a stored plan is allowed.
+
+### What failed
+
+- The benchmark's patience for 0.3.0, 400 s, ran from when each machine had left the run before. The first gave up at step 72 of 85, which restarted the
+  atmosphere and spoiled that step's records: with it the overhead reads 30%. Its figures were worked out from each machine's own records, with the benchmark's functions.
+- That cost the time for runs of this build on 60 and 250 machines, so there is no scaling curve from one build.
+- The run with the loss ends with SIGTERM on all machines at once. Half a minute later about 120 were still waiting for their broker to exit. Three handed in their records,
+  but had not reported their end after 140 s, so the benchmark called the run failed. Why is not known.
+- The dense run began meanwhile, and such a broker may have held its port. Its logs were not saved, so neither that nor a fault in the dense
+  set-up is ruled out. It has no roofline, since it took no step.
