@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from gridlink.cluster.rewinding import choose_cut
-from gridlink.config.coupling import couplings
+from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
 from gridlink.config.edits import is_same_input
@@ -99,8 +99,20 @@ def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
     times = [min(each) for each in puts.values()]
     for key, coupling in couplings(run.components).items() if not times else ():
         if coupling.consumer == component and is_same_input(old.get(key), coupling):
-            members = stored_run.members(component).values()
-            times += [member.cursors[coupling.name].unread for member in members]
+            times += _unread(stored_run, old[key])
         elif coupling.consumer == component:
             times.append(coupling.first)
     return min(times, default=run.begin)
+
+
+def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
+    """The ranks' first unread reads, and the carryover's, if some have yet to take it."""
+    view, members = stored_run.view, stored_run.members(coupling.consumer)
+    times = [member.cursors[coupling.name].unread for member in members.values()]
+    place = stored_run.folder.inheritance_dir / coupling.consumer / COMPONENT_FILE
+    if len(members) < view.specs[coupling.consumer].ranks and place.exists():
+        standing = load(place, ComponentCarryover).standing
+        if position := standing.cursors.get(coupling.name):
+            cuts = view.run.rewinds[standing.history :]
+            times.append(min([position[1], *map(coupling.first_after, cuts)]))
+    return times
