@@ -66,3 +66,41 @@ A fetch of every machine's files was too small for the records, and a destroyed 
 machine that no fault strikes hands out the workload, fixes the last step, and takes in the records over HTTP. No list of
 faults is needed: `timeouts.lost` is longer than any of them, so that every error is a breach. This has been rehearsed
 in namespaces, on five and on seven machines.
+
+## The check on the finished code
+
+On one host with 32 cores, and with fresh seeds. The three commits differ only in a broker's last log lines, the viewer's
+events, and the fix below.
+
+| Run | Commit | Faults | Puts | Gets | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| Halvard size, 962 ranks in 60 namespaces, mixed faults | f40bc42 | 23 | 210,138 | 345,452 | Held |
+| The same, dense, with crashed machines | 8e4859c | 9 | 96,345 | 153,454 | Held |
+| The same, in blocks, with a producer that stays dead | db6a02f | 1 | 49,922 | 78,968 | Held: 1,724 `PeerLost`, after 60 s |
+| `make promises`; the counts are of its nine chaos runs | 8e4859c | 121 | 92,915 | 163,171 | 14 of 14 held |
+| Four chaos runs with frames over 2 MB | f40bc42, 8e4859c | 151 | 12,160 | 18,432 | Held |
+| 36 generated run files; the counts are of the 35 | 8e4859c | 487 | 61,516 | 60,563 | 35 held, and seed 6487309 failed |
+| 42 more, after the fix | db6a02f | 548 | 91,924 | 78,883 | Held |
+
+**The breach.** A consumer gained `checkpoint_every` in an edit, and no job had run since the edit before. Its cursors were
+still in the carryover, so it was told to restart from the run's beginning, and got `StepReleased`. No value was wrong.
+The test is `checkpoints_gained_late`.
+
+**The newest paths.** The standing workloads have few frames over 2 MB, hence the four runs, which had 104 levels. They built
+5,996 frames ahead, made 447 rings, and wrote ahead 1,602 times, through power cuts and full and stuck disks. With the three
+thresholds at their least, 53 more faults and 8 rewinds held. So did these:
+
+- 100 gets broken off at one function's entry after another, and then `close`, some with a failover;
+- a ring written over by refused puts while its consumer was frozen;
+- a namesake of a holder in mid-run, also with the holder frozen or the coordinator killed.
+
+**Seen and left.**
+
+- A power cut forgot up to four reads of a synced run, and none after two seconds of rest. No page promises a number.
+- A get that is broken off at its very end can let a held put through. If the rank then closes, it is more than `max_behind`
+  behind, so its subscription ends and its unread steps go, as if the put had been held at the `close`.
+
+**Only scripted tests, and no check of a record:** how soon an error comes or a held put goes on; `PeerStalled` and deadlocks;
+`DataLost` beyond the survived faults; a refused registration or a put out of order; vectors, strays, map files, `valid`,
+`initial` and `coverage`; merges and expressions in Fortran, and the C client; Slurm's spares. This check did not use
+separate machines or real grids.
