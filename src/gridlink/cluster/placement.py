@@ -53,7 +53,7 @@ class Placer:
             return waiting
         for source in sources:
             if partner := self._partner(old, source):
-                if working and {source, partner} == set(old.holders):
+                if working and not self._gains(old, source, partner):
                     continue
                 return self._next(old, source, partner, start)
         kept = [holder for holder in sources if holder in old.holders]
@@ -67,13 +67,25 @@ class Placer:
         unfit = not all(map(brokers.fit, old.holders))
         reserve = [*filter(brokers.fit, slow)] if unfit or not working else []
         for source, partner in product(sources, reserve if working else reserve + draining):
-            if self._suit(source, partner) and not (working and partner in old.holders):
+            if self._suit(source, partner) and (not working or self._gains(old, source, partner)):
                 return self._next(old, source, partner, start)
         # A shard without holders has nothing to lose by trying whether a quarrel is over.
         for source, partner in product(() if old.holders else sources, self._fit):
             if source.machine != partner.machine:
                 return self._next(old, source, partner, start)
         return None
+
+    def _gains(self, old: Placement, source: Holder, partner: Holder) -> bool:
+        """Whether a shard that works is any better off with this pair.
+
+        To swap a fit holder and keep an unfit one is worth it only for the ranks' own broker, or
+        for one that can pass the shard on. Otherwise the next review would swap them back.
+        """
+        if partner in old.holders:
+            return False
+        if self._brokers.fit(source) or not any(map(self._brokers.fit, old.holders)):
+            return True
+        return partner == self._home(old) or self._partner(old, partner) is not None
 
     def _without_holders(self, old: Placement) -> Placement:
         idle = replace(old, far=None, near=None, source=None, active=False, awaits=())
