@@ -76,6 +76,9 @@ class Stopping:
         due = brokers.by_name.values() if brokers.ticks < self._last_chance else sound
         if self.over or awaited or not all(broker.stored for broker in due):
             return
+        self.over, run = True, self._view.run
+        if run.saved_in == run.generation:  # By an earlier coordinator, which sent brokers away.
+            return
         unsaved, single = [], []
         for placement in placements:
             copies = self._close(placement)
@@ -86,7 +89,6 @@ class Stopping:
                 copies or placement.synced or earlier or placement.lost
             ):
                 unsaved.append(placement.shard)
-        self.over = True
         if unsaved:
             text = f"No broker could write the steps of the ranks on {', '.join(unsaved)} to disk."
             text += " The next job has to start from the last checkpoints."
@@ -98,6 +100,8 @@ class Stopping:
                 f"{more} Keep the disks that have them: the next job makes the second copies."
             )
             self.failure = Failure("NotSaved", text)
+        else:
+            self._publish("run", replace(run, saved_in=run.generation))
 
     def _flush(self, placement: Placement) -> bool:
         """False while it is worth waiting for this shard."""

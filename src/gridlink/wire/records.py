@@ -111,6 +111,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     waking: bool = False
     """Only new broker lives have been heard of, so this may be a cold start."""
     stopping: bool = False
+    saved_in: int = 0
+    """The last generation whose stop left every shard on two disks."""
     failed: str = ""
     """The machine whose failure last stopped the run, if that did."""
     identity: Identity = Identity()
