@@ -170,11 +170,16 @@ def add_broker(world):
 
 def drain(world, name):
     """It takes as long as the command does. The broker is started again afterwards."""
-    over = world.trouble(f"drain {name}")
-    with suppress(errors.Timeout, errors.ConfigError):
+    over, began = world.trouble(f"drain {name}"), world.clock.now
+    try:
         admin.drain(world.folder, name, timeout=10)
         if not until(lambda: not world.brokers[name].alive, 1):
             world.brokers[name].exited = partial(_restart_drained, world, name)
+    except (errors.Timeout, errors.ConfigError):
+        pass
+    except errors.PeerLost:  # A run that waits for a broker says so after `lost`.
+        if world.clock.now - began < world.scenario.run.lost - 1 or not world.troubled(besides=1):
+            raise
     world.start_broker(name)
     over()
 

@@ -1,5 +1,7 @@
 """One life of a rank: a model that uses the production client, and tells the referee all."""
 
+from math import inf
+
 import numpy as np
 
 from gridlink import errors
@@ -28,6 +30,7 @@ class Rank(Process):
         """Its last call failed in a wait, whose cause and deadline its death passes on."""
         self._getting = None
         self.generation = 0
+        self.born, self._saved_before = world.clock.now, self._referee.saved[key]
         Thread(self, self._live)
 
     def _live(self):
@@ -58,7 +61,8 @@ class Rank(Process):
     def _first_put(self):
         """Like `_first_get`, it is any that the interface allows."""
         unsaved = self._call(self.link.next_time, OUTPUT)
-        self._referee.resumes_puts(self.key, unsaved)
+        known = self._saved_before if self.superseded else inf  # Not its successors' puts.
+        self._referee.resumes_puts(self.key, unsaved, known)
         if self._spec.checkpoint_every:
             return self.link.restart_time
         return max(0, unsaved - self._random.choice([0, 1, 3]))

@@ -62,8 +62,8 @@ class Referee:
         if not before <= restart_time <= most:
             raise Breach("checkpoint", f"{rank} restarts at {restart_time}, not {before}..{most}")
 
-    def resumes_puts(self, rank, unsaved):
-        if unsaved < self.saved[rank]:
+    def resumes_puts(self, rank, unsaved, known=inf):
+        if unsaved < min(self.saved[rank], known):
             raise Breach("lost", f"{rank} was acknowledged to {self.saved[rank]}, not {unsaved}")
 
     def resumes_gets(self, reader, time):
