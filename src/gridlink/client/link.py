@@ -248,6 +248,8 @@ class Link:
                     raise UsageError("the link is closed.")
                 inputs = {name: f for name, f in self._inputs.items() if name not in self._aside}
                 checkpoint.check(self.run, self.component, self.spec, time, self._outputs, inputs)
+                for flow in self._inputs.values():
+                    flow.cursor.send()  # Or a restart from here could find earlier reads unread.
                 checkpoint.take(self._session, time)
             except GridlinkError as error:
                 raise self._placed(error, "checkpoint", None, t) from None
