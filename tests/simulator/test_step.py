@@ -393,15 +393,16 @@ def a_rank_attaches_anew_while_it_waits_for_a_packet_and_dies_after_that_get(wor
 
 
 def _waiting_for_each_other():
-    read = {"lag": 1, "max_behind": 2, "checkpoint_every": 4}
-    return one_way(ocean={"source": "air", **read}, air=read, timeouts=(None,))
+    """They restart from their own files, since a checkpoint would tell the holders of the reads."""
+    read = {"lag": 1, "max_behind": 2}
+    return one_way(ocean={"source": "air", **read}, air=read, timeouts=(None,), resumes=("next",))
 
 
 @case(_waiting_for_each_other(), without.a_held_put_vouches_for_nothing, "Deadlock")
 def two_models_lose_their_notes_and_restart_with_puts_that_need_them(world):
     with (
-        waiting_in_mpi(world, OCEAN, "checkpoint", 4) as ocean,
-        waiting_in_mpi(world, AIR, "checkpoint", 4) as air,
+        waiting_in_mpi(world, OCEAN, "get", 3) as ocean,
+        waiting_in_mpi(world, AIR, "get", 3) as air,
     ):
         world.start()
         expect(lambda: ocean and air)
