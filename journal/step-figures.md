@@ -1,7 +1,108 @@
 # The step's figures
 
-Two sittings, each on a fresh virtual machine with 32 AMD EPYC cores. A timed 85abdc0, 0.3.0 (8d9e8c3) and YAC over TCP
-in turns. B timed e6c671b and YAC. [Performance](../docs/performance.md) has the commands. Times are in ms, and every run is given, in order.
+Four sittings, each on a fresh virtual machine with 32 AMD EPYC cores, the latest first. [Performance](../docs/performance.md)
+has the commands, and the figures of C and D. Times are in ms, and every run is given, in order. No checked value was wrong.
+
+## Sittings C and D: the finished step
+
+C timed c5f1ced, 0.3.0 (8d9e8c3) and YAC over TCP in turns. D timed f40bc42 and the baseline (719f2f8) in turns.
+The first turn of each was disturbed. The cores waited for the host, in all:
+
+| Seconds | The new code's turns | The old code's turns |
+| --- | --- | --- |
+| C, with YAC in the new code's turns of about 500 s | 100, 8, 3 | 90, 2, 0 |
+| D, in turns of 390 to 550 s | 54, 9, 18 | 17, 0, 0 |
+
+| Measure | New | 0.3.0 | YAC | Ratio of medians to YAC | Must | Aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| Whole job, 977 ranks | 61.8, 51.2, 52.2 | 81.0, 60.7, 61.4 | 55.1, 51.8, 56.1 | 0.95 | 0.6: **missed** | 0.5 |
+| Whole job, 29 ranks | 29.6, 25.9, 29.7 | 53.7, 49.1, 43.0 | 32.0, 25.4, 31.5 | 0.94 | 0.85: **missed** | 0.65 |
+| `blocks`, p50 | 33.84, 32.80, 30.28 | 47.43, 35.29, 36.60 | 41.26, 36.67, 33.39 | 0.89 | 0.7: **missed** | 0.5 |
+| `blocks`, p99 | 41.55, 39.34, 36.43 | 68.03, 39.28, 41.95 | 55.12, 68.29, 53.37 | 0.71 | 0.7: **missed**, narrowly | 0.5 |
+| `fat`, p50 | 19.77, 16.33, 18.43 | 25.74, 24.69, 26.44 | 16.93, 16.43, 16.51 | 1.12 | 1.35: met | 1 |
+| `small`, p50 | 4.34, 3.82, 4.25 | 6.05, 5.44, 5.79 | 1.47, 1.50, 1.24 | 2.89 | 2.5: **missed** | 1.5 |
+| `strips`, p50 of 10 | 37.65, 37.86, 37.49 | Not run | 210.9, 226.6, 205.99 | 0.179 | 0.18: met, with no margin | 0.12 |
+| Overhead, 60 steps of 1.9 s, D | 8.26%, 4.41%, 2.72% | Not run | | 4.4% | 2%: **missed** | 1.5% |
+
+No aim was reached. Side by side, the whole job's ratios are 1.12, 0.99 and 0.93 at 977 ranks, and 0.93, 1.02 and 0.94 at 29:
+a tie with YAC, not a lead. Against 0.3.0 the medians are 0.85 and 0.60 for the whole job, 0.90 for `blocks`, 0.72 for `fat` and 0.73 for `small`.
+
+| p99 | New | 0.3.0 | YAC |
+| --- | --- | --- | --- |
+| `fat` | 27.28, 25.76, 28.35 | 31.50, 29.30, 30.45 | 19.08, 19.67, 17.52 |
+| `small` | 7.02, 5.88, 7.21 | 7.61, 6.67, 7.18 | 1.76, 1.78, 1.60 |
+| `strips` | 48.47, 46.71, 40.69 | | 252.66, 289.26, 232.16 |
+
+Each overhead run passed a daily checkpoint, and read back two archive files. A step cost 1811, 1475 and 1325 ms of processor time
+in the ranks, and 2279, 1955 and 1791 in the brokers. Even the least sum is 5% of 32 cores for 1.9 s, and the brokers use more than half of it.
+
+### The roofline and the baseline, D
+
+| | Runs | |
+| --- | --- | --- |
+| The bare probe's whole job, 977 ranks | 34.9, 27.8, 30.4 | Gridlink's step in C takes 1.7 times as long |
+| The same, 29 ranks | 23.3, 20.2, 20.8 | 1.4 times |
+| `blocks` at the baseline, p50 | 90.87, 66.74, 68.65 | p99 108.24, 74.72, 73.03 |
+| `blocks` now, p50 | 47.66, 34.47, 34.65 | p99 75.53, 42.30, 44.94. The p50 is 0.50 of the baseline's |
+
+The probe has two copies and no fault handling. It takes 0.55 and 0.66 of YAC's time in C, which was another machine.
+
+### Ranks for each broker, C
+
+The limit is 1.25. The medians meet it. One of the twelve pairs does not: the second p99 of `dense`, at 1.28.
+
+| | 16 ranks | 128 ranks | Ratio of medians |
+| --- | --- | --- | --- |
+| `blocks`, p50 | 33.84, 32.80, 30.28 | 34.42, 33.95, 31.61 | 1.04 |
+| `blocks`, p99 | 41.55, 39.34, 36.43 | 39.50, 42.72, 38.54 | 1.00 |
+| `dense`, p50 | 44.65, 43.47, 40.53 | 45.90, 47.10, 43.34 | 1.06 |
+| `dense`, p99 | 49.85, 48.61, 46.82 | 53.07, 62.45, 53.45 | 1.10 |
+
+### The wide cases, D
+
+`benchmarks.wide --runs 1`, in each turn. The manual gives each p50 over that of `blocks` in the same turn.
+
+| Case | p50 | Worst | Processor time |
+| --- | --- | --- | --- |
+| `blocks` | 40.9, 35.3, 35.0 | 52, 43, 41 | 1243, 1082, 1070 |
+| `no-wait` | 40.6, 33.4, 33.6 | 52, 41, 41 | 1240, 1034, 1031 |
+| `out` | 40.7, 34.2, 33.9 | 54, 44, 40 | 1229, 1069, 1027 |
+| `tls` | 57.5, 53.8, 49.3 | 72, 67, 60 | 1727, 1639, 1484 |
+| `dense` | 55.6, 45.0, 46.2 | 76, 49, 50 | 1579, 1337, 1358 |
+| `invalid` | 40.7, 36.7, 36.8 | 54, 47, 46 | 1224, 1163, 1156 |
+| `tripolar` | 40.1, 34.9, 36.5 | 79, 74, 83 | 1193, 1064, 1102 |
+| `icosahedral` | 41.9, 40.1, 39.8 | 49, 48, 50 | 1279, 1251, 1225 |
+| `many-fields` | 163.4, 155.1, 156.6 | 188, 174, 169 | 5325, 5093, 5054 |
+| `levels` | 153.4, 149.2, 144.1 | 168, 161, 163 | 4954, 4864, 4752 |
+| `lagging`, a read | 16.3, 15.3, 16.3 | 17, 16, 17 | 751, 735, 759 |
+| `disk` | 142.2, 173.2, 188.8 | 461, 519, 529 | 1958, 1982, 2041 |
+
+| Measure | Runs |
+| --- | --- |
+| A synced put of 16 kB; the disk alone | 1.45, 1.34, 1.49; 0.26, 0.21, 0.19 |
+| Converted over plain; merged over its parts | 1.10, 1.03, 1.03; 1.22, 1.29, 1.27 |
+| C over Python; Fortran over Python | 1.01, 0.99, 1.02; 0.98, 0.95, 1.01 |
+| In Fortran, a step with a receipt over a plain one | 1.02, 1.00, 1.01 |
+
+### Failover, rewind and memory, D
+
+One run each. A usual exchange took 0.11 to 0.16 s in the failover runs, which fell in the disturbed turn.
+
+| Seconds, for the first loss and then its partner's | Stall | Until two copies |
+| --- | --- | --- |
+| Killed | 0.26, 0.20 | 0.16, 0.15 |
+| Frozen | 1.42, 0.90 | 1.53, 1.58 |
+| Coordinator killed | 0.29, 0.22 | 0.47, 0.14 |
+| Coordinator frozen | 1.52, 0.41 | 1.59, 1.25 |
+
+A rewind took 0.73 s stopped, and 1.30 s through brokers just started. The p50 of 11 exchanges was 29.8 before and 25.9 after.
+The median ocean rank had 9.14 MB of private memory and the largest 9.81; the atmosphere's had 7.97 and 8.09. Importing takes 7.5.
+
+Not measured: `big-nodes`, and 0.3.0's overhead and wide cases at this size.
+
+## Sittings A and B: part of the way
+
+A timed 85abdc0, 0.3.0 and YAC in turns. B timed e6c671b and YAC.
 
 Both were noisy. In A's three turns the cores waited 999, 451 and 3 s for the host, and in B's 168, 3 and 1 s.
 So the last turns are the most telling.
@@ -24,7 +125,7 @@ Against 0.3.0 in the quiet turn, the whole job takes 0.89 of the time at 977 ran
 YAC has fewer than three runs in two rows, because our time limits were too short. Its whole job takes 171 to 213 s with set-up,
 and was cut off at 90 s three times and at 140 s once. Its `blocks` takes 83 s, and was cut off twice.
 
-## Ranks for each broker
+### Ranks for each broker
 
 The limit is 1.25. The medians meet it, but the p99 in the quiet turn does not in blocks (1.57).
 
@@ -35,7 +136,7 @@ The limit is 1.25. The medians meet it, but the p99 in the quiet turn does not i
 | `dense`, p50 | 108.8, 39.72, 44.60 | 50.51, 47.96, 48.86 | 1.10 |
 | `dense`, p99 | 127.35, 58.31, 69.63 | 82.01, 83.46, 82.39 | 1.19 |
 
-## Each idea alone
+### Each idea alone
 
 The whole job at 977 ranks, with one idea switched off: one run each, in B's noisy turn. Plain runs took 51.7 just before,
 and 55.5 to 75.4 at other times. **Every figure but the board's is within that noise**, and the board's is barely outside it.
@@ -47,8 +148,3 @@ and 55.5 to 75.4 at other times. **Every figure but the board's is within that n
 | 3, the board | No `Board` in `broker/exchange/read_server.py` | 77.4 |
 | 5, `sendfile` | `_SEND_FROM_FILE = 1 << 60` in `client/output.py` | 59.6 |
 | 6, streaming stores | `SHORTEST_STREAM` and `CACHE` of `1 << 30` in `regrid/` | 55.1 |
-
-## Not measured
-
-The [wide cases](wide-cases.md), `benchmarks.combining`, `benchmarks.failover` and `benchmarks.rank_memory` did not fit in these sittings.
-Their earlier figures were taken out of the page on performance.
