@@ -23,13 +23,13 @@ def test_of_a_thousand_cards_a_rank_opens_a_few(start_run, monkeypatch):
     run.folder.path.mkdir(exist_ok=True)
     monkeypatch.setattr("os.fsync", lambda _: None)
     for n in range(1000):
-        host = socket.gethostname() if n == 617 else f"node{n}"
+        host = socket.gethostname() if n == 617 else f"host{n}"
         run.folder.post(
             BrokerInfo(name=f"b{n}", life=n, address=f"{host}:1", machine=host, host=host)
         )
     opened, card = [], RunFolder.card
     monkeypatch.setattr(RunFolder, "card", lambda *both: opened.append(both[1]) or card(*both))
-    locator = RunLocator(run.folder, RunManifest(run=None, seeds=["node0:1"]))
+    locator = RunLocator(run.folder, RunManifest(run=None, seeds=["host0:1"]))
     assert locator.address(0) == f"{socket.gethostname()}:1" and locator.home == "b617"
     assert len({locator.address(attempt) for attempt in (1, 2, 3)}) == 3
     assert len(opened) < 12
