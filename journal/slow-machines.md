@@ -60,3 +60,9 @@ At first a copy whose move never came was kept for a minute. The simulator calle
 At most a quarter of the machines are named, so nothing moves when all are slow. A machine is tried again after 15 s,
 and twice as long after each relapse. On six network namespaces of one host, a far holder whose link fell from 800 to
 40 Mbit/s was left after 1.7 s (`python -m tests.launch.sick_run network FOLDER`).
+
+## A starved broker that passed its test
+
+In one run of the suite, a broker that had a twentieth of its core was never named. It was acquitted twice, and the bar then stood above its steady 0.2 s.
+The test counts all that a machine's network carries, and its kernel goes on taking in pieces while the broker is stopped; we inferred that cause from the log and the code.
+Now a round that a broker passes while starved settles nothing, and is repeated, up to twelve times. This was not tried on separate machines.

@@ -24,6 +24,8 @@ _SLOW, _RECOVERED = 5, 3
 """A machine is slow at a fifth of the standard, and has recovered at a third."""
 _ROUNDS: dict[Slowness, int] = {"network": 2, "processor": 4}
 """Busy models starve a healthy broker now and then."""
+_MOST_DOUBTS = 12
+"""Rounds that settle nothing. A starved broker may pass by what its kernel has carried."""
 _DISK_LAG = 2.0
 _REST, _LONGEST_REST = 15.0, 600.0
 """Before a slow machine is tested again. It doubles each time that the machine is named."""
@@ -56,6 +58,7 @@ class _Inquiry:
     cause: m.Lagging | None
     """None for a machine that may have recovered."""
     round: int = 0
+    doubts: int = 0
     standard: float = 0.0
     """In bytes a second; 0 while it is being set."""
     asked: list[Broker] = field(default_factory=list)
@@ -189,6 +192,11 @@ class SlowMachines:
                 if broker not in failed:
                     self._clear(broker)
             return
+        starved = [b for b in inquiry.suspects if b in failed or inquiry.replies[b].starved]
+        if starved and failed.keys().isdisjoint(starved) and inquiry.doubts < _MOST_DOUBTS:
+            inquiry.suspects, inquiry.round = starved, inquiry.round - 1
+            inquiry.doubts += 1
+            return self._begin(inquiry)
         inquiry.suspects = [broker for broker in inquiry.suspects if broker in failed]
         if not inquiry.suspects:
             log.info("a put to shard %s was late, but no holder is slow", inquiry.cause.shard)
