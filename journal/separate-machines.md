@@ -161,3 +161,20 @@ ratio of 1.18, and the floor is 1. Two samples do not show whether only the firs
   but had not reported their end after 140 s, so the benchmark called the run failed. Why is not known.
 - The dense run began meanwhile, and such a broker may have held its port. Its logs were not saved, so neither that nor a fault in the dense
   set-up is ruled out. It has no roofline, since it took no step.
+
+## The finished code on 60
+
+Commit e15b63a, one run each, on one group of machines. It differs from the build that ran on 1,000 by fixes outside the usual step.
+
+The large demo took 80 and 122 ms for a usual exchange (p50, p99), so **the p99 grows 5.2 times to 1,000 machines**, where 2 was asked. A step with
+a checkpoint took 2.3 usual ones, and the overhead on 2 s came out at −3.7%, with 3.6 s of processor time. The seeds idled at 2.7–4.7%.
+
+| Halvard in blocks, 24 exchanges and 24 steps of 0.2 s | New | 0.3.0, just after | Ratio | Must |
+| --- | --- | --- | --- | --- |
+| Exchange p50 and p99, checkpoints counted, ms | 145, 351 | 296, 924 | 0.49, 0.38 | 0.5: met in this run |
+| Without them | 139, 351 | 295, 313 | 0.47, 1.12 | |
+| Overhead on 0.2 s | 51% | 78% | 0.65 | 0.7: met in this run |
+| Processor time for that step in ranks and brokers, s | 2.88 | 2.98 | 0.97 | 0.7: missed |
+| Whole machines' for an exchange, s | 7.95 | 9.93 | 0.80 | 0.7: missed |
+
+Earlier pairs gave up to 0.77 for the p50, and no gain in overhead, so one pair does not settle those two rows.
