@@ -1,8 +1,11 @@
 """Machines that are slow but alive, runs that are suspended, and ranks that are slow to restart."""
 
+from itertools import cycle
+
 import pytest
 
 from gridlink.client import admin
+from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.wire import messages as m
 from tests.simulator import faults, sickness
 from tests.simulator.clock import sleep
@@ -46,6 +49,25 @@ def test_a_slow_far_holder_is_left_and_is_trusted_again_once_it_has_recovered():
         assert (slow(world), epochs(world)) == ({far: "network"}, before)
         sleep(15)
         assert not slow(world)
+
+    play(long_run(), story)
+
+
+@pytest.mark.parametrize("speeds", [(0, 1e12), (1e12,)], ids=["fails at times", "never fails"])
+def test_a_starved_far_holder_is_named_if_it_keeps_failing_between_passes(speeds, monkeypatch):
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        far, moved, tested = far_holder(world), cycle(speeds), SlowMachines._tested
+
+        def starved(judge, broker, reply):
+            if broker.holder.name == far:
+                reply = m.TestSpeedReply(reply.number, int(next(moved)), 0.2, True)
+            tested(judge, broker, reply)
+
+        monkeypatch.setattr(SlowMachines, "_tested", starved)
+        sickness.slow_links(world, [world.machine(far)], 12, rate=5e5)
+        sleep(11)
+        assert slow(world) == ({far: "processor"} if 0 in speeds else {})
 
     play(long_run(), story)
 
