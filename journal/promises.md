@@ -104,3 +104,8 @@ thresholds at their least, 53 more faults and 8 rewinds held. So did these:
 `DataLost` beyond the survived faults; a refused registration or a put out of order; vectors, strays, map files, `valid`,
 `initial` and `coverage`; merges and expressions in Fortran, and the C client; Slurm's spares. This check did not use
 separate machines or real grids.
+
+**Once more, at 7f64d02.** `make promises` held 14 of 14 (seed 903681). Of 2,701 harsh, mixed simulator seeds from 3000000, none failed.
+Reading a492388 found one fault, which is open: with 100 shards or more, `saved_in` is committed before the last placements. If the
+coordinator dies in between, `down` succeeds with shards not recorded as closed. The simulator showed it with two writes to a swap,
+and no longer did once `Stopping.finish` returned after closing the shards, and not before.
