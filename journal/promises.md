@@ -106,6 +106,6 @@ thresholds at their least, 53 more faults and 8 rewinds held. So did these:
 separate machines or real grids.
 
 **Once more, at 7f64d02.** `make promises` held 14 of 14 (seed 903681). Of 2,701 harsh, mixed simulator seeds from 3000000, none failed.
-Reading a492388 found one fault, which is open: with 100 shards or more, `saved_in` is committed before the last placements. If the
+Reading a492388 found one fault, since fixed: with 100 shards or more, `saved_in` is committed before the last placements. If the
 coordinator dies in between, `down` succeeds with shards not recorded as closed. The simulator showed it with two writes to a swap,
 and no longer did once `Stopping.finish` returned after closing the shards, and not before.

@@ -169,7 +169,7 @@ whatever the order. That is why we did not build a doorbell only for the ranks t
 To bound what fewer bytecodes could give, [a probe](paths/fused-put-and-get.patch) writes the rank's usual put and get out in one function each, with a
 third of the bytecodes and none of the care for interrupts, failovers or timing. On a busy host the quarter job went from 49.3, 52.3 and 49.8 ms to
 42.1, 44.7 and 43.8. Measured against the brokers' processor time in the same run, which takes out the host's drift, the ranks' fell by 10%: by 5% for the
-put alone and 5% for the get. So it is worth 6 to 14% of the step before it is made safe. That would bring 0.8 of YAC's time to 0.7 at best, for a second copy of
+put alone and 5% for the get. So it is worth 6 to 14% of the step before it is made safe. That would bring 0.95 of YAC's time to 0.82 at best, for a second copy of
 the rank's half of the protocol. It is not kept.
 
 ## Not tried

@@ -77,8 +77,6 @@ class Stopping:
         if self.over or awaited or not all(broker.stored for broker in due):
             return
         self.over, run = True, self._view.run
-        if run.saved_in == run.generation:  # By an earlier coordinator, which sent brokers away.
-            return
         unsaved, single = [], []
         for placement in placements:
             copies = self._close(placement)
@@ -89,6 +87,8 @@ class Stopping:
                 copies or placement.synced or earlier or placement.lost
             ):
                 unsaved.append(placement.shard)
+        if run.saved_in == run.generation:  # By an earlier coordinator, which sent brokers away.
+            return
         if unsaved:
             text = f"No broker could write the steps of the ranks on {', '.join(unsaved)} to disk."
             text += " The next job has to start from the last checkpoints."
