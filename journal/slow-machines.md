@@ -66,3 +66,4 @@ and twice as long after each relapse. On six network namespaces of one host, a f
 In one run of the suite, a broker that had a twentieth of its core was never named. It was acquitted twice, and the bar then stood above its steady 0.2 s.
 The test counts all that a machine's network carries, and its kernel goes on taking in pieces while the broker is stopped; we inferred that cause from the log and the code.
 Now a round that a broker passes while starved settles nothing, and is repeated, up to twelve times. This was not tried on separate machines.
+In the next run it was named, but for its network, since the last round alone decided that. Now the majority of its rounds does.

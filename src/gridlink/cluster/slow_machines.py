@@ -6,6 +6,7 @@ Tests cost bandwidth, so there is one inquiry at a time, and each acquittal make
 """
 
 import logging
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain, islice
@@ -59,6 +60,8 @@ class _Inquiry:
     """None for a machine that may have recovered."""
     round: int = 0
     doubts: int = 0
+    starvation: Counter[Broker] = field(default_factory=Counter)
+    """The rounds in which each suspect was starved, less those in which it was not."""
     standard: float = 0.0
     """In bytes a second; 0 while it is being set."""
     asked: list[Broker] = field(default_factory=list)
@@ -182,8 +185,9 @@ class SlowMachines:
         failed: dict[Broker, Slowness] = {}
         for broker in inquiry.suspects:
             reply = inquiry.replies.get(broker)
+            inquiry.starvation[broker] += 1 if reply is None or reply.starved else -1
             if reply is None or _speed(reply) < _required(inquiry):
-                failed[broker] = "network" if reply and not reply.starved else "processor"
+                failed[broker] = "network" if inquiry.starvation[broker] < 0 else "processor"
         live = self._brokers.named
         inquiry.suspects = [b for b in inquiry.suspects if live(b.holder.name) is b]
         if not inquiry.cause:
