@@ -40,7 +40,7 @@ class Disk(Protocol):
         """
 
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
-        """It is short where the file ends."""
+        """It is short where the file ends, and nowhere else."""
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None: ...
 
@@ -80,9 +80,15 @@ class FolderDisk:
 
     def files(self) -> dict[str, dict[int, int]]:
         found: dict[str, dict[int, int]] = {}
-        for file in self._path.glob("*.shard"):
+        try:
+            files = list(
+                self._path.iterdir()
+            )  # `glob` takes a folder that it cannot read for empty.
+        except FileNotFoundError:
+            files = []
+        for file in files:
             shard, _, number = file.stem.rpartition(".")
-            if number.isdecimal():
+            if file.suffix == ".shard" and number.isdecimal():
                 found.setdefault(shard, {})[int(number)] = file.stat().st_size
         return found
 
@@ -107,7 +113,10 @@ class FolderDisk:
                 raise FileNotFoundError(errno.ENOENT, "the log is gone from its place", log.path)
 
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
-        return np.fromfile(self._file(shard, number), np.uint8, size, offset=offset)
+        data = np.empty(size, np.uint8)
+        with self._file(shard, number).open("rb") as file:  # `np.fromfile` hides read errors.
+            file.seek(offset)
+            return data[: file.readinto(data.data)]
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
         for number in numbers:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Sequence
+from functools import partial
 from math import inf
 from typing import Any, TypeVar
 
@@ -9,7 +10,7 @@ from gridlink.broker.context import Context
 from gridlink.broker.sessions import Sessions
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze
-from gridlink.broker.storage.shard_store import ShardStore, Unreadable
+from gridlink.broker.storage.shard_store import RETRY, ReadFailed, ShardStore, Unreadable
 from gridlink.broker.storage.write_ahead import WriteAhead
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -93,6 +94,7 @@ class ShardEpoch:
 
         The partner may have folded it into another blob, so if it has none, the shard is copied
         anew from the partner. If that has not helped, the job fails with `Unreadable`.
+        A read that merely fails proves no damage, and is tried until it or the partner succeeds.
         """
         readers = [self.store.reader(blob) for blob in blobs]
         size = sum(inf if blob.data is None else blob.size for blob in blobs)
@@ -102,30 +104,34 @@ class ShardEpoch:
             if not self.sealed:
                 done(result)
 
-        def repaired(error: Unreadable, data: Buffer | None) -> None:
+        def again() -> None:
+            if not self.sealed:
+                self.compute(pool, blobs, job, done, failed)
+
+        def repaired(error: Unreadable | ReadFailed, data: Buffer | None) -> None:
             blamed = self.context.me.life in self.placement.damaged
             if data is None and not blamed and self._names(error.digest):
-                return self.broken("bytes on its disk are damaged", damaged=True)
-            if data is None:
-                return failed(error)
-            for blob in blobs:
-                if blob.digest == error.digest:
-                    blob.fill(data)
-            self.compute(pool, blobs, job, done, failed)
-            if self.store.disk_state:
-                self.store.save(self.state)
+                return self.broken("bytes on its disk cannot be read", damaged=True)
+            if data is not None:
+                for blob in blobs:
+                    if blob.digest == error.digest:
+                        blob.fill(data)
+                if self.store.disk_state:
+                    self.store.save(self.state)
+            if isinstance(error, Unreadable):
+                failed(error) if data is None else again()
 
         def raised(error: Exception) -> None:
             if self.sealed:
                 return
-            if isinstance(error, Unreadable) and self._names(error.digest):
-                log.warning(
-                    "%s: bytes on disk are damaged; asking %s", self.shard, self.partner.name
-                )
-                self._repairs.setdefault(error.digest, []).append(
-                    lambda data: repaired(error, data)
-                )
-                self._ask_for([error.digest])
+            if isinstance(error, ReadFailed):
+                self.env.later(RETRY, again)
+                if error.digest in self._repairs or self.context.me.life in self.placement.damaged:
+                    self.store.cannot_read(error)
+                if error.digest not in self._repairs:
+                    self._repair(error.digest, partial(repaired, error), str(error))
+            elif isinstance(error, Unreadable) and self._names(error.digest):
+                self._repair(error.digest, partial(repaired, error), "bytes on disk are damaged")
             else:
                 failed(error)
 
@@ -140,6 +146,11 @@ class ShardEpoch:
     def _names(self, digest: bytes) -> bool:
         """A blob that was released while a job waited may have lost its file, and is not missed."""
         return any(blob.digest == digest for blob in freeze(self.state)[1])
+
+    def _repair(self, digest: bytes, then: Callable[[Buffer | None], None], cause: str) -> None:
+        log.warning("%s: %s; asking %s", self.shard, cause, self.partner.name)
+        self._repairs.setdefault(digest, []).append(then)
+        self._ask_for([digest])
 
     def _ask_for(self, digests: list[bytes]) -> None:
         peer = self.context.peer(self.partner)
@@ -158,7 +169,15 @@ class ShardEpoch:
 def send_blobs(
     context: Context, store: ShardStore, peer: Peer, lack: m.GetBlobs, blobs: Sequence[Blob]
 ) -> None:
+    """An empty answer lets the asker give a blob up, so a read that merely fails is tried again."""
     known = {blob.digest: blob for blob in blobs if blob.data is not None or blob.place}
+
+    def failed(digest: bytes, error: Exception) -> None:
+        if isinstance(error, Unreadable):
+            peer.send(m.BlobData(lack.shard, lack.epoch, digest))
+        elif not peer.closed and context.view.placements[lack.shard].epoch == lack.epoch:
+            store.cannot_read(error)
+            context.env.later(RETRY, partial(answer, digest))
 
     def answer(digest: bytes) -> None:
         fill, blob = m.BlobData(lack.shard, lack.epoch, digest), known.get(digest)
@@ -171,7 +190,7 @@ def send_blobs(
                 "disk",
                 store.reader(blob),
                 lambda data: peer.send(fill, Body(data, digest)),
-                lambda _: peer.send(fill),
+                partial(failed, digest),
             )
 
     for digest in lack.digests:

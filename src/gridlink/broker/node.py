@@ -25,7 +25,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.records import DiskState
+from gridlink.wire.records import UNREAD, DiskState
 from gridlink.wire.report import Failure, Health
 
 _LIVELY_TICKS = 4
@@ -155,12 +155,18 @@ class Node:
     def _replica(self, shard: str, files: dict[int, int]) -> Replica:
         storage = ShardStore(self._env, self._disk, self._context.memory, shard, files)
         replica = self.replicas[shard] = Replica(self._context, storage)
+        storage.read_again(self._enlist_again)
         self._subscriptions.follow(shard)
         if self._halting:
             replica.halt(lambda: None)
         elif placement := self.view.placements.get(shard):
             replica.place(placement)
         return replica
+
+    def _enlist_again(self) -> None:
+        """So that the coordinator learns what the disk has."""
+        if self._context.coordinator:
+            self._context.coordinator.close()
 
     def _obey(self, message: m.Message, body: Body | None) -> None:
         if isinstance(message, m.Update):
@@ -286,7 +292,8 @@ class Node:
             yield from replica.sessions.by_peer.values()
 
     def _disks(self) -> dict[str, DiskState]:
-        states = {shard: replica.store.disk_state for shard, replica in self.replicas.items()}
+        stores = {shard: replica.store for shard, replica in self.replicas.items()}
+        states = {shard: UNREAD if s.unread else s.disk_state for shard, s in stores.items()}
         return {shard: state for shard, state in states.items() if state}
 
     def _health(self) -> Health:
@@ -298,7 +305,7 @@ class Node:
         return self._store.votes if self._store else None
 
     def _disk_error(self) -> str:
-        errors = (replica.store.error for replica in self.replicas.values())
+        errors = (replica.store.trouble for replica in self.replicas.values())
         return next(filter(None, errors), self._disk_watch.error)
 
     def _answer_survey(self, round: int) -> None:

@@ -22,7 +22,7 @@ from gridlink.cluster.generations import Generations, awaited
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds
 from gridlink.cluster.metadata import ClusterMetadata, public
 from gridlink.cluster.namesakes import Namesakes
-from gridlink.cluster.placement import Placer
+from gridlink.cluster.placement import Placer, can_replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.cluster.stopping import Stopping
@@ -266,9 +266,7 @@ class Coordinator:
             reply = m.Okay(request.ticket) if self._brokers.finish(request) else early
         elif isinstance(request, m.OfferSpare):
             patience, ticket = self.view.spec.lost * _VACANT, request.ticket
-            card = self._brokers.vacancy(
-                request.spare, run.generation, patience, registry.replaceable
-            )
+            card = self._brokers.vacancy(request.spare, run.generation, patience, self._replaceable)
             if not (self._brokers.has_vacancies or self._stopping.request):
                 return self._spares.append((broker, ticket))
             reply = m.SpareAssignment(ticket, card.name, card.share) if card else m.Okay(ticket)
@@ -281,6 +279,9 @@ class Coordinator:
         else:
             reply = m.GetMetadataReply(request.ticket, public(self._records.committed))
         self._records.after(partial(broker.peer.send, reply))
+
+    def _replaceable(self, name: str) -> bool:
+        return self._registry.replaceable(name) and can_replace(self.view, self._brokers, name)
 
     def _rewind(self, rewind: m.Rewind) -> m.Reply:
         """It begins a generation, so every shard gets a new epoch, and no earlier rank goes on."""
@@ -319,7 +320,7 @@ class Coordinator:
             synced=placement.durable,
             floor=(placement.epoch, 0) if ready.stored else (0, 0),
             closed_at=NEVER,
-            damaged=placement.damaged if placement.last_resort else (),
+            damaged=() if all(each.whole for each in reports.values()) else placement.damaged,
         )
         self._place(active)
         self._served.add(ready.shard)

@@ -48,7 +48,7 @@ class BrokerRecord(Struct):
     past: list[int] = []
     """Its last few lives. The present one is among them if the operator has given it up."""
     heir: int = 0
-    """The spare that has been told to take its place."""
+    """The spare that has been told to take its place, and may end this life at any moment."""
     finished: dict[str, int] | None = None
     """Once all the processes of its share have exited well, the restarts that they were of."""
     slow: Slowness = ""
@@ -335,7 +335,8 @@ class Membership:
 
     def fit(self, holder: Holder) -> bool:
         """Whether it should be given shards."""
-        if not self.alive(holder) or self.known[holder.name].draining:
+        record = self.known[holder.name]
+        if not self.alive(holder) or record.draining or record.heir:
             return False
         return not (self.by_name[holder.name].health.disk_error or holder.life in self.shunned)
 

@@ -1,7 +1,8 @@
 """Decides where each shard lives. It reads the coordinator's knowledge and changes nothing.
 
 Every new epoch is copied from a complete holder, which is one of its two. If no complete holder
-answers, the shard waits. Disks are turned to only when their memory is known to be gone.
+answers, the shard waits. Disks are turned to only when their memory is known to be gone, and a
+damaged copy only when no disk that may have a sound one is still away.
 """
 
 from collections import Counter
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from gridlink.cluster.membership import Membership, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.wire.records import NEVER, DiskState, Holder, Placement
+from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement
 
 MOVES_AT_ONCE = 4
 """The most shards that are moved at a time when nothing has failed."""
@@ -102,10 +103,21 @@ class Placer:
             stuck = old.synced or brokers.overdue(view.spec.lost)
         else:
             stuck = any(brokers.alive(holder) or brokers.gone(holder) for holder in old.complete)
-        awaits = tuple(holder.name for holder in old.complete if brokers.missing(holder.name))
+        awaits = self._away(old)
         if stuck and awaits not in ((), old.awaits):
             return replace(self._without_holders(old), awaits=awaits)
         return None
+
+    def _away(self, old: Placement) -> tuple[str, ...]:
+        """The complete holders whose disks have not been seen, and have not been given up."""
+        brokers = self._brokers
+
+        def unseen(holder: Holder) -> bool:
+            if (broker := brokers.named(holder.name)) is None:
+                return brokers.missing(holder.name)
+            return broker.holder != holder and broker.disks.get(old.shard) == UNREAD
+
+        return tuple(holder.name for holder in old.complete if unseen(holder))
 
     def _fault(self, placement: Placement, broken: bool) -> str:
         if placement.generation != self._view.run.generation:
@@ -115,7 +127,8 @@ class Placer:
     def _outage(self, placement: Placement) -> str:
         if not (holders := placement.holders):
             return "it has no holders"
-        for holder in holders:
+        lender = placement.spare if placement.last_resort and not placement.active else None
+        for holder in (*holders, lender) if lender else holders:
             if not self._brokers.alive(holder):
                 return f"{holder.name} is gone or silent"
         return "its holders cannot reach each other" if self._brokers.estranged(*holders) else ""
@@ -200,10 +213,10 @@ class Placer:
         brokers = self._brokers
         if not old.complete:
             return "empty", self._any_two(old)
+        away = self._away(old)
         if alive := [holder for holder in old.complete if brokers.alive(holder)]:
-            # A damaged copy does not displace a sound one whose broker may only be cut off.
-            intact = [h for h in old.complete if h.life not in old.damaged and not brokers.gone(h)]
-            return "memory", self._best_first(old, (h for h in alive if h in intact or not intact))
+            intact = [holder for holder in alive if holder.life not in old.damaged]
+            return "memory", self._best_first(old, intact if intact or away else alive)
         copies = {
             holder: state.stamp
             for holder, state in self._on_disk.get(old.shard, ())
@@ -218,11 +231,14 @@ class Placer:
         cold = old.complete_in < self._view.run.generation
         dispensable = cold and self._usable(old, DiskState((0, 0), {}))
         # A damaged spill that no checkpoint needs is worse than none.
-        copies = sound if sound or (dispensable and not old.synced) else copies
+        if sound or (dispensable and not old.synced):
+            copies = sound
+        elif copies and away:
+            return "disk", []
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
         emptied = all(map(brokers.gone, old.complete))
-        back = emptied and not any(brokers.missing(holder.name) for holder in old.complete)
+        back = emptied and not away
         if newest is not None and newest >= old.closed_at:
             return "disk", sources
         # A holder that seems dead may only be cut off, so no timeout ends the wait for it. One disk
@@ -296,7 +312,8 @@ class Placer:
     def _next(self, old: Placement, source: Holder, partner: Holder, start: Start) -> Placement:
         near, far = (partner, source) if partner.name == old.shard else (source, partner)
         names = (h.name for h in old.complete if h.name not in (source.name, partner.name))
-        spares = (self._brokers.known[name].card.holder for name in names)
+        records = (self._brokers.known[name] for name in names)
+        spares = (record.card.holder for record in records if not record.given_up)
         new = replace(
             old,
             spare=next(spares, None),
@@ -316,6 +333,28 @@ class Placer:
         self._count(new, 1)
         self._moving += 1
         return new
+
+
+def can_replace(view: ClusterMetadata, brokers: Membership, name: str) -> bool:
+    """Whether a spare may take the name of a silent broker, which ends that broker's life.
+
+    It may only be cut off, so its shards must have been copied elsewhere first. The exception is
+    a shard whose sound holder has no other machine to copy to than the spare.
+    """
+
+    def needs_the_spare(placement: Placement, holder: Holder) -> bool:
+        if not brokers.alive(holder) or holder.life in placement.damaged:
+            return False
+        fit = (broker.holder for broker in brokers.live() if brokers.fit(broker.holder))
+        return not brokers.known[holder.name].heir and all(
+            other.machine == holder.machine for other in fit
+        )
+
+    return brokers.known[name].given_up or all(
+        any(needs_the_spare(placement, holder) for holder in placement.complete)
+        for placement in view.placements.values()
+        if not placement.lost and any(holder.name == name for holder in placement.complete)
+    )
 
 
 def _guests(placement: Placement) -> list[Holder]:

@@ -201,3 +201,7 @@ class DiskState(Struct, frozen=True):
     """For each component, the last checkpoint that all its ranks in the shard had taken."""
     generation: int = 0
     """An earlier release did not say."""
+
+
+UNREAD = DiskState((-1, 0), {})
+"""The disk has files of the shard, but reading them fails. They may be its only copy."""

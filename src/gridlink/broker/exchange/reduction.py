@@ -18,6 +18,7 @@ log = logging.getLogger(__name__)
 
 BATCH = 8
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
+_RETRY = 1.0
 _HURRY_AT = 0.6
 """The share of the memory budget past which no piece waits for its batch: spills cost more."""
 
@@ -28,6 +29,9 @@ class TimeReducer:
         self._epoch, self._state, self._folded = epoch, epoch.state, folded
         self._memory = epoch.context.memory
         self._busy: set[tuple[str, int]] = set()
+        self._failed: list[tuple[str, int]] = []
+        """These stay busy, and keep their pieces, until they are tried again."""
+        self._retry_timer = epoch.timer(self._retry)
         for _, rank, member in self._state.everyone():
             for stream in member.streams.values():
                 for key in stream.feeds:
@@ -41,6 +45,12 @@ class TimeReducer:
                 due = not (last // stream.period + rank) % BATCH or stream.next in feed.cuts
                 if due or not (last + spec.lag) % spec.every or self._is_hurried():
                     self._fold(key, rank)
+
+    def _retry(self) -> None:
+        failed, self._failed = self._failed, []
+        self._busy.difference_update(failed)
+        for key, rank in failed:
+            self._fold(key, rank)
 
     def _is_hurried(self) -> bool:
         return self._memory.used > _HURRY_AT * self._memory.budget
@@ -71,9 +81,11 @@ class TimeReducer:
             self._fold(key, rank)
 
         def failed(error: Exception) -> None:
-            if not isinstance(error, Unreadable):
-                log.error("cannot fold %s for rank %d: %r", key, rank, error)
-            finish(Blob(memory, bytes(16), 0))  # No holder has this blob: its read is DataLost.
+            if isinstance(error, Unreadable):  # on both holders
+                return finish(Blob(memory, bytes(16), 0))  # Nobody has this: its read is DataLost.
+            log.error("cannot fold %s for rank %d, and will try again: %r", key, rank, error)
+            self._failed.append(name)
+            self._retry_timer.set(_RETRY)
 
         self._busy.add(name)
         blobs = [*pieces, *grafts.values(), *([total] if total else [])]

@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Ranks = dict[int, Registration]
+_RETRY = 1.0
 
 
 class Registry:
@@ -54,6 +55,15 @@ class Registry:
         done: Callable[[T], None],
         failed: Callable[[Failure], None],
     ) -> None:
+        self._compute(component, job, done, lambda error: failed(as_failure(error, component)))
+
+    def _compute(
+        self,
+        component: str,
+        job: Callable[[Ranks], T],
+        done: Callable[[T], None],
+        failed: Callable[[Exception], None],
+    ) -> None:
         members = dict(sorted(self._state.members[component].items()))
 
         def run(buffers: list[Buffer]) -> T:
@@ -61,7 +71,7 @@ class Registry:
             return job(dict(zip(members, decoded, strict=True)))
 
         blobs = [member.registration for member in members.values()]
-        self._epoch.compute("plan", blobs, run, done, lambda e: failed(as_failure(e, component)))
+        self._epoch.compute("plan", blobs, run, done, failed)
 
     def work(
         self,
@@ -96,13 +106,7 @@ class Registry:
                 continue
             if component not in self._footprints:
                 self._footprints[component] = None
-                report = partial(footprint, self._view.specs[component])
-                self.compute(
-                    component,
-                    report,
-                    partial(self._reported, component),
-                    partial(self._blame, component),
-                )
+                self._measure(component)
             audits = record.registration == "suspect" and shard == min(record.shards)
             if audits and not record.fault and component not in self.queries:
                 self.scatter(
@@ -118,6 +122,28 @@ class Registry:
         for peer, query, body in early:
             if not peer.closed:
                 self._query(peer, query, body)
+
+    def _measure(self, component: str) -> None:
+        """Only what is wrong with the registrations themselves is the component's fault."""
+        epoch = self._epoch
+
+        def again() -> None:
+            if not epoch.sealed and component in self._state.members:
+                self._measure(component)
+
+        def failed(error: Exception) -> None:
+            known = self._view.footprints.get(component, {}).get(epoch.shard)
+            if isinstance(error, MemoryError):
+                log.error("no memory to check the cells of %s; trying again", component)
+                epoch.env.later(_RETRY, again)
+            elif isinstance(error, Unreadable) and known:  # Only a job that needs them will fail.
+                self._footprints[component] = known
+                self._changed()
+            else:
+                self._blame(component, as_failure(error, component))
+
+        job = partial(footprint, self._view.specs[component])
+        self._compute(component, job, partial(self._reported, component), failed)
 
     def _reported(self, component: str, found: Footprint) -> None:
         shard = self._epoch.shard

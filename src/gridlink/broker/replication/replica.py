@@ -150,16 +150,16 @@ class Replica:
     def _transfer_state(self, placement: Placement) -> None:
         context, store = self._context, self.store
 
-        def finished(state: ShardState) -> None:
+        def finished(state: ShardState, whole: bool = True) -> None:
             def ready() -> None:
                 if self._epoch == placement.epoch:
-                    message = m.Ready(placement.shard, placement.epoch, state.stored)
+                    message = m.Ready(placement.shard, placement.epoch, state.stored, whole)
                     context.tell(message, f"epoch/{placement.shard}")
 
             if self.state is None:
                 self.since = context.env.now()
             self.state = state
-            if state.stored or store.disk_state or store.busy:
+            if state.stored or store.disk_state or store.unread or store.busy:
                 store.save(state, ready)
             else:
                 ready()

@@ -11,7 +11,7 @@ from gridlink.broker.context import Context
 from gridlink.broker.epoch import Handlers, send_blobs
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze, thaw
-from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore, succeeds
+from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
 from gridlink.config.cuts import cut_period
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -73,7 +73,7 @@ class Donor:
             m.GetBlobs: lambda peer, lack, _: send_blobs(context, store, peer, lack, blobs),
             m.BlobData: self._fill,
         }
-        if placement.start in ("disk", "rollback"):
+        if placement.start in ("disk", "rollback") or placement.last_resort:
             _find_unreadable(context, store, blobs, self._checked)
         else:
             self._finish()
@@ -119,10 +119,12 @@ class Joiner:
         store: ShardStore,
         old: ShardState | None,
         copied_ahead: dict[bytes, Blob],
-        finished: Callable[[ShardState], None],
+        finished: Callable[[ShardState, bool], None],
     ) -> None:
+        """`finished` is also told whether every blob was to be had."""
         self._context, self._placement, self._store = context, placement, store
-        self._finished: Callable[[ShardState], None] | None = finished
+        self._finished: Callable[[ShardState, bool], None] | None = finished
+        self._whole = True
         old = old or store.load()
         self._known = {blob.digest: blob for blob in freeze(old)[1]} if old else {}
         self._known |= copied_ahead
@@ -139,7 +141,9 @@ class Joiner:
     def tick(self) -> None:
         placement = self._placement
         for digest, peer in list(self._borrowed.items()):
-            if peer.closed:
+            if peer.closed and placement.last_resort:  # Only the spare can say that it has none.
+                self._borrow(digest)
+            elif peer.closed:
                 self._fill(peer, m.BlobData(placement.shard, placement.epoch, digest), None)
         if self._finished and placement.source and (self._peer is None or self._peer.closed):
             self._peer = self._context.peer(placement.source)
@@ -176,7 +180,7 @@ class Joiner:
             return
         if not self._lacking:
             finished, self._finished = self._finished, None
-            return finished(self._state)
+            return finished(self._state, self._whole)
         size = 0
         while self._lacking and size < WINDOW:
             blob = self._lacking.pop()
@@ -186,14 +190,19 @@ class Joiner:
             m.GetBlobs(self._placement.shard, self._placement.epoch, list(self._window))
         )
 
+    def _borrow(self, digest: bytes) -> None:
+        placement = self._placement
+        assert placement.spare
+        lender = self._borrowed[digest] = self._context.peer(placement.spare)
+        lender.send(m.GetBlobs(placement.shard, placement.epoch, [digest]))
+
     def _fill(self, peer: Peer, fill: m.BlobData, body: Body | None) -> None:
         if fill.digest not in self._window:
             return
         spare = self._placement.spare
         if body is None and spare and peer is not self._borrowed.get(fill.digest):
             if fill.digest not in self._borrowed:
-                lender = self._borrowed[fill.digest] = self._context.peer(spare)
-                lender.send(m.GetBlobs(fill.shard, fill.epoch, [fill.digest]))
+                self._borrow(fill.digest)
             return
         blob = self._window.pop(fill.digest)
         self._borrowed.pop(fill.digest, None)
@@ -206,6 +215,7 @@ class Joiner:
             return self._context.end_epoch(m.EpochFailed(fill.shard, fill.epoch, source, cause))
         else:
             log.error("%s: neither holder has a sound copy of a step", self._placement.shard)
+            self._whole = False
         if self._window:
             return
         memory = self._context.memory
@@ -224,4 +234,8 @@ def _find_unreadable(
     def unreadable() -> list[Blob]:
         return [blob for blob, read in doubtful if not succeeds(read)]
 
-    context.env.work("disk", unreadable, then, lambda error: log.error("state transfer: %s", error))
+    def failed(error: Exception) -> None:
+        store.cannot_read(error)
+        context.env.later(RETRY, lambda: context.env.work("disk", unreadable, then, failed))
+
+    context.env.work("disk", unreadable, then, failed)

@@ -90,7 +90,7 @@ class Batch:
 
     def _read(self, place: Place, size: int) -> Chunk:
         """Damage is copied as it is. The blob's next reader finds it, and has it repaired."""
-        with suppress(FileNotFoundError, ValueError):
+        with suppress(FileNotFoundError):
             if len(data := self._disk.read(self._shard, *place, size)) == size:
                 return data
         return bytes(size)

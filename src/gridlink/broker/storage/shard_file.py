@@ -63,7 +63,10 @@ def _digest(version: int, place: Place, lengths: tuple[int, ...], text: bytes) -
 
 
 def read_log(disk: Disk, shard: str, sizes: Mapping[int, int]) -> list[Record]:
-    """The records of the shard's newest log; none if it has no state on this disk."""
+    """The records of the shard's newest log; none if it has no state on this disk.
+
+    Raises `OSError` if a read fails, which says nothing of what the file holds.
+    """
     for number in sorted(sizes, reverse=True):
         file = _File(disk, shard, number, sizes[number])
         if snapshot := file.earlier_format():
@@ -133,6 +136,6 @@ class _File:
     def _read(self, offset: int, size: int) -> bytes:
         """Nothing, unless the file has all of it."""
         if size > 0 and 0 <= offset <= self._size - size:
-            with suppress(OSError):
+            with suppress(FileNotFoundError):
                 return self._disk.read(self._shard, self._number, offset, size).tobytes()
         return b""

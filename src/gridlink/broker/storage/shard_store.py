@@ -7,14 +7,13 @@ Requests that come during a write share the next one. A snapshot begins a new lo
 
 import logging
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.blob import Blob, MemoryBudget, Place
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.batch import FILE_OF_BLOBS, Batch, files_to_empty
 from gridlink.broker.storage.changes import Changes, replay
-from gridlink.broker.storage.shard_file import read_log
+from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.plan import disk_use
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Env, Timer
@@ -24,7 +23,10 @@ log = logging.getLogger(__name__)
 
 SPILL_AT = 0.75
 """The share of the memory budget past which blobs are written out, and dropped from memory."""
-_RETRY = 0.5
+RETRY = 0.5
+"""Seconds before a read or write that has failed is tried again."""
+_FAILING = 3.0
+"""For how long a disk counts as failing after a read that something waits for."""
 _UNHURRIED = 0.005
 """How long a write that nobody waits for may wait to share a sync with one that somebody does."""
 
@@ -36,10 +38,18 @@ class Unreadable(Exception):
         self.digest = digest
 
 
+class ReadFailed(OSError):
+    """The disk or the memory would not serve a read. The bytes may well be sound."""
+
+    def __init__(self, digest: bytes, cause: Exception) -> None:
+        super().__init__(str(cause) or repr(cause))
+        self.digest = digest
+
+
 def succeeds(read: Callable[[], object]) -> bool:
     try:
         read()
-    except Unreadable:
+    except (Unreadable, ReadFailed):
         return False
     return True
 
@@ -56,8 +66,17 @@ class ShardStore:
         self._env, self._disk, self._memory, self._shard = env, disk, memory, shard
         self._files = files
         self._number = max(files, default=0)
-        self._log = read_log(disk, shard, files)
-        self._places = {d: place for record in self._log for d, place in record.places.items()}
+        self._log: list[Record] = []
+        self._places: dict[bytes, Place] = {}
+        self._read_failure = 0.0, ""
+        """Until when it counts, and what it was."""
+        self.unread = False
+        """Whether the files have yet to be read, so that what they hold is unknown."""
+        try:
+            self._take(read_log(disk, shard, files))
+        except OSError as error:
+            log.error("cannot read %s's steps, and will keep trying: %s", shard, error)
+            self.unread = True
         self._end = Place(0, 0)
         """Of the log, if this life began it."""
         self._full_at = 0
@@ -76,6 +95,12 @@ class ShardStore:
         return self._log[-1].state if self._log else None
 
     @property
+    def trouble(self) -> str:
+        """Why the disk is not to be trusted with shards, if it is not."""
+        until, text = self._read_failure
+        return self.error or (text if self._env.now() < until else "")
+
+    @property
     def size(self) -> int:
         return sum(self._files.values())
 
@@ -91,6 +116,33 @@ class ShardStore:
     def discount(self, pause: float) -> None:
         """The broker has been frozen for so long, which was no fault of the disk."""
         self._began = min(self._env.now(), self._began[0] + pause), self._began[1]
+
+    def cannot_read(self, error: Exception) -> None:
+        """Something waits for a read that has failed, and will try it again."""
+        until, text = self._read_failure[0], f"cannot read {self._shard}'s steps: {error}"
+        if self._env.now() >= until:
+            log.error("%s", text)
+        self._read_failure = self._env.now() + _FAILING, text
+
+    def read_again(self, then: Callable[[], None]) -> None:
+        """Keep trying an unread log. Call back if it is read before it is replaced or erased."""
+        files = dict(self._files)
+
+        def again(_: object = None) -> None:
+            self._env.later(RETRY, lambda: self.read_again(then))
+
+        def read(records: list[Record]) -> None:
+            if self.busy or files != self._files:
+                return again()
+            self._take(records)
+            then()
+
+        if self.unread:
+            self._env.work("disk", lambda: read_log(self._disk, self._shard, files), read, again)
+
+    def _take(self, records: list[Record]) -> None:
+        self._log, self.unread = records, False
+        self._places = {d: place for record in records for d, place in record.places.items()}
 
     def load(self) -> ShardState | None:
         """The state on disk. Its blobs are read when they are needed."""
@@ -118,7 +170,7 @@ class ShardStore:
         self._state = state
         if then:
             self._waiting.append(then)
-        self._timer.set(_RETRY if self.error else 0 if awaited else _UNHURRIED)
+        self._timer.set(RETRY if self.error else 0 if awaited else _UNHURRIED)
 
     def spill(self, blobs: list[Blob], then: Callable[[], None]) -> None:
         """Write out blobs that no state of this holder names yet."""
@@ -173,7 +225,7 @@ class ShardStore:
                 self.save(state)
 
     def reader(self, blob: Blob) -> Callable[[], Buffer]:
-        """A job for any thread that gives the blob's bytes, or raises `Unreadable`."""
+        """A job for any thread. It gives the bytes, or raises `Unreadable` or `ReadFailed`."""
         data = blob.data
         return self._disk_reader(blob) if data is None else lambda: data
 
@@ -181,11 +233,13 @@ class ShardStore:
         place, digest, size = blob.place, blob.digest, blob.size
 
         def read_at(place: Place | None) -> Buffer | None:
-            with suppress(OSError, ValueError):
+            try:
                 body = place and Body(self._disk.read(self._shard, *place, size))
-                if body and body.digest == digest:
-                    return body.data
-            return None
+            except FileNotFoundError:
+                return None
+            except (OSError, MemoryError) as error:
+                raise ReadFailed(digest, error) from None
+            return body.data if body and body.digest == digest else None
 
         def read() -> Buffer:
             tried = place
@@ -200,7 +254,8 @@ class ShardStore:
     def erase(self) -> None:
         """Other brokers have the shard now."""
         self._state, self._loose, self._waiting = None, [], []
-        self._log, self._places, self.changes = [], {}, Changes()
+        self._take([])
+        self.changes = Changes()
         self.error, self._erased = "", self._busy
         self._remove(list(self._files))
 
@@ -238,6 +293,7 @@ class ShardStore:
             self._files |= batch.sizes
             if snapshot:
                 self._log, self._places = batch.records, batch.records[0].places
+                self.unread = False
             elif state:
                 self._log += batch.records
                 self._places |= batch.records[0].places
@@ -266,7 +322,7 @@ class ShardStore:
             undo()
             self._state = self._state or state
             self._loose, self._waiting = loose + self._loose, waiting + self._waiting
-            self._timer.set(_RETRY)
+            self._timer.set(RETRY)
 
         self._busy, self._began = True, (self._env.now(), batch.size)
         self._env.work("disk", batch.write, written, failed)

@@ -85,11 +85,13 @@ class Heartbeat(Message):
 
 
 class Ready(Message):
-    """The sender has the whole shard for this epoch."""
+    """The sender has the shard for this epoch."""
 
     shard: str
     epoch: int
     stored: bool
+    whole: bool = True
+    """False if it has had to do without a blob, of which no sound copy was to be had."""
 
 
 class EpochFailed(Message):

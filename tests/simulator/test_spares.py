@@ -1,0 +1,96 @@
+"""A spare ends the life whose name it takes, so that life must not have a shard's last copy."""
+
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from gridlink.client import admin
+from gridlink.wire.folder import BrokerInfo
+from tests.simulator import broker, faults
+from tests.simulator.clock import sleep
+from tests.simulator.media import Disk
+from tests.simulator.scripting import (
+    AIR,
+    ARCHIVE,
+    HOME,
+    OCEAN,
+    after,
+    expect,
+    far_holder,
+    one_way,
+    play,
+)
+
+
+@pytest.fixture(autouse=True)
+def _machines_have_shares(monkeypatch):
+    monkeypatch.setattr(broker, "BrokerInfo", partial(BrokerInfo, share="0/1"))
+
+
+def stand_by(world, spares, seconds):
+    """Gives the names that they take. Each starts with an empty disk."""
+    taken, end = {}, world.clock.now + seconds
+    while world.clock.now < end and len(taken) < spares:
+        for spare in sorted({*range(1, spares + 1)} - taken.keys()):
+            if vacancy := admin.standby(world.folder, spare, 20):
+                taken[spare] = name = vacancy.broker
+                world.brokers[name].kill()
+                world.disks[name] = Disk(world.random)
+                world.start_broker(name)
+        sleep(0.1)
+    return sorted(taken.values())
+
+
+def off_the_seeds(world):
+    """Gives the ocean's holders, with steps unread, once neither of them is a seed."""
+    air = after(world, AIR, "get", 0, pause=True)
+    expect(lambda: world.referee.saved[OCEAN] > 2)
+    while (far := far_holder(world)) in world.names[:3]:
+        faults.crash_broker(world, far, 3)
+        sleep(4)
+        expect(world.whole)
+    return air, [HOME, far]
+
+
+def test_two_spares_do_not_replace_both_holders_of_a_shard_that_are_only_silent():
+    def story(world):
+        air, holders = off_the_seeds(world)
+        for name in holders:
+            faults.pause(world, world.brokers[name], 25)
+        assert stand_by(world, 2, 20) == []
+        air.resume()
+
+    assert not play(one_way(air={"delivery": "bundled"}, brokers=7), story).beyond
+
+
+def test_one_lost_machine_gets_its_spare_in_the_usual_time():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        faults.destroy_broker(world, HOME)
+        assert stand_by(world, 1, world.scenario.run.lost / 10 + 2) == [HOME]
+
+    assert not play(one_way(), story).beyond
+
+
+def test_the_last_machine_gets_a_spare_to_copy_to():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        coordinator = next(b for b in world.brokers.values() if b.node.candidate.coordinator)
+        (lost,) = {*world.names} - {coordinator.card.name}
+        faults.destroy_broker(world, lost)
+        assert stand_by(world, 1, 10) == [lost]
+
+    homes = {OCEAN: "b0", AIR: "b1", ARCHIVE: "b1"}
+    assert not play(replace(one_way(brokers=2), homes=homes), story).beyond
+
+
+def test_a_broker_that_wakes_while_its_spare_starts_is_given_no_copies():
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        faults.pause(world, world.brokers[HOME], 12)
+        expect(lambda: admin.standby(world.folder, 1, 20), 11)
+        sleep(12)
+        assert all(h.name != HOME for p in world.placements().values() for h in p.holders)
+
+    play(one_way(), story)
