@@ -150,7 +150,9 @@ class Replica:
     def _transfer_state(self, placement: Placement) -> None:
         context, store = self._context, self.store
 
-        def finished(state: ShardState, whole: bool = True) -> None:
+        def finished(state: ShardState) -> None:
+            whole = not isinstance(self._transfer, Joiner) or self._transfer.whole
+
             def ready() -> None:
                 if self._epoch == placement.epoch:
                     message = m.Ready(placement.shard, placement.epoch, state.stored, whole)

@@ -119,12 +119,12 @@ class Joiner:
         store: ShardStore,
         old: ShardState | None,
         copied_ahead: dict[bytes, Blob],
-        finished: Callable[[ShardState, bool], None],
+        finished: Callable[[ShardState], None],
     ) -> None:
-        """`finished` is also told whether every blob was to be had."""
         self._context, self._placement, self._store = context, placement, store
-        self._finished: Callable[[ShardState, bool], None] | None = finished
-        self._whole = True
+        self._finished: Callable[[ShardState], None] | None = finished
+        self.whole = True
+        """False if it has had to do without a blob."""
         old = old or store.load()
         self._known = {blob.digest: blob for blob in freeze(old)[1]} if old else {}
         self._known |= copied_ahead
@@ -180,7 +180,7 @@ class Joiner:
             return
         if not self._lacking:
             finished, self._finished = self._finished, None
-            return finished(self._state, self._whole)
+            return finished(self._state)
         size = 0
         while self._lacking and size < WINDOW:
             blob = self._lacking.pop()
@@ -215,7 +215,7 @@ class Joiner:
             return self._context.end_epoch(m.EpochFailed(fill.shard, fill.epoch, source, cause))
         else:
             log.error("%s: neither holder has a sound copy of a step", self._placement.shard)
-            self._whole = False
+            self.whole = False
         if self._window:
             return
         memory = self._context.memory
