@@ -313,7 +313,7 @@ class Node:
         self._unsurveyed_ticks = 0
         answer = m.WaitReport(round, self._health(), [], [])
         for replica in self.replicas.values():
-            ranks, wait_edges = report(replica, self._env.now(), self.view.run.fence)
+            ranks, wait_edges = report(replica, self._env.now(), self.view)
             answer.ranks += ranks
             answer.wait_edges += wait_edges
         self._context.tell(answer)

@@ -21,7 +21,7 @@ from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.progress_thread import ProgressThread
 from gridlink.client.net.session import Session
 from gridlink.client.output import Output
-from gridlink.client.parting import parting
+from gridlink.client.parting import is_unwinding, parting
 from gridlink.client.stopwatch import Stopwatch
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -347,7 +347,7 @@ class Link:
                     flow.cursor.send()
                     broken_off |= flow.cursor.broken_off()
                 with suppress(RunStopped, StepReleased):
-                    session.wait(session.submit(m.Close(broken_off), m.Okay))
+                    session.wait(session.submit(m.Close(broken_off, is_unwinding()), m.Okay))
                     if self.component not in self.run.components and self.spec.ranks == 1:
                         session.request(m.Detach(0, self.component, session.life), m.Okay)
             except BaseException as error:

@@ -1,9 +1,16 @@
 """What a rank that leaves on an error tells the ranks that wait for it."""
 
-from gridlink.errors import GridlinkError
+import sys
+
+from gridlink.errors import EndOfStream, GridlinkError
 from gridlink.wire.report import Failure
 
 _PASSED_ON = ("PeerLost", "PeerStalled", "Deadlock", "EndOfStream", "DataLost", "ConfigError")
+
+
+def is_unwinding() -> bool:
+    """Whether the caller runs on account of an exception, as in `finally`, and may be crashing."""
+    return not isinstance(sys.exception(), EndOfStream | None)
 
 
 def parting(error: BaseException) -> Failure:

@@ -259,8 +259,8 @@ class Coordinator:
             reply = self._rewind(request)
         elif isinstance(request, m.Timeless):
             reply = registry.timeless(request)
-        elif isinstance(request, m.Relaunch):
-            reply = registry.relaunch(request)
+        elif isinstance(request, m.Relaunch | m.Exited):
+            reply = registry.hear_supervisor(request)
         elif isinstance(request, m.Finish):
             early = m.Failed(request.ticket, Failure("Timeout", "its broker has not enlisted yet."))
             reply = m.Okay(request.ticket) if self._brokers.finish(request) else early

@@ -6,7 +6,7 @@ are then released.
 """
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from math import inf
 from typing import Any
 
@@ -22,13 +22,22 @@ from gridlink.plan.footprint import Footprint, is_sound
 from gridlink.plan.summary import worst_storage
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
-from gridlink.wire.records import ERASED, FENCED, FORGOTTEN, RESTARTING, ComponentRecord, Placement
+from gridlink.wire.records import (
+    ERASED,
+    FENCED,
+    FORGOTTEN,
+    RESTARTING,
+    ComponentRecord,
+    Placement,
+    Supervision,
+)
 from gridlink.wire.report import Failure, RankReport
 
 _SHARD_NAME = re.compile(r"[\w][\w.-]{0,199}", re.ASCII)
 _SHARDS_A_DISK = 3
 """A broker's own, its partner's, and one more after a failover."""
 _AHEAD = 64
+_SUPERVISORS = 4096
 _REMEMBERED = 8
 """So many of the guests that have left keep their records, which a shard may still be using."""
 
@@ -41,6 +50,8 @@ class Ranks(Struct):
     replaced: list[int] = []
     """The last life of each rank in whose place a supervisor has started another, if any has."""
     history: int = 0
+    heard: dict[int, int] = {}
+    """By supervisor, the number of its last request."""
 
 
 class RankRegistry:
@@ -205,23 +216,53 @@ class RankRegistry:
         if component not in view.specs:
             return refusal(restart, f"The run has no component {component}.")
         count = view.components[component].restarts
-        if view.specs[component].checkpoint_every and restart.seen >= count:
+        if (view.specs[component].checkpoint_every or restart.whole) and restart.seen >= count:
             ranks = self.ranks(component)
-            ranks.replaced = ranks.lives
+            self._note_lives(component, replaced=range(len(ranks.lives)))
             ranks.lives, ranks.marks = [life + 1 for life in ranks.lives], {}
             self._records.write(f"ranks/{component}", ranks)
             self._change(component, restarts=count + 1)
         return m.GetRestartCountsReply(restart.ticket, view.restarts())
 
-    def relaunch(self, relaunch: m.Relaunch) -> m.Reply:
-        for component in sorted(relaunch.ranks.keys() & self._view.specs.keys()):
-            ranks, named = self.ranks(component), set(relaunch.ranks[component])
-            before = ranks.replaced or [0] * len(ranks.lives)
-            ranks.replaced = [
-                life if rank in named else before[rank] for rank, life in enumerate(ranks.lives)
-            ]
+    def hear_supervisor(self, word: m.Relaunch | m.Exited) -> m.Reply:
+        """It speaks of the ranks' present lives, so a late copy must not reach the next ones."""
+        job = word.job if isinstance(word, m.Relaunch) else []
+        for component in sorted({*word.ranks, *job} & self._view.spec.components.keys()):
+            ranks = self.ranks(component)
+            named = set(word.ranks.get(component, ())).intersection(range(len(ranks.lives)))
+            if named and word.number:
+                if word.number <= ranks.heard.get(word.supervisor, 0):
+                    continue
+                ranks.heard[word.supervisor] = word.number
+                ranks.heard = dict([*ranks.heard.items()][-_SUPERVISORS:])
+            if isinstance(word, m.Relaunch):
+                self._note_lives(component, replaced=named, job=component in job)
+            else:
+                self._note_lives(component, exited=named)
             self._records.write(f"ranks/{component}", ranks)
-        return m.Okay(relaunch.ticket)
+        return m.Okay(word.ticket)
+
+    def _note_lives(
+        self,
+        component: str,
+        replaced: Collection[int] = (),
+        exited: Collection[int] = (),
+        job: bool = False,
+    ) -> None:
+        run, record, ranks = self._view.run, self._view.components[component], self.ranks(component)
+        before = ranks.replaced or [0] * len(ranks.lives)
+        ranks.replaced = [n if r in replaced else before[r] for r, n in enumerate(ranks.lives)]
+        old = record.supervised(run) or Supervision(generation=run.generation)
+        lives = {rank: life for rank, life in enumerate(ranks.lives) if life}
+        new = Supervision(
+            generation=run.generation,
+            job=run.generation if job else old.job,
+            replaced=old.replaced | {r: life for r, life in lives.items() if r in replaced},
+            exited=(old.exited if old.generation == run.generation else {})
+            | {r: life for r, life in lives.items() if r in exited},
+        )
+        if new != record.supervision:
+            self._change(component, supervision=new)
 
     def timeless(self, request: m.Timeless) -> m.Reply:
         if request.component not in self._view.spec.components:

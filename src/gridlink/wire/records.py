@@ -146,6 +146,23 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         return None
 
 
+class Supervision(Struct, frozen=True, kw_only=True):
+    """What the supervisors have said of a component's ranks."""
+
+    generation: int
+    """In which one last spoke."""
+    job: int = 0
+    """The generation in which they last began a job, which starts every rank again."""
+    replaced: dict[int, int] = {}
+    """By rank, the last life in whose place another is started."""
+    exited: dict[int, int] = {}
+    """By rank, the last life whose process has ended well."""
+
+    def has_exited(self, rank: int, life: int, run: RunRecord) -> bool:
+        """A later generation may be the next job's, whose supervisor has yet to speak."""
+        return self.generation == run.generation and life <= self.exited.get(rank, 0)
+
+
 class ComponentRecord(Struct, frozen=True, kw_only=True):
     shards: dict[str, int] = {}
     """How many of its ranks each shard has, once all are known."""
@@ -167,6 +184,12 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     timeless: bool = False
     """Its puts depend on their time alone, as the stand-in's do, so it can begin anywhere."""
     history: int = 0
+    supervision: Supervision | None = None
+
+    def supervised(self, run: RunRecord) -> Supervision | None:
+        """A fence ends every life, and so all that was said of them."""
+        said = self.supervision
+        return said if said and said.generation >= run.fence else None
 
     @property
     def cuts(self) -> tuple[int, ...]:

@@ -66,6 +66,8 @@ class RankReport(Struct, array_like=True):
     marks: tuple[int, ...] = ()
     """The last checkpoints that it has taken."""
     speed: float | None = None
+    ended: bool = False
+    """Its readers may have been told of its close, even if that is void now."""
 
 
 class WaitEdge(Struct, array_like=True):

@@ -66,6 +66,8 @@ class RankStatus(Struct, kw_only=True):
     timing: Timing | None = None
     speed: float | None = None
     """Model seconds for each second of wall time, in its recent steps."""
+    ended: bool = False
+    """Whether its readers may have had `EndOfStream`, even if it is now being restarted."""
 
 
 class InputStatus(Struct, kw_only=True):

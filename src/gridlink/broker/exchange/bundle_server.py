@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import count
 
 from gridlink.broker.epoch import Handlers, ShardEpoch
+from gridlink.broker.exchange.closes import Closes
 from gridlink.broker.exchange.route_sender import Availability, Packing, RouteSender
 from gridlink.broker.sessions import RankSession
 from gridlink.broker.state.rank_state import OutputState
@@ -20,10 +21,11 @@ log = logging.getLogger(__name__)
 
 
 class BundleServer:
-    def __init__(self, epoch: ShardEpoch) -> None:
-        self._epoch = epoch
-        self._hidden: dict[tuple[str, int, str], int] = {}
-        """For an output of a rank: the first put that is still on its way to the disks."""
+    def __init__(self, epoch: ShardEpoch, closes: Closes) -> None:
+        self._epoch, self._closes = epoch, closes
+        self._hidden: dict[tuple[str, int, str], set[int]] = {}
+        """For an output of a rank: the puts still on their way to the disks, which hide later
+        ones too. A new life's puts may overtake them."""
         self._served: dict[str, Availability] = {}
         self._senders: dict[str, dict[tuple[str, Peer], RouteSender]] = {}
         """By coupling, then consumer shard and connection."""
@@ -39,16 +41,19 @@ class BundleServer:
         self.handlers: Handlers = {m.InstallSendTable: self._install, m.Pull: self._pull}
 
     def hide(self, component: str, rank: int, put: m.Put) -> None:
-        self._hidden.setdefault((component, rank, put.output), put.time)
+        self._hidden.setdefault((component, rank, put.output), set()).add(put.time)
 
     def saved(self, component: str, rank: int, put: m.Put, stream: OutputState) -> None:
-        if self._hidden and self._hidden.get(name := (component, rank, put.output)) == put.time:
-            self._hidden[name] += stream.period
-            if self._hidden[name] >= stream.next:
+        name, shown = (component, rank, put.output), range(put.time, put.time + 1)
+        if put.time in (hidden := self._hidden.get(name, set())):
+            hidden.remove(put.time)
+            shown = range(put.time, min(hidden, default=stream.next), stream.period)
+            if not hidden:
                 del self._hidden[name]
         for key in stream.feeds:
             if (served := self._served.get(key)) is not None:
-                served.arrived(rank, put.time + served.lag)
+                for time in shown:
+                    served.arrived(rank, time + served.lag)
 
     def arrived(self, key: str, rank: int, read: int) -> None:
         """A window's total is finished."""
@@ -108,7 +113,7 @@ class BundleServer:
             self._early[key, install.origin, peer] = install, body, []
             return
         if key not in self._served:
-            self._served[key] = Availability(epoch, coupling, self._hidden)
+            self._served[key] = Availability(epoch, coupling, self._hidden, self._closes)
         senders = self._senders.setdefault(key, {})
         for name, sender in list(senders.items()):
             outdated = sender.install.origin_epoch < install.origin_epoch or name[1] is peer

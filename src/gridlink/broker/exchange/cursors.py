@@ -8,6 +8,7 @@ is lost with its machine, a new life may begin on either side of that one read.
 from collections.abc import Mapping
 
 from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.exchange.closes import Closes
 from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.plan.schedule import SendTable
@@ -19,8 +20,8 @@ _Report = tuple[list[int], list[int], list[bool]]
 
 
 class CursorReporter:
-    def __init__(self, epoch: ShardEpoch, coupling: Coupling) -> None:
-        self._epoch, self._coupling = epoch, coupling
+    def __init__(self, epoch: ShardEpoch, coupling: Coupling, closes: Closes) -> None:
+        self._epoch, self._coupling, self._closes = epoch, coupling, closes
         inputs = (c.name for c in epoch.state.couplings.values() if c.consumer == coupling.consumer)
         self.word = read_word(inputs, coupling.name)
         self._origin = epoch.shard, epoch.number, coupling.key
@@ -92,7 +93,7 @@ class CursorReporter:
     def report(self, unread: Mapping[int, int]) -> None:
         name, members = self._coupling.name, self.members
         kept = {rank: member.cursors[name].kept for rank, member in members.items()}
-        closed = {rank: member.closed for rank, member in members.items()}
+        closed = {rank: (self._coupling.consumer, rank) in self._closes.final for rank in members}
         self._reports += 1
         ranks: list[int] = []
         report: _Report = [], [], []

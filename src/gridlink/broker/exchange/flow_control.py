@@ -31,6 +31,8 @@ Position = tuple[int, int, bool]
 """A consumer rank's first unread read, its first kept one, and whether it has closed."""
 Limits = dict[int, tuple[int, int]]
 """For each producer rank: the first put held for any consumer, and for one that is not closed."""
+OutputKey = tuple[str, int, str]
+"""A component, a rank and an output."""
 _UNHEARD: Position = 0, 0, False
 
 
@@ -81,6 +83,8 @@ class FlowControl:
         self._adrift: set[str] = set()
         """Those of which a put alone may release something: it has no live consumer to wait for,
         or the consumer is past the producer's next cut."""
+        self._let_past: dict[OutputKey, int] = {}
+        """The last put that was let through although a closed consumer rank held it."""
         self._awaited: dict[str, set[str]] = {}
         """For each coupling whose cursors are coming in, the shards yet to send theirs."""
         self._held: dict[RankSession, None] = {}
@@ -300,12 +304,13 @@ class FlowControl:
         for rank, positions in self._positions(coupling).items():
             stream = members[rank].streams[output]
             floor = stream.feeds[key].floor
+            let_past = self._let_past.get((coupling.producer, rank, output), -1)
             limit = open_limit = keep = m.ANY
             for unread, kept, closed in positions:
                 if closed:
                     held_from, adrift = self._kept_until(coupling, unread), True
-                    if held_from < stream.next:
-                        continue  # A put has passed it, which ended its subscription.
+                    if held_from <= let_past < stream.next:
+                        continue  # A put has passed it since, which ended its subscription.
                 else:
                     held_from = min(max(unread, floor) + ahead, overdue)
                     open_limit = min(open_limit, held_from)
@@ -371,7 +376,10 @@ class FlowControl:
         if failure := self._view.failure(session.component):
             return session.fail(waiting.ticket, failure)
         stream = self._stream(session, waiting.name)
-        if waiting.time < max(self._limit(session.rank, stream)[1], stream.next):
+        limit, open_limit = self._limit(session.rank, stream)
+        if waiting.time < max(open_limit, stream.next):
+            if waiting.time >= max(limit, stream.next):
+                self._let_past[session.component, session.rank, waiting.name] = waiting.time
             self._warn_of_closed_consumers(session, stream, waiting.time)
             credit = max(self.credit(session, waiting.name), waiting.time + 1)
             session.reply(m.Credit(waiting.ticket, credit))

@@ -11,6 +11,7 @@ outside the window, or from another machine.
 from contextlib import suppress
 
 from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.exchange.closes import Closes
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.broker.exchange.fetcher import Fetcher, PendingRead
 from gridlink.broker.exchange.oldest_read import OldestReadQueries
@@ -36,11 +37,13 @@ _LARGE = 12 << 20
 
 
 class ReadServer:
-    def __init__(self, epoch: ShardEpoch, registry: Registry, coupling: Coupling) -> None:
+    def __init__(
+        self, epoch: ShardEpoch, registry: Registry, coupling: Coupling, closes: Closes
+    ) -> None:
         self._epoch, self.coupling, self._every = epoch, coupling, coupling.input.every
         request = PlanRequest(coupling, epoch.shard)
         self.loader = PlanLoader(epoch, registry, request, self._begin, self._fail_all)
-        self.cursors = CursorReporter(epoch, coupling)
+        self.cursors = CursorReporter(epoch, coupling, closes)
         self.oldest_reads = OldestReadQueries(self.cursors)
         self._coverage = CoverageJob(epoch, registry, coupling)
         self.fetcher: Fetcher | None = None

@@ -6,10 +6,11 @@ for what is lacking, and names the ranks that may use it.
 """
 
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import partial
 
 from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.exchange.closes import Closes
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.rank_state import Retention
 from gridlink.broker.storage.shard_store import Unreadable
@@ -42,14 +43,14 @@ class Availability:
     """What a producer shard can show of one coupling, and who waits for more."""
 
     def __init__(
-        self, epoch: ShardEpoch, coupling: Coupling, hidden: Mapping[tuple[str, int, str], int]
+        self,
+        epoch: ShardEpoch,
+        coupling: Coupling,
+        hidden: Mapping[tuple[str, int, str], Collection[int]],
+        closes: Closes,
     ) -> None:
-        self.epoch, self.coupling, self.lag, self._hidden = (
-            epoch,
-            coupling,
-            coupling.input.lag,
-            hidden,
-        )
+        self.epoch, self.coupling, self.lag = epoch, coupling, coupling.input.lag
+        self._hidden, self._closes = hidden, closes
         self.feeds: dict[int, Retention] = {}
         self.whole_from = 0
         """No rank has released this read, or a later one."""
@@ -103,8 +104,8 @@ class Availability:
 
     def has(self, rank: int, time: int) -> bool:
         coupling, feed = self.coupling, self.feeds.get(rank)
-        hidden_from = self._hidden.get((coupling.producer, rank, coupling.input.output), m.ANY)
-        return feed is not None and time in feed.reads and time - self.lag < hidden_from
+        hidden = self._hidden.get((coupling.producer, rank, coupling.input.output), [m.ANY])
+        return feed is not None and time in feed.reads and time - self.lag < min(hidden)
 
     def refusal(self, rank: int, time: int) -> Failure | None:
         """Why this rank's piece of the read will not come."""
@@ -118,7 +119,8 @@ class Availability:
                 "link.next_time(input) gives the first read that this rank can make."
             )
             return Failure("StepReleased", text, producer, rank, time)
-        if member.closed and (unsaved := member.streams[output].next) <= time - self.lag:
+        unsaved = member.streams[output].next
+        if (producer, rank) in self._closes.ended and unsaved <= time - self.lag:
             text = f'{producer} rank {rank} closed before its put of "{output}" at t={unsaved}.'
             return Failure("EndOfStream", text, producer, rank, unsaved)
         return None

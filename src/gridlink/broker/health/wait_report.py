@@ -1,16 +1,20 @@
 """What one replica tells the coordinator's survey."""
 
+from gridlink.broker.exchange.closes import is_void
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession
+from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.report import RankReport, Wait, WaitEdge, merge_wait_edges
 
 _IDLE = 1.0
 """Seconds without a call, after which a rank's process is looked at."""
 
 
-def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], list[WaitEdge]]:
+def report(
+    replica: Replica, now: float, view: ClusterMetadata
+) -> tuple[list[RankReport], list[WaitEdge]]:
     """A broker that no longer holds the shard still tells which ranks are connected to it."""
     role, state, sessions = replica.role, replica.state, replica.sessions.by_rank
     near = role if isinstance(role, NearHolder) else None
@@ -29,8 +33,11 @@ def report(replica: Replica, now: float, fence: int) -> tuple[list[RankReport], 
             session = None
         found = RankReport(component, rank, member.life if member else 0, idle=now - replica.since)
         if member:
-            found.registered, found.joined = True, member.generation >= fence
-            found.closed, found.time = member.closed, member.time
+            void = member.closed and is_void(view, component, rank, member)
+            since = view.run.generation if void else view.run.fence
+            found.registered, found.joined = True, member.generation >= since
+            found.closed, found.time = member.closed and not void, member.time
+            found.ended = member.closed and not member.unwinding
             found.host, found.pid, found.marks = member.host, member.pid, member.marks
             found.outputs = {
                 name: unsure.get((component, rank, name), (stream.next,))[0]

@@ -14,6 +14,7 @@ from functools import partial
 
 from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.bundle_server import BundleServer
+from gridlink.broker.exchange.closes import Closes
 from gridlink.broker.exchange.flow_control import FlowControl
 from gridlink.broker.exchange.read_server import ReadServer
 from gridlink.broker.exchange.reduction import TimeReducer
@@ -45,7 +46,8 @@ class NearHolder:
             epoch.context.memory,
         )
         self._registry = Registry(epoch, self.review)
-        self.bundles = BundleServer(epoch)
+        self._closes = Closes(epoch)
+        self.bundles = BundleServer(epoch, self._closes)
         self.flow = FlowControl(epoch, self.bundles.released)
         self.readers: dict[str, ReadServer] = {}
         """By coupling."""
@@ -81,10 +83,11 @@ class NearHolder:
 
     def review(self) -> None:
         """The coordinator's records, or the shard's members, have changed."""
-        state = self._state
+        state, closes_changed = self._state, self._closes.review()
         for key, coupling in state.couplings.items():
             if key not in self.readers and coupling.consumer in state.members:
-                self.readers[key] = reader = ReadServer(self.epoch, self._registry, coupling)
+                reader = ReadServer(self.epoch, self._registry, coupling, self._closes)
+                self.readers[key] = reader
                 self._inputs.setdefault(coupling.consumer, {})[coupling.name] = reader
         for key in [key for key in self.readers if key not in state.couplings]:
             reader = self.readers.pop(key)
@@ -101,8 +104,17 @@ class NearHolder:
             if worker.dismissed:
                 del self.workers[key]
         self.flow.review()
+        if closes_changed:
+            self._members_changed()
+
+    def _members_changed(self) -> None:
+        self.bundles.review()
+        for reader in self.readers.values():
+            reader.members_changed()
 
     def tick(self) -> None:
+        if self._closes.pending and self._closes.review():
+            self._members_changed()
         self.epoch.tick()
         self.flow.tick()
         self.bundles.tick()
@@ -253,9 +265,7 @@ class NearHolder:
                 self._close_word(rank)
         if not isinstance(write, m.Checkpoint):
             self.review()
-            self.bundles.review()
-            for reader in self.readers.values():
-                reader.members_changed()
+            self._members_changed()
         if session and isinstance(write, m.Call):
             reply: m.Reply = m.Okay(write.ticket)
             if isinstance(write, m.Join):

@@ -120,3 +120,5 @@ class RankState(Struct):
     time: int | None = None
     marks: tuple[int, ...] = ()
     """The checkpoints that this life has taken, and does not know to be complete."""
+    unwinding: bool = False
+    """It closed while an exception was on its way through the model."""

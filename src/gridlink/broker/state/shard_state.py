@@ -74,6 +74,7 @@ class ShardState(Struct):
                 for name in write.broken_off.keys() & member.cursors.keys():
                     member.cursors[name].take_back(write.broken_off[name])
                 self.close(member)
+                member.unwinding = write.unwinding
         elif isinstance(write, m.SetCouplings):
             self.wire(write)
         else:
@@ -224,7 +225,7 @@ class ShardState(Struct):
                 for cursor in member.cursors.values():
                     cursor.reach = m.ANY
             if member.generation < fence:
-                member.closed = False
+                member.closed, member.address = False, ""  # It may live on, in another history.
         self.generation = generation
         self.recovered |= not exact
 

@@ -224,6 +224,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
             first.idle = report.idle if first.away is None else min(first.idle, report.idle)
             first.away = report.away if first.away is None else min(first.away, report.away)
         first.closed |= report.closed
+        first.ended |= report.ended
         first.unplanned |= report.unplanned
         first.reason = first.reason or report.reason
         first.parting, first.timing = first.parting or report.parting, first.timing or report.timing

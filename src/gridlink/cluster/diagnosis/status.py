@@ -126,6 +126,7 @@ def _rank(
         call=call_text(report.wait) if report.wait else "",
         timing=report.timing,
         speed=report.speed,
+        ended=report.ended,
     )
 
 

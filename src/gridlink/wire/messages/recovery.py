@@ -11,9 +11,22 @@ class Unreachable(Message):
 
 
 class Relaunch(Request):
-    """A supervisor is starting these ranks again, by component."""
+    """A supervisor is about to end these ranks, by component, or to start them."""
 
     ranks: dict[str, list[int]]
+    supervisor: int = 0
+    """Random. With `number`, which rises with each of its requests, it unmasks a late copy."""
+    number: int = 0
+    job: list[str] = []
+    """As a job begins: the components that it starts, on any machine."""
+
+
+class Exited(Request):
+    """These ranks' processes have ended well, of their own accord."""
+
+    ranks: dict[str, list[int]]
+    supervisor: int = 0
+    number: int = 0
 
 
 class Restarting(Message):

@@ -110,6 +110,8 @@ class Restart(Request):
     seen: int
     broker: str
     machine: str
+    whole: bool = False
+    """All its ranks start again, though it takes no checkpoints."""
 
 
 class GetRestartCounts(Request):

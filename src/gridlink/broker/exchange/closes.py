@@ -1,0 +1,62 @@
+"""What the closes of a shard's ranks mean, at its near holder.
+
+A close belongs to one life. A model may close as it crashes, or on the signal by which its
+supervisor restarts it, and the next life then needs every step that is put meanwhile. So under a
+supervisor a close counts for less, until it is known that nobody will start that rank again.
+"""
+
+from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.state.rank_state import RankState
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.wire.records import Supervision
+
+Rank = tuple[str, int]
+
+
+def _supervision(view: ClusterMetadata, component: str) -> Supervision | None:
+    record = view.components.get(component)
+    return record.supervised(view.run) if record else None
+
+
+def is_void(view: ClusterMetadata, component: str, rank: int, member: RankState) -> bool:
+    """Whether the rank has closed, and another life is on its way."""
+    supervision = _supervision(view, component)
+    if not (member.closed and supervision):
+        return False
+    return member.life <= supervision.replaced.get(rank, 0) or member.generation < supervision.job
+
+
+class Closes:
+    def __init__(self, epoch: ShardEpoch) -> None:
+        self._epoch = epoch
+        self.ended: set[Rank] = set()
+        """The ranks whose readers are told that their streams have ended."""
+        self.final: set[Rank] = set()
+        """Those of them whose subscriptions a further put may end."""
+        self.pending: dict[tuple[str, int, int], float] = {}
+        """By rank and life: since when its process has been expected to exit."""
+
+    def review(self) -> bool:
+        """True if anything has changed. A process that lives on for `lost` has meant its close."""
+        view, now, since = self._epoch.view, self._epoch.env.now(), self.pending
+        ended, final, self.pending = set(), set(), {}
+        for component, rank, member in self._epoch.state.everyone():
+            if not member.closed or is_void(view, component, rank, member):
+                continue
+            name, life = (component, rank), (component, rank, member.life)
+            supervision = _supervision(view, component)
+            if (
+                supervision is None
+                or supervision.has_exited(rank, member.life, view.run)
+                or (name in self.final and life not in since)
+                or now - since.get(life, now) >= view.spec.lost
+            ):
+                final.add(name)
+                member.unwinding = False
+            else:
+                self.pending[life] = since.get(life, now)
+            if name in final or not (member.unwinding or member.generation < view.run.generation):
+                ended.add(name)
+        changed = (ended, final) != (self.ended, self.final)
+        self.ended, self.final = ended, final
+        return changed
