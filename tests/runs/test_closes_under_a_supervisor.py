@@ -1,7 +1,8 @@
 """A close belongs to one life. These tests speak to the coordinator as a supervisor does."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from itertools import count
+from threading import Thread
 
 import numpy as np
 import pytest
@@ -23,6 +24,22 @@ ranks = 1
 inputs.sea = {{ from = "ocean.surface", max_behind = {behind} }}
 """
 BOTH = {"ocean": [0], "air": [0]}
+
+
+class Background:
+    """A call that hangs must not keep the test's process from ending."""
+
+    def submit(self, function, *arguments):
+        future = Future()
+
+        def call():
+            try:
+                future.set_result(function(*arguments))
+            except Exception as error:
+                future.set_exception(error)
+
+        Thread(target=call, daemon=True).start()
+        return future
 
 
 class Supervisor:
@@ -54,9 +71,7 @@ def begin(start_run):
 
 @pytest.fixture
 def pool():
-    pool = ThreadPoolExecutor()
-    yield pool
-    pool.shutdown(wait=False)
+    return Background()
 
 
 def put(link, *times):
@@ -69,8 +84,12 @@ def read(link, time):
 
 
 def explained(run, call):
-    """The kinds of cause for which the call waits, once it does."""
-    kinds = wait_until(lambda: [cause.kind for cause in run.status().causes] or call.done())
+    """The kinds of cause for which the call waits, once it is not just being served."""
+
+    def causes():
+        return [cause.kind for cause in run.status().causes if cause.kind != "computing"]
+
+    kinds = wait_until(lambda: causes() or call.done())
     assert not call.done(), call.result()
     return kinds
 

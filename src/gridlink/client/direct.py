@@ -170,6 +170,8 @@ class DirectSource:
     def connect(self, addresses: dict[int, tuple[int, str]]) -> None:
         now, coupling = self._poller.now(), self._coupling
         for rank, (life, address) in addresses.items():
+            if not address:  # That life is behind a fence.
+                continue
             route = self._routes[rank]
             connected = route.connection is not None and not route.connection.closed
             if life < route.life or (

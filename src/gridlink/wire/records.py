@@ -118,6 +118,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     identity: Identity = Identity()
     rewinds: tuple[int, ...] = ()
     """The cut at which each later history began. All that is stored says how many it has heeded."""
+    finished: bool = False
+    """Whether its last stop came because all its ranks had finished."""
 
     @property
     def history(self) -> int:

@@ -128,6 +128,8 @@ class GetRestartCountsReply(Reply):
 class Stop(Request):
     failed: str = ""
     """The machine whose failure is the reason, if that is it."""
+    finished: bool = False
+    """All the run's ranks have finished."""
 
 
 class GetProgress(Request):
