@@ -127,7 +127,11 @@ class RunHandle:
 
     def declare_timeless(self, component: str) -> None:
         """Says that it keeps no state, so that the run may be rewound without its checkpoints."""
-        admin.timeless(self._folder, component)
+        admin.declare_role(self._folder, component, "stand-in")
+
+    def declare_archiver(self, component: str) -> None:
+        """Says that it writes every saved step, in the fields and units that the step had."""
+        admin.declare_role(self._folder, component, "archive")
 
     def declare_staying(self, component: str) -> None:
         """Asks `gridlink run` to leave this consumer running if the run fails."""

@@ -4,7 +4,7 @@ import secrets
 import time
 from contextlib import suppress
 from math import inf
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -155,8 +155,8 @@ def rewind(
     return browse(folder, timeout).run.rewinds[-1], before
 
 
-def timeless(folder: RunFolder, component: str) -> None:
-    _ask(folder, m.Timeless(1, component), _REWIND + folder.manifest().run.lost)
+def declare_role(folder: RunFolder, component: str, role: Literal["stand-in", "archive"]) -> None:
+    _ask(folder, m.DeclareRole(1, component, role), _REWIND + folder.manifest().run.lost)
 
 
 def saved_piece(folder: RunFolder, placement: Placement, name: str) -> Body | None:

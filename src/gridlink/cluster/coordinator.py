@@ -257,8 +257,8 @@ class Coordinator:
             reply = registry.restart(request)
         elif isinstance(request, m.Rewind):
             reply = self._rewind(request)
-        elif isinstance(request, m.Timeless):
-            reply = registry.timeless(request)
+        elif isinstance(request, m.DeclareRole):
+            reply = registry.declare(request)
         elif isinstance(request, m.Relaunch | m.Exited):
             reply = registry.hear_supervisor(request)
         elif isinstance(request, m.Finish):

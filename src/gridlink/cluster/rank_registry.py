@@ -99,6 +99,8 @@ class RankRegistry:
             for marked in ranks.marks.values():
                 marked.discard(rank)
             self._records.write(f"ranks/{component}", ranks)
+            if rank == 0 and (record.timeless or record.archives):  # It may be another program.
+                self._change(component, timeless=False, archives=False)
             if not ranks.shards[rank]:
                 self._settle(component, ranks, rank, claim.home)
         shard, record = ranks.shards[rank], view.components[component]
@@ -264,10 +266,11 @@ class RankRegistry:
         if new != record.supervision:
             self._change(component, supervision=new)
 
-    def timeless(self, request: m.Timeless) -> m.Reply:
+    def declare(self, request: m.DeclareRole) -> m.Reply:
         if request.component not in self._view.spec.components:
             return refusal(request, f"The run has no component {request.component}.")
-        self._change(request.component, timeless=True)
+        role = request.role
+        self._change(request.component, timeless=role == "stand-in", archives=role == "archive")
         return m.Okay(request.ticket)
 
     def is_replaced(self, component: str, rank: int, life: int) -> bool:

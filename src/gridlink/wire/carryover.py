@@ -54,6 +54,8 @@ class RankPosition(Struct):
     has_closed: bool
     recovered: bool
     history: int = 0
+    uncompared: bool = False
+    """It does not restart exactly, and will put steps anew that are no longer there to compare."""
 
 
 class RankCarryover(Struct):

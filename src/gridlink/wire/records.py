@@ -185,6 +185,8 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     """The complete ones that are, or may become, cuts. An earlier release knew only the last."""
     timeless: bool = False
     """Its puts depend on their time alone, as the stand-in's do, so it can begin anywhere."""
+    archives: bool = False
+    """It is the archiver, whatever its command says."""
     history: int = 0
     supervision: Supervision | None = None
 

@@ -52,6 +52,9 @@ def archive(
                     )
 
     def joined(link: Link) -> None:
+        if link.run_id and consumer.inputs is None:
+            with suppress(RunStopped):
+                consumer.handle.declare_archiver(consumer.name)
         for writer in writers.values():
             writer.follow(link)
 

@@ -32,6 +32,8 @@ class Retention(Struct):
     """By the time of the put: rows that an earlier decomposition had folded that far."""
     cuts: dict[int, "Retention"] = {}
     """By the first put that each lacks: the feed as it was at a cut."""
+    whole_from: int = 0
+    """Reads before this may lack cells or planes, which were gone when the run was edited."""
 
     def folded(self, coupling: Coupling, times: list[int], total: Blob) -> int | None:
         """The total now holds these puts too. Gives its read, if they end that read's window."""

@@ -109,6 +109,8 @@ class ShardState(Struct):
         member = self.members[entry.component][entry.rank]
         self.checkpoint(member, carryover.position.checkpoint)
         carryover.restore(member, self.couplings)
+        if carryover.position.uncompared:
+            self.recovered_in = max(self.recovered_in, carryover.position.history)
         for cut in self.rewinds[carryover.position.history :]:
             cuts.rewind(self.couplings, entry.component, member, cut)
 

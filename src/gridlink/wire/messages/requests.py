@@ -1,5 +1,7 @@
 """Requests for the coordinator, which any broker relays, and their answers."""
 
+from typing import Literal
+
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.messages.base import Message, Reply
 from gridlink.wire.report import ProgressSummary
@@ -78,10 +80,11 @@ class Rewind(Request):
     history: int
 
 
-class Timeless(Request):
-    """The component's puts depend on their time alone, so it can begin again at any cut."""
+class DeclareRole(Request):
+    """Which of Gridlink's programs the component is, until its rank 0 next joins."""
 
     component: str
+    role: Literal["stand-in", "archive"]
 
 
 class Finish(Request):
