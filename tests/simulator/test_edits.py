@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from gridlink.client import join
 from gridlink.cluster import metadata
 from gridlink.config.spec import ReadField
-from gridlink.launch.redecompose import export, stored_run
+from gridlink.launch.redecompose import draft as drafting
+from gridlink.launch.redecompose import stored_run
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.simulator.clock import Breach, until
 from tests.simulator.histories import FAULTS, OTHER, STEPS, play, sweep, sweep_every_message
@@ -65,10 +66,10 @@ def carry_over(world):
     with (
         patch.object(stored_run, "SqliteStore", store(world.keys)),
         patch.object(stored_run.StoredRun, "_listed", lambda _: disks),
-        patch.object(export, "SqliteStore", store(keys)),
+        patch.object(drafting, "SqliteStore", store(keys)),
     ):
         stored = stored_run.StoredRun(world.folder)
-        run = export.prepare(edited(world.before), stored, draft, new_cells=False)
+        run = drafting.prepare(edited(world.before), stored, draft, new_cells=False)
     world.edited_at = run.components["air"].inputs[INPUT].versions[-1].until
     if not earliest <= world.edited_at <= latest:
         raise Breach("edit", f"it holds from t={world.edited_at}, not {earliest} to {latest}")

@@ -27,6 +27,7 @@ from gridlink.wire.carryover import (
     RankPosition,
     buffer,
     load,
+    load_component,
     unreadable,
 )
 
@@ -43,7 +44,7 @@ def inherit(
     place: Path, run: RunSpec, component: str, rank: int, registration: Registration
 ) -> Body:
     """The body of a `Join`, from the component's folder of carryovers."""
-    carried, spec = load(place / COMPONENT_FILE, ComponentCarryover), run.components[component]
+    carried, spec = load_component(place, run, component), run.components[component]
     before = carried.components or run.components
     if component not in before or carried.streams.keys() != before[component].outputs.keys():
         raise unreadable(place / COMPONENT_FILE, "it is another component's")
@@ -53,7 +54,7 @@ def inherit(
 
     @cache
     def old_rank(rank: int) -> _OldRank:
-        old = load(place / str(rank), RankCarryover)
+        old = load(place / str(rank), RankCarryover, carried.files.get(rank))
         grids = codec.decode(old.registration, Registration).grids
         if _progress(old) != _progress(carried) or not _are_its_cells(rank, grids, owners):
             raise unreadable(place / str(rank), "it is another rank's, or from another job")
@@ -154,13 +155,13 @@ def _cut_feed(
     rows: int,
     sources: list[tuple[KeptFeed, Cut]],
 ) -> KeptFeed:
-    """An old rank lacks a read only if no consumer needs its cells."""
+    """Where an old rank lacks a read, no rank that may still ask for it needs those cells."""
 
     def parts(kept: Callable[[KeptFeed], dict[int, memoryview]], time: int) -> Parts:
         found = ((kept(old).get(time), cut) for old, cut in sources)
         return [(buffer(block), cut) for block, cut in found if block is not None]
 
-    feed = KeptFeed(wanted.floor)
+    feed = KeptFeed(wanted.floor, whole_from=wanted.whole_from)
     for read in wanted.reads:
         found = parts(lambda old: old.reads, read)
         if coupling.reduced:

@@ -107,12 +107,19 @@ class ClusterMetadata:
     def cuts(self) -> list[int]:
         """Those that are to be kept, in order, without the run's beginning."""
         each = [
-            set(record.cuts)
-            for name, spec in self.spec.components.items()
-            if spec.checkpoint_every and not (record := self.components[name]).detached
+            {cut for cut in record.cuts if cut <= record.checkpoint or not record.detached}
+            for record in self.checkpointing()
         ]
         common = set.intersection(*each) if each else set()
         return sorted(t for t in common if t > self.spec.begin)[-self.spec.keep_checkpoints :]
+
+    def checkpointing(self) -> list[ComponentRecord]:
+        """Of the components that a cut must suit. One that is detached still puts."""
+        return [
+            self.components[name]
+            for name, spec in self.spec.components.items()
+            if spec.checkpoint_every and (spec.outputs or not self.components[name].detached)
+        ]
 
     def readers(self) -> list[str]:
         """The components of the run file whose reads are kept."""

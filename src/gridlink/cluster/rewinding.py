@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.config.cuts import own_program
+from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.quantities import duration_text
 from gridlink.errors import ConfigError
 
@@ -12,6 +12,12 @@ def choose_cut(view: ClusterMetadata, wanted: int | None, lacking: Collection[in
     """By default the latest. Some shard is `lacking` those. Raises `ConfigError`."""
     begin, cuts = view.spec.begin, view.cuts()
     kept = [begin, *(cut for cut in cuts if cut not in lacking)]
+    if wanted is None and not cuts and _is_past_a_cut(view):
+        raise ConfigError(
+            "The run cannot go back to a cut: it keeps none, as after an upgrade or an edit of "
+            'checkpoint_every. Go on to the next, if need be with replay = "keep-first" for one '
+            f"job. `gridlink rewind --to {begin}` would forget the whole run."
+        )
     if wanted is None:
         wanted = cuts[-1] if kept == [begin] and cuts else kept[-1]
     if wanted not in kept:
@@ -28,6 +34,13 @@ def choose_cut(view: ClusterMetadata, wanted: int | None, lacking: Collection[in
                 f"{time_text(wanted)}. The run can go back only to its beginning: --to {begin}."
             )
     return wanted
+
+
+def _is_past_a_cut(view: ClusterMetadata) -> bool:
+    """If not, the run's beginning is the latest place to go back to, and is not far."""
+    begin, period = view.spec.begin, cut_period(view.spec)
+    reached = [record.checkpoint for record in view.checkpointing()]
+    return bool(reached) and min(reached) >= begin - begin % period + period
 
 
 def time_text(time: int) -> str:

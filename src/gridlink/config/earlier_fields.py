@@ -6,6 +6,7 @@ today's names must be in today's units and shape. The archiver labels each file 
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -22,6 +23,17 @@ from gridlink.util.wording import shown
 _UNCONVERTED = Conversion("", 1, 0)
 
 
+class Reads(NamedTuple):
+    """Where the slowest rank is in one input."""
+
+    oldest: int
+    """The first read that is kept."""
+    unfinished: int
+    """The first that it may not be done with."""
+    next: int
+    """The first that the next job has to make."""
+
+
 @dataclass
 class Progress:
     """How far a stopped run has come."""
@@ -30,12 +42,13 @@ class Progress:
     """For each `component.output`, a time from which neither it nor any model has put a step."""
     past_restart: set[str]
     """The outputs that have steps, and the inputs that have reads, which a restart would repeat."""
-    oldest_read: Mapping[str, int]
-    """For each `component.input`, the first that is kept."""
-    next_read: Mapping[str, int]
-    """And the first that the next job has to make."""
+    reads: Mapping[str, Reads]
+    """By `component.input`, if it has begun."""
     cuts: range
     """The times up to now that are, or may become, cuts."""
+    archivers: set[str]
+    refused: Mapping[str, set[str]]
+    """By `component.input`: fields, as they are served, for which no plan could be made."""
 
     def unput_of(self, coupling: Coupling) -> int:
         parts = coupling.each_part()
@@ -43,18 +56,17 @@ class Progress:
 
 
 def with_versions(
-    old: Coupling, new: Coupling, progress: Progress, archived: bool
+    old: Coupling, new: Coupling, progress: Progress
 ) -> Iterator[tuple[str, InputSpec]]:
     """By name: the edited input, or each of its parts. Raises `ConfigError`."""
     by_name = {part.name: part for part in old.each_part()}
     parts = new.each_part()
     before, unput = [by_name[part.name] for part in parts], progress.unput_of(old)
-    oldest, awaited = (
-        old.window(min(reads.get(part.key, old.first) for part in before))[0]
-        for reads in (progress.oldest_read, progress.next_read)
-    )
-    if archived:
-        _refuse_unarchived(old, new, oldest, unput)
+    reads = [progress.reads.get(part.key, (old.first,) * 3) for part in before]
+    oldest, unfinished, awaited = (old.window(min(each))[0] for each in zip(*reads, strict=True))
+    refused = set[str]().union(*(progress.refused.get(part.key, ()) for part in before))
+    if archived := new.consumer in progress.archivers:
+        _refuse_unarchived(old, new, unfinished, unput)
     spanning = (s for cut in progress.cuts if (s := old.window(old.first_after(cut))[0]) < cut)
     awaited = min(awaited, next(spanning, awaited))
     begin, kept = min(oldest, awaited), list[list[Version]]()
@@ -64,7 +76,7 @@ def with_versions(
         for name, field in now.input.fields.items()
         if was.input.fields.get(name) != field
     }
-    for versions in zip(*(_all_versions(part, unput) for part in before), strict=True):
+    for versions in zip(*(_all_versions(part, unput, refused) for part in before), strict=True):
         if (until := versions[0].until) > begin:
             fitted = _fitted(versions, new, edited, until > awaited, archived)
             kept.append(_named(fitted, parts, len(kept)))
@@ -84,9 +96,18 @@ def with_versions(
         )
 
 
-def _all_versions(old: Coupling, unput: int) -> list[Version]:
+def _all_versions(old: Coupling, unput: int, refused: set[str]) -> list[Version]:
+    """No frame ever had the `refused` fields, and with them none could be built."""
+
+    def left(version: Version) -> Version:
+        fields = {
+            n: f for n, f in version.fields.items() if version.served.get(n, n) not in refused
+        }
+        vectors = tuple(pair for pair in version.vectors if fields.keys() >= {*pair})
+        return Version(min(version.until, unput), fields, vectors)
+
     every = *(old.input.versions or ()), Version(unput, explicit_fields(old.input), old.vectors)
-    return [replace(version, until=min(version.until, unput)) for version in every]
+    return list(map(left, every))
 
 
 def _refuse_unarchived(old: Coupling, new: Coupling, oldest: int, unput: int) -> None:
@@ -162,12 +183,18 @@ def _as_today(old: ReadField, new: Coupling, name: str) -> ReadField:
 
 
 def _named(versions: Sequence[Version], parts: Sequence[Coupling], number: int) -> list[Version]:
-    """A field that is not today's is served under a name with a dot, which no user's name has."""
+    """A field that is not today's is served under a name with a dot, which no user's name has.
+
+    Half of a vector is today's only if the other half is too.
+    """
     own = set[str]()
     for version, part in zip(versions, parts, strict=True):
         today = explicit_fields(part.input)
         own |= {name for name, field in version.fields.items() if today.get(name) != field}
-    own = own.union(*(pair for v in versions for pair in v.vectors if own.intersection(pair)))
+        own.update(*(pair for pair in part.vectors if not version.fields.keys() >= {*pair}))
+    pairs = [p for v, part in zip(versions, parts, strict=True) for p in v.vectors + part.vectors]
+    while mixed := [pair for pair in pairs if len(own.intersection(pair)) == 1]:
+        own.update(*mixed)
     served = {name: f"{name}.{number}" if name in own else name for name in versions[0].fields}
     return [replace(version, served=served) for version in versions]
 

@@ -12,7 +12,6 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling, inputs_of
-from gridlink.config.cuts import own_program
 from gridlink.config.description import differences
 from gridlink.config.earlier_fields import Progress, with_versions
 from gridlink.config.late_declarations import matched, with_gains, with_stored_vectors
@@ -92,7 +91,9 @@ def _unmarked(run: RunSpec) -> RunSpec:
     def read(spec: InputSpec) -> InputSpec:
         return replace(spec, first_read=UNSET, versions=UNSET, original=UNSET)
 
-    return replace(_with_inputs(run, lambda _, __, spec: read(spec)), history=UNSET)
+    return replace(
+        _with_inputs(run, lambda _, __, spec: read(spec)), history=UNSET, carryovers=UNSET
+    )
 
 
 def _with_inputs(run: RunSpec, change: Callable[[str, str, InputSpec], InputSpec]) -> RunSpec:
@@ -116,11 +117,11 @@ def edited(stored: RunSpec, run: RunSpec, progress: Progress) -> RunSpec:
     before = with_settings(stored, run)
     run = _unmarked(with_stored_vectors(run, before))
     marked: dict[str, InputSpec] = {}
-    for consumer, spec in run.components.items():
+    for consumer in run.components:
         olds = inputs_of(before.components, consumer) if consumer in before.components else {}
         for name, new in inputs_of(run.components, consumer).items():
             if (old := olds.get(name)) and type(old) is type(new):
-                parts = dict(with_versions(old, new, progress, own_program(spec) == "archive"))
+                parts = dict(with_versions(old, new, progress))
             else:
                 first = max(part.first_from(progress.unput_of(part)) for part in new.each_part())
                 parts = {p.name: replace(p.input, first_read=first) for p in new.each_part()}
@@ -131,7 +132,9 @@ def edited(stored: RunSpec, run: RunSpec, progress: Progress) -> RunSpec:
 
 def _refusals(stored: RunSpec, run: RunSpec, past_restart: Collection[str]) -> Iterator[str]:
     """Each names its key, and the way forward."""
-    was, now = (replace(each, components={}, history=UNSET) for each in (stored, run))
+    was, now = (
+        replace(each, components={}, history=UNSET, carryovers=UNSET) for each in (stored, run)
+    )
     for change in differences(was, now):
         yield f"run.{change}. Use a new --dir for a new run."
     for name, new in run.components.items():
@@ -153,6 +156,8 @@ def _refusals(stored: RunSpec, run: RunSpec, past_restart: Collection[str]) -> I
             repeated = f"{name}.{input}" in past_restart
             reads = old.inputs[input], new.inputs[input]
             yield from _of_input(f"{key}.inputs.{input}", *reads, repeated)
+        for input in new.inputs.keys() & {*(old.merges or ())}:
+            yield f"{key}.inputs.{input} is no longer a merge, as its saved steps are. {_NEW_NAME}"
         for input in {n.partition(".")[0] for n in old.inputs} & {*(new.merges or ())}:
             repeated = any(each.startswith(f"{name}.{input}.") for each in past_restart)
             merges = (old.merges or {}).get(input), (new.merges or {})[input]
@@ -195,6 +200,25 @@ def _of_input(key: str, old: InputSpec, new: InputSpec, repeated: bool) -> Itera
             yield _another_meaning(f"{key}.{named}", getattr(old, setting), getattr(new, setting))
         else:
             yield f"{key}.{setting} would change reads past its restart_time. {_GO_BACK}"
+
+
+def needs_more(old: InputSpec, new: InputSpec) -> bool:
+    """Whether the edit may make reads of saved steps need other cells, or other sums of them.
+
+    An edit of the fields does not, since those steps keep the old ones. A merge's `fill` is apart.
+    """
+    keys = ["weights", "strays", "strays_within"] + ["budget"] * bool(new.budget)
+    keys += ["fill"] * (new.merge_begins is not UNSET)
+    return any(getattr(old, key) != getattr(new, key) for key in keys)
+
+
+def changes_values(old: RunSpec, new: RunSpec, coupling: Coupling) -> bool:
+    """Whether an input that both runs have gives other values for the saved steps."""
+    was, now = old.components[coupling.consumer], new.components[coupling.consumer]
+    merge, reads = coupling.name.partition(".")[0], (was.inputs[coupling.name], coupling.input)
+    if (was.merges or {}).get(merge) != (now.merges or {}).get(merge):
+        return True
+    return any(getattr(reads[0], key) != getattr(reads[1], key) for key in _OF_ALL_FIELDS)
 
 
 def is_same_input(old: Coupling | None, new: Coupling) -> bool:

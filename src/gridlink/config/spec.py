@@ -211,6 +211,8 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     end: Duration = 0
     history: Duration | UnsetType = UNSET
     """How many rewinds the times of its edits have heeded."""
+    carryovers: dict[str, str] | UnsetType = UNSET
+    """By component, the digest of what the last edit left to its ranks."""
 
     @property
     def ranks(self) -> int:

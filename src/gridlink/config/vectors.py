@@ -1,6 +1,7 @@
 """Which fields of an output or an input are the two components of one vector."""
 
 from collections.abc import Mapping
+from itertools import product
 
 from gridlink.config.document import Table
 from gridlink.config.spec import FieldSpec, InputSpec, OutputSpec, Vectors
@@ -45,19 +46,20 @@ def vectors_of(read: InputSpec, output: OutputSpec) -> Vectors:
     """By the consumer's names: the input's own pairs, then those of the output that it takes.
 
     A component that is read under several names is paired with one that is read in the same way.
+    Those of an earlier version, whose names end in its number, are paired only among themselves.
     """
     pairs = [*read.vectors, *(read.gained_vectors or ())]
     paired = set().union(*pairs)
-    names: dict[str, list[str]] = {}
+    names: dict[tuple[str, str], list[str]] = {}
     for name in sorted(read.fields.keys() - paired):
-        names.setdefault(read.fields[name].source, []).append(name)
+        names.setdefault((read.fields[name].source, name.partition(".")[2]), []).append(name)
 
     def way(name: str) -> tuple[str, str]:
         return read.fields[name].method, read.fields[name].weight_by
 
-    for u, v in output.vectors:
-        ys = names.get(v, [])
-        for x in sorted(names.get(u, []), key=lambda x: way(x) not in map(way, ys))[: len(ys)]:
+    for (u, v), version in product(output.vectors, sorted({version for _, version in names})):
+        xs, ys = names.get((u, version), []), names.get((v, version), [])
+        for x in sorted(xs, key=lambda x: way(x) not in map(way, ys))[: len(ys)]:
             y = min(ys, key=lambda y: way(y) != way(x))
             ys.remove(y)
             pairs.append((x, y))

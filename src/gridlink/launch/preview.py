@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.description import differences
-from gridlink.config.edits import edited, other_edits, refuse_at_sight, with_settings
+from gridlink.config.edits import other_edits, refuse_at_sight, with_settings
 from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
-from gridlink.launch.redecompose.progress import open_for, progress
+from gridlink.launch.redecompose.draft import prepare
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.launch.resume import resumed
 from gridlink.wire.folder import RunFolder
@@ -31,17 +31,13 @@ def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
         yield "The run is live. Where it stops decides when these take effect, and if they may."
         return
     stored_run = StoredRun(folder)
-    history = stored_run.view.run.history
+    before = stored_run.view.spec
     try:
-        open_for(run, stored_run)
+        after = prepare(run, stored_run, None, new_cells=False, maps=maps)
     except ConfigError as error:
         raise ConfigError(f"the run in {folder.path} cannot be edited yet: {error}") from None
-    if stored_run.view.run.history > history:
-        yield f"The run is first rewound to t={stored_run.view.run.rewinds[-1]}."
-    reached = progress(stored_run, run)
-    map_digests.refuse_if_repeated(maps, reached.past_restart)
-    before = stored_run.view.spec
-    after = edited(before, run, reached)
+    if saved := [name for name, spec in before.components.items() if spec.outputs]:
+        yield f"The saved steps of {', '.join(saved)} are served once their ranks join again."
     for consumer in after.components:
         olds = inputs_of(before.components, consumer) if consumer in before.components else {}
         for name, new in inputs_of(after.components, consumer).items():

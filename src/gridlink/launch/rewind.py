@@ -14,7 +14,8 @@ from gridlink.errors import ConfigError
 from gridlink.launch import locks
 from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
-from gridlink.launch.redecompose.export import complete, prepare
+from gridlink.launch.redecompose.draft import prepare
+from gridlink.launch.redecompose.export import complete
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.util.durable import sync_folder
 from gridlink.wire.folder import RunFolder

@@ -13,7 +13,7 @@ import numpy as np
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import OutputSpec
 from gridlink.grids.arrays import Ints
-from gridlink.plan.field_groups import piece_order, planes_of, totals
+from gridlink.plan.field_groups import Totals, piece_order, planes_of, totals
 from gridlink.plan.pieces import fold, plane_widths
 from gridlink.regrid.blocks import Buffer, Column, assemble, columns
 
@@ -45,10 +45,18 @@ def cut_total(
     coupling: Coupling, through: int, rows: int, parts: Parts, old: Coupling, graft: bool = False
 ) -> Buffer:
     """The total of a window as far as the put at `through`. The parts are totals of `old`."""
-    names = totals(old).names
-    places = _places(totals(coupling).names, names) + [len(names)] * graft
+    was, now = totals(old), totals(coupling)
+    alike = _places(_with_partners(now), _with_partners(was))
+    either = zip(alike, _places(now.names, was.names), strict=True)
+    places = [named if same is None else same for same, named in either] + [len(was.names)] * graft
     steps = _steps(coupling, through)
     return assemble(_gather([8] * len(places), places, rows, steps, parts), steps, mask_width=8)
+
+
+def _with_partners(planes: Totals) -> list[Hashable]:
+    """A field may be totalled twice: alone, and only where its vector's other component is too."""
+    partner = {pair[k]: planes.names[pair[1 - k]] for pair in planes.vectors for k in (0, 1)}
+    return [(name, partner.get(place)) for place, name in enumerate(planes.names)]
 
 
 def _planes(output: OutputSpec) -> list[tuple[str, int]]:

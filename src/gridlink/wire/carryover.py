@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from gridlink.config.spec import ComponentSpec, OutputSpec
+from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
 from gridlink.errors import DataLost
 from gridlink.grids.arrays import Ints
 from gridlink.util.durable import write_whole
@@ -37,6 +37,16 @@ class KeptFeed(Struct):
     """The part-filled total, if there is one, by its last put."""
     grafts: dict[Time, memoryview] = {}
     cuts: dict[Time, "KeptFeed"] = {}
+    whole_from: Time = 0
+    """Reads before this lack the cells of some old rank, which had released them."""
+
+    def release(self, floor: int, first_put: int) -> None:
+        """Keep only the reads from `floor`, whose window begins at `first_put`."""
+        if floor > self.floor:
+            self.floor = floor
+            self.reads = {time: view for time, view in self.reads.items() if time >= floor}
+            self.totals = {time: view for time, view in self.totals.items() if time >= first_put}
+            self.grafts = {time: view for time, view in self.grafts.items() if time >= first_put}
 
 
 class KeptStream(Struct):
@@ -85,6 +95,8 @@ class ComponentCarryover(Struct):
     """The inputs of which some reads are kept only for the cells of the ranks that lack them."""
     components: dict[str, ComponentSpec] = {}
     """As they were when it was written. The run file may have been edited since."""
+    files: dict[int, bytes] = {}
+    """The digest of each old rank's file. An earlier release noted none."""
 
     def has_output(self, component: str, name: str, output: OutputSpec) -> bool:
         old = self.components[component].outputs.get(name) if self.components else output
@@ -115,16 +127,26 @@ def decode(body: Buffer) -> RankCarryover:
     return msgspec.msgpack.decode(body.data, type=RankCarryover)
 
 
-def save(path: Path, content: RankCarryover | ComponentCarryover) -> None:
+def save(path: Path, content: RankCarryover | ComponentCarryover) -> bytes:
+    """Gives its digest."""
     encoded = msgspec.msgpack.encode(content)
-    write_whole(path, Body.of(encoded).digest + encoded)
+    write_whole(path, (digest := Body.of(encoded).digest) + encoded)
+    return digest
 
 
-def load(path: Path, kind: type[T]) -> T:
+def load_component(place: Path, run: RunSpec, component: str) -> ComponentCarryover:
+    """The run names it by its digest, as it names the files of the old ranks."""
+    digest = bytes.fromhex((run.carryovers or {}).get(component, ""))
+    return load(place / COMPONENT_FILE, ComponentCarryover, digest)
+
+
+def load(path: Path, kind: type[T], digest: bytes | None = None) -> T:
     try:
         stored = np.memmap(path, np.uint8, "r")
         if Body(stored[_DIGEST:]).digest != stored[:_DIGEST].tobytes():
             raise ValueError("it is damaged")
+        if digest and digest != stored[:_DIGEST].tobytes():
+            raise ValueError("it is another rank's or component's, or from another run or job")
         return msgspec.msgpack.decode(stored[_DIGEST:].data, type=kind)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise unreadable(path, error) from None

@@ -1,6 +1,6 @@
 """What a rank brings to its shard from the last decomposition."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.rank_state import RankState, Retention
@@ -38,19 +38,20 @@ class Carryover:
         for name, stream in member.streams.items():
             if kept := self._carried.streams.get(name):
                 stream.next, stream.digests = kept.next, bytearray(kept.digests)
-                for key, feed in stream.feeds.items():
+                for key in stream.feeds:
                     fresh = carryover.KeptFeed(couplings[key].first_from(stream.next))
-                    self._fill(feed, kept.feeds.get(key, fresh))
+                    stream.feeds[key] = retention(kept.feeds.get(key, fresh), self._keep)
 
     def _keep(self, view: memoryview) -> Blob:
         own = Body(carryover.buffer(view).copy())  # Aligned, and freed by itself.
         return self._blobs.setdefault(own.digest, self._body.beside(own))
 
-    def _fill(self, feed: Retention, old: carryover.KeptFeed) -> Retention:
-        feed.floor = old.floor
-        feed.reads = {time: self._keep(view) for time, view in old.reads.items()}
-        feed.grafts = {time: self._keep(view) for time, view in old.grafts.items()}
-        for time, view in old.totals.items():
-            feed.through, feed.total = time, self._keep(view)
-        feed.cuts = {put: self._fill(Retention(0), copy) for put, copy in old.cuts.items()}
-        return feed
+
+def retention(kept: carryover.KeptFeed, blob: Callable[[memoryview], Blob]) -> Retention:
+    feed = Retention(kept.floor, whole_from=kept.whole_from)
+    feed.reads = {time: blob(view) for time, view in kept.reads.items()}
+    feed.grafts = {time: blob(view) for time, view in kept.grafts.items()}
+    for time, view in kept.totals.items():
+        feed.through, feed.total = time, blob(view)
+    feed.cuts = {put: retention(copy, blob) for put, copy in kept.cuts.items()}
+    return feed

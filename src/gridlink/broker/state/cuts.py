@@ -50,16 +50,21 @@ def _before(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
     first = coupling.first_after(cut)
     if coupling.window(first)[0] >= cut:
         return Retention(first)
-    if feed.floor > first or _is_folded_past(feed, coupling, cut):
-        return None
-    return _between(feed, coupling, first, cut)
+    return _between(feed, coupling, first, cut) if _serves(feed, coupling, cut) else None
+
+
+def _serves(feed: Retention, coupling: Coupling, cut: int) -> bool:
+    """Whether it has, for every cell, what the reads after the cut need of the puts before it."""
+    whole = max(feed.floor, feed.whole_from) <= coupling.first_after(cut)
+    return whole and not _is_folded_past(feed, coupling, cut)
 
 
 def _is_folded_past(feed: Retention, coupling: Coupling, cut: int) -> bool:
-    """Whether a total holds puts from both sides of the cut."""
+    """Whether a total holds puts from both sides of the cut. A graft is one, for its rows."""
     read = coupling.round_up(cut + coupling.input.lag)
-    spans = coupling.window(read)[0] < cut
-    return spans and (read in feed.reads or (feed.total is not None and feed.through >= cut))
+    first, last = coupling.window(read)
+    totalled = read in feed.reads or (feed.total is not None and feed.through >= cut)
+    return first < cut and (totalled or any(cut <= time <= last for time in feed.grafts))
 
 
 def _between(feed: Retention, coupling: Coupling, first: int, cut: int) -> Retention:
@@ -85,22 +90,23 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
             stream.next -= forgotten * stream.period
             del stream.digests[-forgotten * len(UNCHECKED) :]
         for key, feed in stream.feeds.items():
-            stream.feeds[key] = _rewound(feed, couplings[key], cut)
+            stream.feeds[key] = rewound(feed, couplings[key], cut)
     for name, cursor in member.cursors.items():
         if coupling := couplings.get(f"{component}.{name}"):
             _set_back(cursor, coupling.first_after(cut))
 
 
-def _rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
+def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
     """A consumer that was behind the cut keeps its earlier reads too."""
     first = coupling.first_after(cut)
-    if feed.floor <= first and not _is_folded_past(feed, coupling, cut):
+    if _serves(feed, coupling, cut):
         new = _between(feed, coupling, feed.floor, cut)
     elif new_part := at_cut(feed, coupling, cut):
         earlier = {time: blob for time, blob in feed.reads.items() if time < first}
         new = replace(new_part, floor=min(feed.floor, first), reads=earlier | new_part.reads)
     else:  # Its consumer is told that the reads are gone, and is never given a part of a window.
         new = Retention(coupling.first_from(cut))
+    new.whole_from = min(feed.whole_from, first)
     new.cuts = {put: copy for put, copy in feed.cuts.items() if put <= first_put(coupling, cut)}
     return new
 

@@ -10,6 +10,7 @@ from itertools import product
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import RankState, Retention
@@ -24,7 +25,6 @@ from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.util.durable import write_whole
 from gridlink.wire.carryover import (
-    COMPONENT_FILE,
     UNCHECKED,
     ComponentCarryover,
     KeptFeed,
@@ -32,7 +32,6 @@ from gridlink.wire.carryover import (
     OwnCursors,
     RankCarryover,
     RankPosition,
-    load,
     save,
 )
 
@@ -40,12 +39,16 @@ _EMPTY = memoryview(b"")
 
 
 def bequeath(
-    stored_run: StoredRun, component: str, readings: dict[str, Reading], earlier: Path, place: Path
-) -> None:
-    """Fill `place`. Raises `ConfigError`.
+    stored_run: StoredRun,
+    component: str,
+    readings: dict[str, Reading],
+    inexact: bool,
+    place: Path | None,
+) -> ComponentCarryover | None:
+    """Write the old ranks' files into `place`, if one is given. Raises `ConfigError`.
 
     If the component's ranks never all joined with sound cells, nothing was exchanged with them,
-    and the carryover that they were to take, in `earlier`, stands.
+    and the carryover that they were to take stands.
     """
     spec, members = stored_run.view.specs[component], stored_run.members(component)
     registrations = {
@@ -54,23 +57,24 @@ def bequeath(
     }
     everyone = len(members) == spec.ranks
     if everyone and is_sound(spec, [footprint(spec, registrations)]):
-        return _write(stored_run, component, readings, registrations, place)
+        return _write(stored_run, component, readings, registrations, inexact, place)
     if stored_run.view.components[component].registration == "sealed":
         raise ConfigError(
             f"a crash has made the brokers forget some ranks of {component}. First let them join "
             "again as they were."
         )
-    standing = load(earlier / COMPONENT_FILE, ComponentCarryover) if earlier.exists() else None
+    standing = stored_run.carryover(component)
     if not everyone:
         for name in spec.outputs:
             start = next_puts(stored_run, component)[name][-1]
             _commit_watermark(stored_run, component, name, [start, *_nexts(members, name)])
     if standing is not None:
-        place.mkdir()
-        for file in earlier.iterdir():
-            write_whole(place / file.name, file.read_bytes())
         standing.components = standing.components or stored_run.view.spec.components
-        save(place / COMPONENT_FILE, standing)
+        if place:
+            place.mkdir()
+            for file in (stored_run.folder.inheritance_dir / component).iterdir():
+                write_whole(place / file.name, file.read_bytes())
+    return standing
 
 
 def _write(
@@ -78,12 +82,14 @@ def _write(
     component: str,
     readings: dict[str, Reading],
     registrations: dict[int, Registration],
-    place: Path,
-) -> None:
+    inexact: bool,
+    place: Path | None,
+) -> ComponentCarryover:
     view, members = stored_run.view, stored_run.members(component)
     inputs = {c.name: readings[c.key] for c in view.couplings.values() if c.consumer == component}
     standing = _standing(list(members.values()), view.components[component].checkpoint)
     standing.history = view.run.history
+    standing.uncompared = inexact and _drops_steps(stored_run, component)
     standing.cursors |= {name: each.common for name, each in inputs.items() if each.common}
     wanted = {
         name: KeptStream(
@@ -96,7 +102,9 @@ def _write(
         feeds = [m.streams[coupling.input.output].feeds[coupling.key] for m in members.values()]
         copies = _common_cuts(feeds, coupling, view.cuts(), common.next)
         common.feeds[coupling.key] = KeptFeed(readings[coupling.key].floor, cuts=copies)
-    place.mkdir()
+    files = {}
+    if place:
+        place.mkdir()
     for rank, member in members.items():
         streams = {}
         for name, common in wanted.items():
@@ -105,14 +113,14 @@ def _write(
             digests = bytes(stream.digests[: -dropped or None])
             streams[name] = KeptStream(common.next, digests, {})
             for key, union in common.feeds.items():
-                feed = stream.feeds[key]
-                streams[name].feeds[key] = _add(
-                    stored_run, view.couplings[key], feed, union, common.next
-                )
-        save(
-            place / str(rank),
-            RankCarryover(stored_run.read(member.registration).data, standing, streams),
-        )
+                feed, coupling = stream.feeds[key], view.couplings[key]
+                streams[name].feeds[key] = _add(stored_run, coupling, feed, union, common.next)
+                if len(registrations[rank].grids[coupling.output.grid].piece_index):
+                    whole = min(max(feed.floor, feed.whole_from), coupling.first_from(common.next))
+                    union.whole_from = max(union.whole_from, whole)
+        if place:
+            registration = stored_run.read(member.registration).data
+            files[rank] = save(place / str(rank), RankCarryover(registration, standing, streams))
     grids = registrations[0].grids
     owners = {
         grid: _owners({rank: each.grids[grid] for rank, each in registrations.items()})
@@ -125,10 +133,17 @@ def _write(
         if (cursors := {name: each.own[rank] for name, each in inputs.items() if rank in each.own})
     }
     uneven = [name for name, each in inputs.items() if each.uneven]
-    save(
-        place / COMPONENT_FILE,
-        ComponentCarryover(standing, wanted, digests_of, owners, own, uneven, view.spec.components),
+    return ComponentCarryover(
+        standing, wanted, digests_of, owners, own, uneven, view.spec.components, files
     )
+
+
+def _drops_steps(stored_run: StoredRun, component: str) -> bool:
+    """Whether it may have put steps that are not carried over, and so cannot be compared."""
+    members, spec = stored_run.members(component), stored_run.view.specs[component]
+    states = (state for state in stored_run.states.values() if component in state.members)
+    lost = any(state.needs_rewind(replace(spec, replay="rewind")) for state in states)
+    return lost or any(len(set(_nexts(members, output))) > 1 for output in spec.outputs)
 
 
 def _common_cuts(

@@ -7,29 +7,19 @@ is such a draft too, which becomes a folder of its own.
 
 import logging
 import shutil
-from collections.abc import Collection
-from contextlib import closing
+from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
 
-import msgspec
 from msgspec.structs import replace
 
-from gridlink.cluster.rank_registry import Ranks
-from gridlink.cluster.store.sqlite_store import SqliteStore
-from gridlink.cluster.write_batcher import LEADER
-from gridlink.config.coupling import couplings
-from gridlink.config.edits import edited, other_edits, refuse_at_sight
+from gridlink.config.edits import other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import NEVER, ComponentRecord, Placement, RunRecord
-
-if TYPE_CHECKING:
-    from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.wire.records import NEVER
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +36,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     maps = map_digests.rewritten(run, folder)
     if not (new_cells or maps or other_edits(manifest.run, run)):
         return
+    from gridlink.launch.redecompose.draft import prepare
     from gridlink.launch.redecompose.stored_run import StoredRun
 
     draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
@@ -56,7 +47,6 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
             raise ConfigError("its brokers are running. Stop them with `gridlink down` first.")
         _remove(draft.path)
         stored_run = StoredRun(folder)
-        history = stored_run.view.run.history
         updated = prepare(run, stored_run, draft, new_cells, maps)
         draft.write_manifest(replace(manifest, run=updated))
         draft.path.rename(folder.handover_dir)
@@ -70,10 +60,6 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
         _remove(draft.path)
     complete(folder)
     map_digests.record(run, folder)
-    for cut in stored_run.view.run.rewinds[history:]:
-        log.warning(
-            "Rewound to t=%d, since a model that does not restart exactly was past it.", cut
-        )
     log.info("The run goes on with %s.", "a new decomposition" if reshaped else "its edits")
 
 
@@ -83,94 +69,26 @@ def drop_taken(folder: RunFolder) -> None:
         return
     from gridlink.launch.redecompose.stored_run import StoredRun
 
-    view, spent = StoredRun(folder).view, folder.inheritance_dir / ".spent"
-    for name, record in view.components.items():
-        saved = all(view.placements[shard].closed_at != NEVER for shard in record.shards)
-        if record.registration == "sealed" and saved and (folder.inheritance_dir / name).exists():
+    stored_run, spent = StoredRun(folder), folder.inheritance_dir / ".spent"
+    view = stored_run.view
+    taken = [
+        name
+        for name, record in view.components.items()
+        if record.registration == "sealed"
+        and all(view.placements[shard].closed_at != NEVER for shard in record.shards)
+        and (folder.inheritance_dir / name).exists()
+    ]
+    with suppress(ConfigError):  # The carryovers may then be all that is left.
+        if taken:
+            stored_run.open_states()
+    for name in taken:  # A power cut can undo a join, and leave the record of it.
+        if len(stored_run.members(name)) == view.specs[name].ranks:
             _remove(spent)
             (folder.inheritance_dir / name).rename(spent)  # No rank must find half of it.
             sync_folder(folder.inheritance_dir)
     _remove(spent)
     if not any(folder.inheritance_dir.iterdir()):
         folder.inheritance_dir.rmdir()
-
-
-def prepare(
-    run: RunSpec,
-    stored_run: "StoredRun",
-    draft: RunFolder,
-    new_cells: bool,
-    maps: Collection[str] = (),
-) -> RunSpec:
-    """Gives the run to store, which says when its edits take effect. `maps` are rewritten.
-
-    Generations, epochs and lives go on counting, so that old ranks are still turned away.
-    """
-    from gridlink.launch.redecompose.carryover import bequeath
-    from gridlink.launch.redecompose.positions import reading
-    from gridlink.launch.redecompose.progress import open_for, progress
-
-    open_for(run, stored_run)
-    view, lacking, rewinds = stored_run.view, stored_run.lacking_cuts(), stored_run.view.run.rewinds
-    reached = progress(stored_run, run)
-    map_digests.refuse_if_repeated(maps, reached.past_restart)
-    run = edited(view.spec, run, reached)
-    generation = view.run.generation + 1
-    record = RunRecord(generation=generation, fence=generation, rewinds=rewinds)
-    records: dict[str, object] = {"run": record}
-    for shard, old in view.placements.items():
-        records[f"placement/{shard}"] = Placement(
-            shard=shard, generation=generation, epoch=old.epoch
-        )
-    draft.inheritance_dir.mkdir(parents=True, mode=0o700)
-    staying = couplings(run.components)
-    view.couplings = {key: each for key, each in view.couplings.items() if key in staying}
-    known = run.components.keys() & view.spec.components.keys()
-    same = {n for n in known if run.components[n].ranks == view.specs[n].ranks and not new_cells}
-    readings = {
-        key: reading(stored_run, each, each.consumer in same, in_place=same == known)
-        for key, each in view.couplings.items()
-    }
-    for name, spec in run.components.items():
-        if name in known:
-            places = stored_run.folder.inheritance_dir / name, draft.inheritance_dir / name
-            bequeath(stored_run, name, readings, *places)
-        inputs = (each for each in view.couplings.values() if each.consumer == name)
-        whole_from = {each.name: readings[each.key].whole_from for each in inputs}
-        records[f"component/{name}"] = _record(stored_run, run, name, lacking, whole_from)
-        lives = [stored_run.last_life + 2] * spec.ranks
-        records[f"ranks/{name}"] = Ranks([""] * spec.ranks, lives, history=len(rewinds))
-    sync_folder(draft.inheritance_dir)
-    with closing(SqliteStore(draft.store_file)) as store:
-        store.swap(LEADER, None, {key: msgspec.msgpack.encode(r) for key, r in records.items()})
-    return run
-
-
-def _record(
-    stored_run: "StoredRun", run: RunSpec, name: str, lacking: set[int], whole_from: dict[str, int]
-) -> ComponentRecord:
-    """A consumer that begins to take checkpoints does not cost the run its cuts."""
-    from gridlink.launch.redecompose.progress import restart_time
-
-    view, spec, was = (
-        stored_run.view,
-        run.components[name],
-        stored_run.view.spec.components.get(name),
-    )
-    old = view.components[name] if was else ComponentRecord(checkpoint=run.begin)
-    time, cuts = old.checkpoint, old.cuts
-    if spec.checkpoint_every and not (was and was.checkpoint_every):
-        time = restart_time(stored_run, run, name)
-        cuts = (time,) if spec.outputs and not old.timeless else tuple(view.cuts())
-    return ComponentRecord(
-        checkpoint=time,
-        inherited=time,
-        checkpoints=tuple(cut for cut in cuts if cut not in lacking),
-        whole_from=whole_from,
-        detached=old.detached,
-        timeless=old.timeless,
-        history=view.run.history,
-    )
 
 
 def complete(folder: RunFolder) -> None:

@@ -34,20 +34,25 @@ class Reading:
         return self.floor < self.whole_from
 
 
-def reading(stored_run: StoredRun, coupling: Coupling, same_cells: bool, in_place: bool) -> Reading:
-    """Raises `ConfigError` if a read would be lost. `in_place`, ranks that are ahead stay so."""
+def reading(
+    stored_run: StoredRun, coupling: Coupling, gained: int | None, same_cells: bool, in_place: bool
+) -> Reading:
+    """Raises `ConfigError` if a read would be lost. `in_place`, ranks that are ahead stay so.
+
+    If the consumer has `gained` checkpoints, any of its ranks may begin at that time.
+    """
     output, record = coupling.input.output, stored_run.view.components[coupling.consumer]
     floors = {
         rank: member.streams[output].feeds[coupling.key].floor
         for rank, member in stored_run.members(coupling.producer).items()
     }
-    needs, members = _needs(stored_run, coupling), stored_run.members(coupling.consumer)
+    needs, members = needs_of(stored_run, coupling), stored_run.members(coupling.consumer)
     needed = {p for rank in members for p in needs.get(rank, floors)} & floors.keys()
     kept = [floors[producer] for producer in needed or floors] or [0]
     whole_from = max(*kept, record.whole_from.get(coupling.name, 0))
     if len(members) < stored_run.view.specs[coupling.consumer].ranks:  # So none has read anything.
         return Reading(max(kept), whole_from, None, {})
-    own, sourced = {}, []
+    own, sourced, undone = {}, [], []
     for rank, member in members.items():
         own[rank] = position = position_of(member, coupling.name)
         if rank in needs:
@@ -61,19 +66,29 @@ def reading(stored_run: StoredRun, coupling: Coupling, same_cells: bool, in_plac
         if sources:
             own[rank] = _from(position, max(sources))
             sourced.append(own[rank])
+            undone.append(max(unfinished(member, coupling.name), own[rank][0]))
     common = slowest(sourced or list(own.values()))
-    start = common[1]
-    if coupling.checkpoint_every:
-        start = max(coupling.first, coupling.round_up(record.checkpoint))
+    if coupling.checkpoint_every or gained is not None:
+        restart = record.checkpoint if gained is None else gained
+        start = max(coupling.first, coupling.round_up(restart))
         if needed and min(kept) <= start < whole_from:
             raise _lagging(coupling, start)
-    elif sourced and start < whole_from:
-        if not same_cells:
-            raise _lagging(coupling, start)
-        return Reading(start, whole_from, common, own)
+        behind = min(undone + [position[1] for position in own.values()])
+        if gained is not None and sourced and behind < whole_from:
+            raise _lagging(coupling, behind)
+    elif sourced and same_cells and common[0] < whole_from:
+        return Reading(common[0], whole_from, common, own)
+    elif sourced and min(undone) < whole_from:
+        raise _lagging(coupling, min(undone))
     common = _from(common, whole_from) if sourced else common
-    apart = {rank: at for rank, at in own.items() if in_place or at[1] < common[1]}
-    return Reading(whole_from, whole_from, common, apart)
+    behind_common = {r: at for r, at in own.items() if at[0] < common[0] or at[1] < common[1]}
+    return Reading(whole_from, whole_from, common, own if in_place else behind_common)
+
+
+def unfinished(member: RankState, input: str) -> int:
+    """The first read that the rank may not be done with. It may have died just after its get."""
+    cursor = member.cursors[input]
+    return cursor.unread if member.closed else cursor.kept
 
 
 def position_of(member: RankState, input: str) -> Position:
@@ -92,7 +107,7 @@ def _from(position: Position, floor: int) -> Position:
     return max(kept, floor), max(unread, floor), max(last, floor)
 
 
-def _needs(stored_run: StoredRun, coupling: Coupling) -> dict[int, set[int]]:
+def needs_of(stored_run: StoredRun, coupling: Coupling) -> dict[int, set[int]]:
     """For each consumer rank that has a plan, the producer ranks that it needs."""
     needs: dict[int, set[int]] = {}
     for state in stored_run.states.values():
@@ -106,7 +121,7 @@ def _needs(stored_run: StoredRun, coupling: Coupling) -> dict[int, set[int]]:
 
 def _lagging(coupling: Coupling, start: int) -> ConfigError:
     return ConfigError(
-        f'some ranks of {coupling.consumer} have yet to get "{coupling.name}" at t={start}, '
-        "which is no longer kept for the cells of the others. First run it as it was until "
-        "all its ranks are at one read."
+        f'some ranks of {coupling.consumer} have yet to get "{coupling.name}" at t={start}, or '
+        "to finish with it, and it is no longer kept for the cells of the others. First run it as "
+        "it was until all its ranks are at one read."
     )

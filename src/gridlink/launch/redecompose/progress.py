@@ -2,32 +2,16 @@
 
 from collections.abc import Iterator
 
-from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import cut_period, own_program
-from gridlink.config.earlier_fields import Progress
+from gridlink.config.earlier_fields import Progress, Reads
 from gridlink.config.edits import is_same_input
+from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
+from gridlink.launch.redecompose.positions import unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, first_put, load
-
-
-def open_for(run: RunSpec, stored_run: StoredRun) -> None:
-    """Open the states. If an inexact model would replay steps, the run goes back now.
-
-    Those that only some of its ranks had put are not carried over, so nothing would notice later.
-    """
-    stored_run.open_states()
-    past = progress(stored_run, stored_run.view.spec).past_restart
-    inexact = {name: spec for name, spec in run.components.items() if spec.replay == "rewind"}
-    records = stored_run.view.components
-    lost = any(
-        shard in records[name].shards and state.needs_rewind(inexact[name])
-        for shard, state in stored_run.states.items()
-        for name in inexact.keys() & records.keys()
-    )
-    if lost or any(f"{name}.{out}" in past for name, s in inexact.items() for out in s.outputs):
-        stored_run.rewind(choose_cut(stored_run.view, None, stored_run.lacking_cuts()))
+from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
+from gridlink.wire.carryover import first_put
 
 
 def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
@@ -45,43 +29,60 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
             latest = latest if timeless else max(latest, last)
             if last >= max(record.checkpoint, run.begin) and not timeless:
                 past.add(f"{name}.{output}")
-        for member in stored_run.members(name).values() if spec.checkpoint_every else ():
+        for member in stored_run.ranks_of(name) if spec.checkpoint_every else ():
             for input, cursor in member.cursors.items():
                 coupling = view.couplings.get(f"{name}.{input}")
                 if coupling and cursor.unread > coupling.first_after(record.checkpoint):
                     past.add(coupling.key)
     unput = {name: max(time, latest + 1) for name, time in unput.items()}
-    reads, period, cuts = list(_reads(stored_run)), cut_period(view.spec), range(0)
+    period, cuts = cut_period(view.spec), range(0)
     if period:
         oldest = min(view.cuts(), default=run.begin - run.begin % period + period)
         cuts = range(oldest, max(unput.values(), default=0) + period, period)
-    return Progress(unput, past, {k: t for k, t, _ in reads}, {k: t for k, _, t in reads}, cuts)
+    archivers = {name for name, spec in run.components.items() if own_program(spec) == "archive"}
+    archivers |= {name for name, record in view.components.items() if record.archives}
+    refused = dict(_refused_fields(stored_run, run))
+    return Progress(unput, past, dict(_reads(stored_run)), cuts, archivers, refused)
 
 
-def _reads(stored_run: StoredRun) -> Iterator[tuple[str, int, int]]:
-    """For each input, the first read that its consumer may ask for, and the first that it must."""
+def _reads(stored_run: StoredRun) -> Iterator[tuple[str, Reads]]:
     view = stored_run.view
     for key, coupling in view.couplings.items():
-        members = stored_run.members(coupling.consumer).values()
+        name, ranks = coupling.name, stored_run.ranks_of(coupling.consumer)
         if coupling.checkpoint_every:
             again = coupling.first_after(view.components[coupling.consumer].checkpoint)
-            yield key, again, again
-        elif len(members) == view.specs[coupling.consumer].ranks:
-            cursors = [member.cursors[coupling.name] for member in members]
-            yield key, min(c.kept for c in cursors), min(c.unread for c in cursors)
+            yield key, Reads(again, again, again)
+        elif ranks := [member for member in ranks if name in member.cursors]:
+            each = (
+                (m.cursors[name].kept, unfinished(m, name), m.cursors[name].unread) for m in ranks
+            )
+            yield key, Reads(*map(min, zip(*each, strict=True)))
+
+
+def _refused_fields(stored_run: StoredRun, run: RunSpec) -> Iterator[tuple[str, set[str]]]:
+    """Of each input that could not be planned, the doubtful fields that the edit has mended."""
+    view, now = stored_run.view, couplings(run.components)
+    gains = couplings(with_gains(view.spec, run).components)
+    for key in view.couplings.keys() & now.keys():
+        old, states = view.couplings[key], stored_run.states.values()
+        planned = all(plan_name(old) in s.schedules for s in states if old.consumer in s.members)
+        if view.sealed(old) and not planned:
+            yield key, _doubtful(gains[key]) - _doubtful(now[key])
+
+
+def _doubtful(coupling: Coupling) -> set[str]:
+    names = coupling.input.fields
+    return {n for n in names if lone_components(coupling, [n]) or undeclared(coupling, [n])}
 
 
 def next_puts(stored_run: StoredRun, component: str) -> dict[str, list[int]]:
     """For each output, those of the ranks; or the carryover's, if it has yet to be taken."""
     view, members = stored_run.view, stored_run.members(component)
-    spec, place = (
-        view.specs[component],
-        stored_run.folder.inheritance_dir / component / COMPONENT_FILE,
-    )
+    spec = view.specs[component]
     found = {name: [m.streams[name].next for m in members.values()] for name in spec.outputs}
     if len(members) == spec.ranks:
         return found
-    carried = load(place, ComponentCarryover) if place.exists() else None
+    carried = stored_run.carryover(component)
     for name, output in spec.outputs.items():
         time = view.spec.begin
         if carried:
@@ -109,9 +110,9 @@ def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
     """The ranks' first unread reads, and the carryover's, if some have yet to take it."""
     view, members = stored_run.view, stored_run.members(coupling.consumer)
     times = [member.cursors[coupling.name].unread for member in members.values()]
-    place = stored_run.folder.inheritance_dir / coupling.consumer / COMPONENT_FILE
-    if len(members) < view.specs[coupling.consumer].ranks and place.exists():
-        standing = load(place, ComponentCarryover).standing
+    untaken = len(members) < view.specs[coupling.consumer].ranks
+    if untaken and (carried := stored_run.carryover(coupling.consumer)):
+        standing = carried.standing
         if position := standing.cursors.get(coupling.name):
             cuts = view.run.rewinds[standing.history :]
             times.append(min([position[1], *map(coupling.first_after, cuts)]))

@@ -21,7 +21,9 @@ from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
+from gridlink.launch.redecompose.outline import outline
 from gridlink.wire.body import Body, Buffer
+from gridlink.wire.carryover import ComponentCarryover, load_component
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER
 
@@ -100,6 +102,20 @@ class StoredRun:
     def members(self, component: str) -> dict[int, RankState]:
         found = (state.members.get(component, {}) for state in self.states.values())
         return {rank: member for members in found for rank, member in members.items()}
+
+    def carryover(self, component: str) -> ComponentCarryover | None:
+        """What the last edit left to the component, unless its ranks have taken that."""
+        place = self.folder.inheritance_dir / component
+        return load_component(place, self.view.spec, component) if place.exists() else None
+
+    def ranks_of(self, component: str) -> list[RankState]:
+        """Its members, or outlines of them until all have joined. None, if it has yet to begin."""
+        members = self.members(component)
+        if len(members) == self.view.specs[component].ranks:
+            return list(members.values())
+        if carried := self.carryover(component):
+            return outline(carried, component, self.view.couplings, self.view.run.rewinds)
+        return []
 
     def read(self, blob: Blob) -> Buffer:
         """Raises LookupError if no copy is sound."""

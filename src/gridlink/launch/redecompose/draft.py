@@ -1,0 +1,155 @@
+"""Makes the draft of a run that goes on from a stopped one: its carryovers, and a fresh store."""
+
+from collections.abc import Collection
+from contextlib import closing
+
+import msgspec
+from msgspec.structs import replace
+
+from gridlink.cluster.rank_registry import Ranks
+from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.cluster.write_batcher import LEADER
+from gridlink.config.coupling import couplings
+from gridlink.config.edits import changes_values, edited, needs_more, with_settings
+from gridlink.config.spec import RunSpec
+from gridlink.launch import map_digests
+from gridlink.launch.redecompose import refusals
+from gridlink.launch.redecompose.carryover import bequeath
+from gridlink.launch.redecompose.positions import Reading, reading
+from gridlink.launch.redecompose.progress import progress, restart_time
+from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.util.durable import sync_folder
+from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.records import ComponentRecord, Placement, RunRecord
+
+
+def prepare(
+    run: RunSpec,
+    stored_run: StoredRun,
+    draft: RunFolder | None,
+    new_cells: bool,
+    maps: Collection[str] = (),
+) -> RunSpec:
+    """Gives the run to store, which says when its edits take effect. `maps` are rewritten.
+
+    Raises `ConfigError`. With no `draft` it writes nothing, and refuses just the same.
+    """
+    stored_run.open_states()
+    change = _Change(run, stored_run, new_cells, maps)
+    if draft:
+        draft.inheritance_dir.mkdir(parents=True, mode=0o700)
+    carried = change.carryovers(draft)
+    if not draft:
+        return change.run
+    digests = {
+        name: save(draft.inheritance_dir / name / COMPONENT_FILE, each).hex()
+        for name, each in carried.items()
+    }
+    sync_folder(draft.inheritance_dir)
+    records = {key: msgspec.msgpack.encode(each) for key, each in change.records(carried).items()}
+    with closing(SqliteStore(draft.store_file)) as store:
+        store.swap(LEADER, None, records)
+    return replace(change.run, carryovers=digests)
+
+
+class _Change:
+    def __init__(
+        self, run: RunSpec, stored_run: StoredRun, new_cells: bool, maps: Collection[str]
+    ) -> None:
+        view = stored_run.view
+        self._stored_run, self._view = stored_run, view
+        self._lacking = stored_run.lacking_cuts()
+        reached = progress(stored_run, run)
+        map_digests.refuse_if_repeated(maps, reached.past_restart)
+        self.run = run = edited(view.spec, run, reached)
+        refusals.refuse_lost_checkpoints(stored_run, run, reached)
+        before, staying = with_settings(view.spec, run), couplings(run.components)
+        view.couplings = {key: each for key, each in view.couplings.items() if key in staying}
+        self._known = [name for name in run.components if name in view.spec.components]
+        self._gained = {
+            name: restart_time(stored_run, run, name)
+            for name, spec in run.components.items()
+            if spec.checkpoint_every
+            and not (name in self._known and view.specs[name].checkpoint_every)
+        }
+        """Where each component that begins to take checkpoints goes on from."""
+        self._same_ranks = {
+            n for n in self._known if run.components[n].ranks == view.specs[n].ranks
+        }
+        same_cells = self._same_ranks & reached.archivers if new_cells else self._same_ranks
+        in_place = not new_cells and len(same_cells) == len(self._known)
+        self._wired = {key: staying[key] for key in view.couplings}
+        self._needing_more: list[str] = []
+        self._readings: dict[str, Reading] = {}
+        for key, old in view.couplings.items():
+            new, consumer = staying[key], old.consumer
+            if key in maps or changes_values(before, run, new):
+                refusals.refuse_half_made_read(stored_run, old, consumer in reached.archivers)
+            if key in maps or needs_more(before.components[consumer].inputs[old.name], new.input):
+                refusals.recall_cut(stored_run, old)
+                self._needing_more.append(key)
+            gained = self._gained.get(consumer)
+            self._readings[key] = reading(stored_run, old, gained, consumer in same_cells, in_place)
+
+    def carryovers(self, draft: RunFolder | None) -> dict[str, ComponentCarryover]:
+        stored_run, view, carried = self._stored_run, self._view, {}
+        for name in self._known:
+            inexact = self.run.components[name].replay == "rewind" and name not in self._gained
+            place = draft.inheritance_dir / name if draft else None
+            if found := bequeath(stored_run, name, self._readings, inexact, place):
+                refusals.refuse_uneven(name, found, name in self._same_ranks, name in self._gained)
+                carried[name] = found
+        for key in self._needing_more:
+            old, new = view.couplings[key], self._wired[key]
+            restart = self._gained.get(new.consumer, view.components[new.consumer].checkpoint)
+            if producer := carried.get(new.producer):
+                refusals.keep_whole_reads(
+                    stored_run, old, new, producer, restart if new.checkpoint_every else None
+                )
+        return carried
+
+    def records(self, carried: dict[str, ComponentCarryover]) -> dict[str, object]:
+        """Generations, epochs and lives go on counting, so that old ranks are still turned away."""
+        stored_run, view = self._stored_run, self._view
+        generation, rewinds = view.run.generation + 1, view.run.rewinds
+        records: dict[str, object] = {
+            "run": RunRecord(generation=generation, fence=generation, rewinds=rewinds)
+        }
+        for shard, old in view.placements.items():
+            records[f"placement/{shard}"] = Placement(
+                shard=shard, generation=generation, epoch=old.epoch
+            )
+        components = {name: self._record(name) for name in self.run.components}
+        times = {cut for record in components.values() for cut in record.cuts}
+        lacking = set(self._lacking)
+        for name, each in carried.items():
+            lacking |= refusals.lacking_cuts(stored_run, name, each, self._wired, times)
+        for name, record in components.items():
+            cuts = tuple(cut for cut in record.cuts if cut not in lacking)
+            records[f"component/{name}"] = replace(record, checkpoints=cuts)
+            ranks = self.run.components[name].ranks
+            lives = [stored_run.last_life + 2] * ranks
+            records[f"ranks/{name}"] = Ranks([""] * ranks, lives, history=len(rewinds))
+        return records
+
+    def _record(self, name: str) -> ComponentRecord:
+        """A consumer that begins to take checkpoints shares the cuts that it can go on from."""
+        view, spec = self._view, self.run.components[name]
+        known = name in self._known
+        old = view.components[name] if known else ComponentRecord(checkpoint=self.run.begin)
+        time, cuts = self._gained.get(name, old.checkpoint), old.cuts
+        if name in self._gained:
+            restarts = spec.outputs and not old.timeless
+            cuts = tuple(sorted({*old.cuts, time}) if restarts else view.cuts())
+        inputs = (each for each in view.couplings.values() if each.consumer == name)
+        return ComponentRecord(
+            checkpoint=time,
+            inherited=time,
+            checkpoints=cuts,
+            whole_from={each.name: self._readings[each.key].whole_from for each in inputs},
+            detached=old.detached,
+            timeless=old.timeless,
+            archives=old.archives,
+            history=view.run.history,
+        )

@@ -1,0 +1,145 @@
+"""Edits that only the place where the run stopped forbids.
+
+The brokers keep only what the old run file needs. So each edit that needs more, or that would give
+one read two versions, is checked against what is really there, before anything has changed.
+"""
+
+from collections.abc import Collection
+
+from gridlink.broker.state import cuts
+from gridlink.config.coupling import Coupling
+from gridlink.config.cuts import cut_period, own_program
+from gridlink.config.earlier_fields import Progress
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError
+from gridlink.launch.redecompose.outline import outline
+from gridlink.launch.redecompose.positions import needs_of, unfinished
+from gridlink.launch.redecompose.progress import next_puts
+from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.wire.carryover import ComponentCarryover
+
+_CATCH_UP = "First run it as it was, until all its ranks have made the same reads and closed."
+
+
+def refuse_lost_checkpoints(stored_run: StoredRun, run: RunSpec, reached: Progress) -> None:
+    """Without `checkpoint_every`, what a restart from the last checkpoint needs is released."""
+    view = stored_run.view
+    for name in run.components.keys() & view.spec.components.keys():
+        spec, checkpoint = run.components[name], view.components[name].checkpoint
+        if spec.checkpoint_every or own_program(spec) or name in reached.archivers:
+            continue
+        is_past = any(each.startswith(f"{name}.") for each in reached.past_restart)
+        if view.specs[name].checkpoint_every and checkpoint > run.begin and is_past:
+            raise ConfigError(
+                f"components.{name}.checkpoint_every is gone, but {name} has steps past its "
+                f"checkpoint at t={checkpoint}, from which it could then never restart. Put the "
+                "key back. To drop it, first let a job end at a checkpoint, or go back to one "
+                "with `gridlink rewind`."
+            )
+
+
+def refuse_half_made_read(stored_run: StoredRun, old: Coupling, archived: bool) -> None:
+    """For an edit of an input's values. The archiver may not have written its last read yet."""
+    needs, ranks = needs_of(stored_run, old), stored_run.members(old.consumer)
+    readers = [member for rank, member in ranks.items() if needs.get(rank, True)]
+    if len(ranks) < stored_run.view.specs[old.consumer].ranks:
+        readers = stored_run.ranks_of(old.consumer)
+    readers = [member for member in readers if old.name in member.cursors]
+    if old.checkpoint_every or len(readers) < 2:
+        return
+    unread = [member.cursors[old.name].unread for member in readers]
+    first = min(unfinished(member, old.name) for member in readers) if archived else min(unread)
+    if first < max(unread):
+        raise ConfigError(
+            f"this edit changes the values of {old.key}, and only some ranks of {old.consumer} "
+            f"are known to be done with the read at t={first}. {_CATCH_UP}"
+        )
+
+
+def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, gains: bool) -> None:
+    """An earlier edit may have left the ranks at different reads, and no job has run since."""
+    if carried.uneven and (gains or not same_cells):
+        raise ConfigError(
+            f'the ranks of {name} stopped at different reads of "{carried.uneven[0]}", which are '
+            f"kept only for their own cells. {_CATCH_UP}"
+        )
+
+
+def recall_cut(stored_run: StoredRun, old: Coupling) -> None:
+    """If the producer stopped at a cut, even its ranks that nobody needs have a copy of it."""
+    period, output = cut_period(stored_run.view.spec), old.input.output
+    streams = [member.streams[output] for member in stored_run.members(old.producer).values()]
+    end = min((stream.next for stream in streams), default=0)
+    if period and cuts.first_put(old, cut := end - end % period) == end:
+        for stream in streams:
+            if stream.next == end and cuts.at_cut(feed := stream.feeds[old.key], old, cut):
+                stream.feeds[old.key] = cuts.rewound(feed, old, cut)
+
+
+def keep_whole_reads(
+    stored_run: StoredRun,
+    old: Coupling,
+    new: Coupling,
+    carried: ComponentCarryover,
+    restart: int | None,
+) -> None:
+    """For an edit that may need more of the producer: release the reads that lack it, or refuse.
+
+    `carried` is the producer's. The consumer goes on from `restart`, if it takes checkpoints.
+    """
+    output = new.input.output
+    member, *_ = outline(carried, new.producer, {new.key: new}, stored_run.view.run.rewinds)
+    if output not in member.streams:
+        return
+    feed, kept = member.streams[output].feeds[new.key], carried.streams[output].feeds[new.key]
+    whole_from = max(feed.floor, feed.whole_from)
+    if _needs_new_planes(old, new):
+        unput = max(next_puts(stored_run, new.producer)[output])
+        whole_from, kept.cuts = max(whole_from, new.first_from(unput)), {}
+    wanted = _first_wanted(stored_run, new, restart)
+    if wanted < whole_from:
+        way = "Add the edited input under a new name"
+        if _needs_new_planes(old, new):
+            way += "" if new.input.lag else ", or first let a job end with that read"
+        elif new.checkpoint_every:
+            way += ", or first let a job end at a checkpoint, or go back with `gridlink rewind`"
+        else:
+            way += ", or first let a job end at a checkpoint, with all its whole windows read"
+        raise ConfigError(
+            f"{new.consumer} may still get {new.key} at t={wanted}, and this edit needs values of "
+            f"{new.producer} that were not kept for that read. {way}."
+        )
+    kept.release(whole_from, new.window(whole_from)[0])
+
+
+def _needs_new_planes(old: Coupling, new: Coupling) -> bool:
+    """A budget over a fraction is of the product with it, which a window adds up put by put."""
+    over = new.input.budget
+    if not isinstance(over, str) or over == old.input.budget:
+        return False
+    return new.reduced or over not in old.output.fields
+
+
+def _first_wanted(stored_run: StoredRun, new: Coupling, restart: int | None) -> int:
+    if restart is not None:
+        return new.first_after(restart)
+    ranks = (member for member in stored_run.ranks_of(new.consumer) if new.name in member.cursors)
+    return min((unfinished(member, new.name) for member in ranks), default=new.first)
+
+
+def lacking_cuts(
+    stored_run: StoredRun,
+    name: str,
+    carried: ComponentCarryover,
+    wired: dict[str, Coupling],
+    times: Collection[int],
+) -> set[int]:
+    """Those from which the edited run's consumers of this producer could not go on."""
+    member, *_ = outline(carried, name, wired, stored_run.view.run.rewinds)
+    return {
+        cut
+        for stream in member.streams.values()
+        for key, feed in stream.feeds.items()
+        for cut in times
+        if cuts.at_cut(feed, wired[key], cut) is None
+    }

@@ -1,0 +1,112 @@
+"""A run goes back only to a real cut, and an edit takes it nowhere by itself."""
+
+import pytest
+
+import gridlink
+from gridlink.client import admin
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.rewinding import choose_cut
+from gridlink.config.runfile import parse
+from gridlink.wire.records import ComponentRecord
+from tests.runs.stories import NORTH, check, exchange, model, pair, put, read
+from tests.runs.test_redecompose import refused, resume
+from tests.runs.test_redecompose_readers import halves, put_halves
+from tests.runs.test_rewind import rewind
+
+CUTS = {"checkpoint_every": 40}
+INEXACT = CUTS | {"replay": "rewind"}
+
+
+def test_a_model_that_gains_checkpoints_and_rewinds_at_once_goes_on_where_it_was(story):
+    run = story(pair())
+    with run.link("ocean") as ocean, run.link("air") as air:
+        exchange(ocean, air, 0, 10, 20)
+        put(ocean, 30, 40)
+    run.down()
+    ocean = resume(run, pair(INEXACT, CUTS)).link("ocean")
+    assert (ocean.restart_time, list(ocean.rewinds)) == (50, [])
+    read(run.link("air"), 30, 40)
+
+
+def test_an_inexact_model_is_told_of_steps_that_an_edit_could_not_carry_over(story):
+    run = story(pair(INEXACT | {"ranks": 2}, CUTS))
+    oceans, air = halves(run, "ocean"), run.link("air")
+    put_halves(oceans, 0, 10, 20, 30)
+    read(air, 0, 10, 20, 30)
+    for link in (*oceans, air):
+        link.checkpoint(40)
+    put(oceans[1], 40, cells=NORTH)
+    run.down()
+    resume(run, pair(INEXACT, CUTS))
+    assert admin.browse(run.folder, 60).run.rewinds == ()
+    with pytest.raises(gridlink.ReplayMismatch):
+        run.link("ocean")
+    run.down()
+    assert "Rewound to t=40" in rewind(run)
+    exchange(run.up().link("ocean"), run.link("air"), 40)
+
+
+def view_of(**records):
+    text = model("ocean", puts=True, checkpoint_every=80)
+    view = ClusterMetadata(parse(text + model("air", puts=True, reads={"ocean": {}}, **CUTS)))
+    for name, record in records.items():
+        view.set(f"component/{name}", record)
+    return view
+
+
+def test_a_run_whose_cuts_are_not_known_goes_to_its_beginning_only_when_told():
+    """0.3.0 recorded only each component's last checkpoint."""
+    view = view_of(ocean=ComponentRecord(checkpoint=800), air=ComponentRecord(checkpoint=840))
+    with pytest.raises(gridlink.ConfigError, match="it keeps none"):
+        choose_cut(view, None, ())
+    assert choose_cut(view, 0, ()) == 0
+    early = view_of(ocean=ComponentRecord(checkpoint=80), air=ComponentRecord(checkpoint=40))
+    assert choose_cut(early, None, ()) == 0
+
+
+def test_a_cut_suits_a_detached_model_that_still_puts():
+    ocean = ComponentRecord(checkpoint=160, checkpoints=(80, 160))
+    air = ComponentRecord(checkpoint=120, checkpoints=(80, 160), detached=True)
+    assert choose_cut(view_of(ocean=ocean, air=air), None, ()) == 80
+
+
+def job_past_two_cuts(story, end, **input):
+    run = story(pair(CUTS, **input))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        for t in range(0, end, 10):
+            put(ocean, t)
+            if air.due("ocean", t):
+                air.get("ocean", t)
+            if t % 40 == 30:
+                ocean.checkpoint(t + 10)
+    run.down()
+    return run
+
+
+def test_checkpoint_every_is_not_dropped_past_a_checkpoint(story):
+    run = job_past_two_cuts(story, 100)
+    refused(run, pair(), "checkpoint_every is gone, but ocean has steps past its checkpoint")
+    rewind(run)
+    resume(run, pair()).link("ocean")
+    run.down()
+    assert resume(run, pair(CUTS)).link("ocean").restart_time == 80
+    run.down()
+    assert "Rewound to t=40" in rewind(run, "--to", 40)
+
+
+def test_a_cut_whose_lagged_steps_a_new_restart_would_need_is_dropped_at_once(story):
+    run = job_past_two_cuts(story, 110, lag=20)
+    resume(run, pair(CUTS, CUTS, lag=20)).down()
+    assert "cannot go back" in rewind(run, status=1)
+    run.up().link("ocean")
+    check(run.link("air").get("ocean", 110), 90)
+
+
+def test_a_model_that_takes_over_from_a_stand_in_is_a_model(story):
+    run = story(pair(CUTS))
+    run.link("ocean").abort()
+    gridlink.RunHandle(run.dir).declare_timeless("ocean")
+    put(run.link("ocean"), 0, 10)
+    run.down()
+    more = pair(CUTS).replace("fields.x =", "fields.y = {}\nfields.x =")
+    refused(run, more, "has steps past its restart_time")
