@@ -59,6 +59,7 @@ CASES = [
     flaw("put", "no_close", LOST, "SUSPICIONS=1"),
     flaw("put", "no_seal_drain", LOST, "CRASHES=1 SUSPICIONS=1"),
     flaw("put", "reopen", LOST, "SUSPICIONS=1"),
+    Case("get", "seal_forgets_read", "FLAW=seal_drops_note", "forgets a read"),
     # Rule 7
     flaw("put", "merge", LOST, "CRASHES=1 SUSPICIONS=1"),
     flaw("put", "hedge", LOST, "STEPS=1 LIVES=1 CRASHES=1"),
@@ -72,18 +73,18 @@ CASES = [
     flaw("get", "release_last_read", RELEASED),
     flaw("get", "get_unfenced", RELEASED),
     # Rule 10, and its limit: either the producer waits, or it may get too far ahead.
-    flaw("credit", "credit_by_cursor", STUCK),
     flaw("credit", "credit_before_released", "storage"),
     flaw("credit", "credit_by_own_floor", "storage", "STEPS=8 MAX_BEHIND=3"),
     flaw("credit", "release_not_resent", STUCK),
-    Case("credit", "forget_note", "FAILOVER_IN_MPI=true", STUCK),
-    flaw("credit", "credit_by_advance", "max_behind", "FAILOVER_IN_MPI=true"),
+    flaw("credit", "cursor_rides", STUCK),
+    flaw("credit", "seal_drops_note", STUCK),
+    Case("credit", "forget_note", "LOSES_BOTH=true", STUCK),
+    flaw("credit", "credit_by_advance", "max_behind"),
     # Rule 11
     flaw("put", "no_attach_drain", LOST, "RETRIES=1"),
     flaw("put", "close_any_word", STUCK, "CLOSES=true"),
     flaw("get", "attach_keeps_words", ZOMBIE),
     flaw("get", "close_commits_only", ZOMBIE),
-    flaw("get", "no_drain_for_join", MISLED),
     # Rule 12
     flaw("get", "no_advance", REFUSED),
     flaw("get", "trust_any_word", REFUSED, "READS=2 LIVES=3 RETRIES=0"),

@@ -3,12 +3,12 @@
 -- Messages of one kind on one connection are merged, and may be heard in part.
 
 type Flaw: enum {
-  none, credit_by_cursor, credit_before_released, credit_by_own_floor, release_not_resent,
-  credit_by_advance };
+  none, credit_before_released, credit_by_own_floor, release_not_resent,
+  credit_by_advance, seal_drops_note, cursor_rides };
 
 const
   FLAW: none; STEPS: 6; MAX_BEHIND: 1; FAILOVERS: 2; BREAKS: 1;
-  FAILOVER_IN_MPI: false;   -- the consumer's shard may fail over while its rank makes no call
+  LOSES_BOTH: false;   -- one failover may lose a read's note, and its cursor on the way to far
 
 type
   Count: 0..STEPS + MAX_BEHIND + 1;
@@ -17,6 +17,7 @@ type
 
 var
   returned, saved: Count;          -- the consumer's reads, and the cursor on both of its holders
+  on_its_way: boolean;             -- the last get's cursor, to far
   watched: boolean;                -- its near holder has the word in which it notes them
   in_mpi: boolean;                 -- it makes no call until the producer has put its next step
   sent, heard: Cursors;            -- on their way to the producer's near holder, and there
@@ -38,7 +39,8 @@ procedure begin_epoch(); begin
 end;
 
 startstate begin
-  returned := 0; saved := 0; watched := true; in_mpi := false; near_floor := 0; far_floor := 0;
+  returned := 0; saved := 0; watched := true; on_its_way := false; in_mpi := false;
+  near_floor := 0; far_floor := 0;
   credit := 0; produced := 0; begin_epoch();
   failovers := FAILOVERS; breaks := BREAKS; calm := false; finished := false;
 end;
@@ -47,14 +49,18 @@ end;
 
 ruleset then_waits: boolean do
   rule "a get returns" !in_mpi & watched & saved = returned & returned < produced ==>
-  begin returned := returned + 1; in_mpi := then_waits & returned < STEPS; end;
+  begin
+    returned := returned + 1; in_mpi := then_waits & returned < STEPS;
+    on_its_way := FLAW != cursor_rides;
+  end;
 end;
 rule "the model's own wait ends" in_mpi & returned < produced ==> begin in_mpi := false; end;
-rule "the cursor is saved" !in_mpi ==> begin saved := returned; watched := true; end;
+rule "the cursor arrives" on_its_way ==> begin saved := returned; on_its_way := false; end;
+rule "the rank sends it again" !in_mpi ==> begin saved := returned; watched := true; end;
 
 rule "the consumer's near reports" true ==> begin
   sent.heard := true; sent.kept := before(saved);
-  if watched then sent.unread := FLAW = credit_by_cursor ? saved : returned;
+  if watched then sent.unread := returned;
   else sent.unread := FLAW = credit_by_advance ? saved + 1 : saved;
   end;
 end;
@@ -98,8 +104,13 @@ rule "the producer puts" produced < STEPS & produced < credit ==> begin produced
 rule "the holders' connection breaks" breaks > 0 ==>
 begin breaks := breaks - 1; broken := true; release := 0; released := 0; end;
 
-rule "the consumer's shard fails over" failovers > 0 & (FAILOVER_IN_MPI | !in_mpi) ==>
-begin failovers := failovers - 1; watched := false; end;
+ruleset from_near: boolean do
+  rule "the consumer's shard fails over" failovers > 0 & (from_near | !on_its_way | LOSES_BOTH) ==>
+  begin
+    if from_near & watched & FLAW != seal_drops_note then saved := returned; end;
+    failovers := failovers - 1; watched := false; on_its_way := false;
+  end;
+end;
 
 ruleset from_near: boolean do
   rule "the producer's shard fails over" failovers > 0 ==> begin

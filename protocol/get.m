@@ -1,11 +1,11 @@
--- One input of one rank that also puts: its cursor on two holders, and what its producer releases.
+-- One input of one rank: its cursor on two holders, and what its producer releases.
 -- A failover is one step here, since put.m checks its parts. Reads are numbered from 0, and a
 -- cursor's `unread` is the number of reads that have returned. The producer is never late, and
 -- releases at once whatever any near holder lets go, even one that has been replaced.
 
 type Flaw: enum {
-  none, no_wait_for_cursor, get_ignores_word, attach_keeps_words, close_commits_only,
-  wordless_unlogged, get_before_okay, get_unfenced, no_drain_for_join, no_advance,
+  none, no_wait_for_cursor, get_ignores_word, attach_keeps_words, close_commits_only, seal_drops_note,
+  wordless_unlogged, get_before_okay, get_unfenced, no_advance,
   trust_any_word, note_in_new_word, release_last_read, release_by_word };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
@@ -24,10 +24,9 @@ type
     caller: 0..LIVES;    -- 0 once that attachment is over
   end;
   Words: record
-    takes_commits, takes_reads: boolean;
+    takes_reads: boolean;
     at_near: boolean;    -- the present near holder has them
     displaced: boolean;  -- the referee: a later life has attached at the broker that has them
-    committed: Count;    -- the cursor in a put that near has not taken in, or 0
     noted: Count;
   end;
   Rank: record
@@ -38,8 +37,7 @@ type
     has_read: boolean;
     next: Count;
     tells: Count;        -- the cursor that it has to send, or 0
-    rides: boolean;      -- a put may carry it: this attachment has made a read
-    carrier: enum {NONE, IN_LOG, STORED, SAVED};   -- of that cursor
+    carrier: enum {NONE, IN_LOG, SAVED};   -- of that cursor
     get: enum {NOT_BEGUN, ASKED, RECORDED, CLEARED};
   end;
 
@@ -90,23 +88,13 @@ procedure watch(l: Life; time: Count); begin
   watched.life := l; watched.time := time; watched.noted := 0;
 end;
 
-procedure take_commits(watching: boolean); begin
-  for l: Life do alias w: words[l] do
-    if w.at_near & w.committed > 0 then
-      if watching then watch(l, w.committed); end;
-      pass(near.cursor, w.committed, true); w.committed := 0;
-    end;
-  end; end;
-end;
-
 procedure close_words(for_attachment: boolean); begin
-  take_commits(false);
   watched.noted := noted(); watched.life := 0;
   for l: Life do alias w: words[l] do
     if w.at_near then
       w.at_near := false; w.displaced := for_attachment; w.noted := 0;
       if !(for_attachment & FLAW = attach_keeps_words) then
-        w.takes_commits := false; w.takes_reads := w.takes_reads & FLAW = close_commits_only;
+        w.takes_reads := w.takes_reads & FLAW = close_commits_only;
       end;
     end;
   end; end;
@@ -118,7 +106,7 @@ end;
 
 procedure made_read(l: Life); begin alias r: rank[l] do
   r.next := r.next + 1; r.tells := r.next; r.has_read := true;
-  r.rides := true; r.carrier := NONE; r.get := NOT_BEGUN;
+  r.carrier := NONE; r.get := NOT_BEGUN;
   if l = started then returned := most(returned, r.next); stopped_at := r.next; end;
 end; end;
 
@@ -143,7 +131,7 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
   rule "the rank attaches" r.phase = DETACHED | (r.phase = ATTACHED & retries > 0) ==> begin
     if r.phase = ATTACHED then retries := retries - 1; end;
     disown_entries(l);
-    r.phase := ATTACHING; r.has_segment := false; r.rides := false; r.carrier := NONE;
+    r.phase := ATTACHING; r.has_segment := false; r.carrier := NONE;
     if !(r.get = CLEARED & FLAW = note_in_new_word) then r.get := NOT_BEGUN; end;
   end;
 
@@ -153,9 +141,8 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
 
   rule "near hears the attachment" r.phase = ATTACHING & !r.near_heard ==> begin
     if l < near.attached | l < near.joined then clear r; return; end;
-    if FLAW = no_drain_for_join then for k: Life do words[k].committed := 0; end; end;
     close_words(true);
-    clear w; w.takes_commits := true; w.takes_reads := true; w.at_near := true;
+    clear w; w.takes_reads := true; w.at_near := true;
     near.attached := l; r.near_heard := true;
   end;
 
@@ -173,17 +160,7 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
 
 -------------------------------------------------------------------------------- The cursor
 
-  rule "far stores a put that carries the cursor"
-    may_call(l) & r.has_segment & r.rides & r.carrier = NONE & r.get = NOT_BEGUN
-  ==> begin pass(far.cursor, r.tells, true); r.carrier := STORED; end;
-
-  rule "the rank commits that put" r.carrier = STORED & r.has_segment & w.takes_commits ==> begin
-    r.carrier := SAVED; floor := most(floor, FLAW = release_last_read ? r.tells : r.tells - 1);
-    if w.at_near then w.committed := r.tells; end;
-  end;
-
-  -- A put that goes by the log does the same.
-  rule "far takes the cursor by itself" may_call(l) & r.carrier = NONE & r.tells > 0 & r.get = NOT_BEGUN
+  rule "far takes the cursor" may_call(l) & r.carrier = NONE & r.tells > 0 & r.get = NOT_BEGUN
   ==> begin order(READ_DONE, l, r.tells); r.carrier := IN_LOG; end;
 
 ------------------------------------------------------------------------------------- A get
@@ -215,14 +192,11 @@ end; end;
 
 -------------------------------------------------------------------------------------- Near
 
-rule "near takes in commits" true ==> begin take_commits(true); end;
-
 -- A new life trusts next_time, or knows where it was, or had not yet used its last frame.
 ruleset start: enum {TRUSTS, KNOWS, REPEATS} do
   rule "near applies an entry" log[0].kind != EMPTY & (start != TRUSTS -> log[0].kind = JOIN)
   ==> var e: Entry; heard: boolean; told, last: Count; begin
     e := log[0]; log[0] := log[1]; clear log[1];
-    take_commits(true);
     heard := e.caller > 0 & e.caller = near.attached;
     if heard & e.notes then watch(e.caller, e.time); end;
     apply(near.cursor, e);
@@ -250,10 +224,14 @@ end;
 ruleset from_near: boolean do
   rule "the shard fails over" failovers > 0 ==> begin
     failovers := failovers - 1;
-    if from_near then close_words(false); far := near;
+    if from_near then
+      close_words(false);
+      if FLAW != seal_drops_note then pass(near.cursor, noted(), false); end;
+      assert near.cursor.unread >= noted() "a failover forgets a read that near has seen";
+      far := near;
     else   -- The old near may be only frozen, with its words open.
       near := far;
-      for l: Life do words[l].at_near := false; words[l].committed := 0; end;
+      for l: Life do words[l].at_near := false; end;
     end;
     clear log; clear watched; far.attached := 0; near.attached := 0;
     for l: Life do alias r: rank[l] do

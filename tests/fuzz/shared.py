@@ -52,7 +52,7 @@ def segments(_folder):
         count = dice.choice((1, 3, 3, layout.SLOTS))
         for step in range(count):
             slot, time = rank.take_slot(512, ()), step * stream.period
-            put = m.Put("out", time, {"in": step}, slot, 128, 64, bytes(16), [(1, 64, 128)], True)
+            put = m.Put("out", time, slot, 128, 64, bytes(16), [(1, 64, 128)], True)
             assert rank.commit(put)
         entry = layout._COMMIT_RING + 2 * dice.randrange(count)
         at, size = rank.words[entry], rank.words[entry + 1]

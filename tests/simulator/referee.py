@@ -17,7 +17,7 @@ class Referee:
     def __init__(self, scenario, copies):
         """`copies` counts the broker lives that have, or had, a piece."""
         self._durable, self._copies, self._holes = scenario.durable, copies, scenario.holes
-        self._geometry = scenario.geometry
+        self._geometry, self._syncs = scenario.geometry, scenario.durable
         self.specs = dict(scenario.run.components)
         if scenario.guest:
             self.specs["guest"] = scenario.guest
@@ -75,7 +75,7 @@ class Referee:
 
     def repeats_one_at_most(self, reader, time):
         made = sorted(read for read in self.made[reader] if read >= time)
-        if len(made) > 1 and not (self.amnesia or self.has_forgotten):
+        if len(made) > 1 and (self._syncs or not (self.amnesia or self.has_forgotten)):
             raise Breach("repeats", f"{reader} is told to go on at {time}, but has made {made}")
 
     def leaves(self, rank):

@@ -198,6 +198,25 @@ def first_credit_goes_by_the_near_floor(real, *_):
     pass
 
 
+@around(CursorReporter, "take_notes")
+def a_seal_drops_the_notes(real, cursors):
+    pass
+
+
+@around(ReadCursor, "passed")
+def a_cursor_waits_for_the_next_call(real, cursor, time):
+    with patch.object(ReadCursor, "send"):
+        real(cursor, time)
+
+
+@around(NearHolder, "_when_safe")
+def cursors_are_answered_before_the_sync(real, near, entry, answer):
+    if isinstance(entry.write, m.Get | m.ReadDone):
+        answer()
+        answer = int
+    real(near, entry, answer)
+
+
 @around(CursorReporter, "_is_held_past")
 def a_held_put_vouches_for_nothing(real, *_):
     return False

@@ -5,12 +5,23 @@ from itertools import count
 import pytest
 
 from gridlink.client import ahead
+from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.preemption import CALLS, COMMIT, READ, freeze_at, interrupt_at
 from tests.simulator.scenario import INPUT
-from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, far_holder, one_way, play
+from tests.simulator.scripting import (
+    AIR,
+    HOME,
+    OCEAN,
+    after,
+    expect,
+    far_holder,
+    holding,
+    one_way,
+    play,
+)
 
 
 def at_each_point(scenario, reach, within, meanwhile):
@@ -61,11 +72,11 @@ def its_machine_dies(world, rank):
     it_is_killed(world, rank)
 
 
-def in_a_commit(meanwhile):
+def in_a_commit(meanwhile, **settings):
     def reach(world):
         return after(world, OCEAN, "put", 2)
 
-    return at_each_point(one_way(steps=6), reach, COMMIT, meanwhile)
+    return at_each_point(one_way(steps=6, **settings), reach, COMMIT, meanwhile)
 
 
 @pytest.mark.parametrize(
@@ -88,16 +99,21 @@ def test_a_rank_stops_anywhere_in_a_commit_and(meanwhile):
 def test_a_commit_is_lost_without(mutation, meanwhile, monkeypatch):
     mutation(monkeypatch)
     with pytest.raises(Breach, match=r"^unsaved"):
-        in_a_commit(meanwhile)
+        in_a_commit(meanwhile, waits=(True,))
 
 
 def a_successor_joins(world, zombie):
     """The zombie's get may return only if its successor is told that the read is made."""
     told, reader = [], (*AIR, INPUT)
-    world.watchers.append(lambda _, call, time: call == "resumes" and told.append(time))
+
+    def pause_when_told(rank, call, time):
+        if call == "resumes" and not told:
+            told.append(time)
+            rank.pause()
+
+    world.watchers.append(pause_when_told)
     world.start_rank(AIR)
     expect(lambda: told)
-    world.ranks[AIR].pause()
     zombie.resume()
     sleep(1)
     if told[0] in world.referee.made[reader]:
@@ -113,8 +129,9 @@ def its_near_seals(world, _):
 def its_neighbour_goes_back(world, _):
     """Its checkpoint is a whole window earlier, so the line that is being read shows another."""
     faults.crash_rank(world, ("air", 1), 0)
-    after(world, ("air", 1), "get", 0, pause=True)
-    sleep(0.2)
+    with holding(world, m.ReadDone, lambda _, done: done.unread == 1):
+        after(world, ("air", 1), "get", 0, pause=True)
+        sleep(0.2)
     world.ranks["air", 1].resume()
 
 

@@ -238,9 +238,14 @@ def a_zombie_reads_at_a_replaced_near_while_its_successor_repeats_the_last_read(
 _TIGHT = one_way(air={"delivery": "bundled", "max_behind": 1})
 
 
+def _late_cursor(world, read):
+    """The cursors that tell of this read are held up on their way to the first far holder."""
+    return holding(world, m.ReadDone, lambda _, done: (done.unread, done.epoch) == (read + 1, 1))
+
+
 @case(_TIGHT, without.credit_ignores_the_notes, "^hang")
 def a_consumer_waits_in_mpi_for_its_producer_s_next_put(world):
-    with waiting_in_mpi(world, AIR, "get", 3):
+    with waiting_in_mpi(world, AIR, "get", 3), _late_cursor(world, 3):
         world.start()
         after(world, OCEAN, "put", 4)
     world.finish()
@@ -248,14 +253,86 @@ def a_consumer_waits_in_mpi_for_its_producer_s_next_put(world):
 
 @case(_TIGHT, without.a_failover_forgets_the_note, "^hang")
 def a_consumer_waits_in_mpi_while_its_shard_fails_over(world):
-    with waiting_in_mpi(world, AIR, "get", 3) as waiting:
+    with waiting_in_mpi(world, AIR, "get", 3) as waiting, _late_cursor(world, 3):
         world.start()
         ocean = after(world, OCEAN, "put", 3, pause=True)
         expect(lambda: waiting)
-        faults.destroy_broker(world, world.placements()["b4"].far.name)
+        faults.destroy_broker(world, "b4")
         sleep(3)
         ocean.resume()
         after(world, OCEAN, "put", 4)
+    world.finish()
+
+
+def _freeze_and_fail_over(world, holder):
+    """The air's own threads cannot run, as in compiled code that keeps Python's lock."""
+    world.start()
+    ocean, air = after_each(world, (OCEAN, "put", 3), (AIR, "get", 3), pause=True)
+    sleep(0.01)
+    faults.destroy_broker(world, getattr(world.placements()["b4"], holder).name)
+    sleep(3)
+    faults.destroy_broker(world, far_holder(world))  # Its credit is worked out anew.
+    sleep(3)
+    ocean.resume()
+    after(world, OCEAN, "put", 4)
+    return air
+
+
+_PATIENT = one_way(air={"delivery": "bundled", "max_behind": 1}, brokers=7, timeouts=(None,))
+
+
+@case(_PATIENT, without.a_seal_drops_the_notes, "^hang")
+def a_frozen_consumer_s_far_holder_is_lost_before_it_has_the_cursor(world):
+    with _late_cursor(world, 3):
+        air = _freeze_and_fail_over(world, "far")
+    air.resume()
+    world.finish()
+
+
+@case(_PATIENT, without.a_cursor_waits_for_the_next_call, "^hang")
+def a_frozen_consumer_s_near_holder_is_lost(world):
+    _freeze_and_fail_over(world, "near").resume()
+    world.finish()
+
+
+@case(one_way(resumes=("told",)), without.a_seal_drops_the_notes, "^repeats")
+def the_run_is_stopped_before_far_has_a_cursor(world):
+    with _late_cursor(world, 3):
+        world.start()
+        after(world, AIR, "get", 3, pause=True)
+        for rank in world.ranks.values():
+            rank.pause()
+        sleep(1)
+        admin.stop(world.folder, timeout=30)
+        expect(lambda: not any(broker.alive for broker in world.brokers.values()))
+        for rank in world.ranks.values():
+            rank.kill()
+    told = []
+    world.watchers.append(lambda rank, *call: rank.key == AIR and told.append(call))
+    world.start()
+    world.finish()
+    if ("resumes", 4) not in told:
+        raise Breach("repeats", f"after a stop in good order: {told[:2]}")
+
+
+_BACKLOG = one_way(air=_reader(max_behind=8), run={"durability": "disk"})
+
+
+@case(_BACKLOG, without.cursors_are_answered_before_the_sync, "^repeats")
+def the_power_fails_while_a_backlog_is_read_from_slow_disks(world):
+    world.start()
+    air = after(world, AIR, "get", 0, pause=True)
+    sleep(3)
+    disks = [world.disks[holder.name] for holder in world.placements()["b4"].holders]
+    for disk in disks:
+        disk.stuck = True
+    air.resume()
+    sleep(0.3)
+    for disk in disks:
+        disk.full = True  # or the write that is under way might land as its broker dies
+    faults.power_cut(world, 1)
+    for disk in disks:
+        disk.full = disk.stuck = False
     world.finish()
 
 
@@ -403,13 +480,15 @@ def two_models_lose_their_notes_and_restart_with_puts_that_need_them(world):
     with (
         waiting_in_mpi(world, OCEAN, "get", 3) as ocean,
         waiting_in_mpi(world, AIR, "get", 3) as air,
+        _late_cursor(world, 3),
     ):
         world.start()
         expect(lambda: ocean and air)
         for key, shard in ((OCEAN, HOME), (AIR, "b4")):
             faults.crash_rank(world, key, 3)
             faults.crash_broker(world, shard, 0.1)
-    sleep(3)
+        sleep(2)
+    sleep(1)
     world.finish()
 
 

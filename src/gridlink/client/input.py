@@ -80,12 +80,11 @@ class Input:
         if source is not None and self._session.fatal is None:
             until = began + (source.trust if timeout is None else min(source.trust, timeout / 2))
             frame = self._from_source(source, time, until, deadline, out)
-        noted = frame is not None and self._session.segment is not None
         if frame is None:
-            frame, noted = self._from_holders(time, deadline, out)
+            frame = self._from_holders(time, deadline, out)
         if self._source is not None:
             self._source.passed(time)
-        cursor.passed(time, noted)
+        cursor.passed(time)
         if self._builds_ahead:
             self._next_frame, self.wants_building = None, out is None
         return frame
@@ -135,8 +134,8 @@ class Input:
             return None
         return frame if source.is_intact() and (wordless or self.cursor.note(time)) else None
 
-    def _from_holders(self, time: int, deadline: float, out: Out | None) -> tuple[Frame, bool]:
-        """The frame, and whether its read is noted. The holders may point back to the source."""
+    def _from_holders(self, time: int, deadline: float, out: Out | None) -> Frame:
+        """The holders may point back to the source."""
         direct, cursor = self._direct, self.cursor
         arrived = (lambda: direct.has(time) and cursor.is_saved()) if direct else None
         delivery = self._fetch(time, deadline, out, arrived, board=True)
@@ -144,11 +143,13 @@ class Input:
             rows = source.await_rows(time, 0)
             frame = None if rows is None else self._build(source, time, rows, out, False)
             if frame is not None:
-                return frame, True
+                return frame
         if delivery is None:
             delivery = self._fetch(time, deadline, out, None, board=False)
         assert self._assembler is not None and delivery is not None
-        return self._assembler.frame(time, "delivery", [delivery], out), cursor.note(time)
+        frame = self._assembler.frame(time, "delivery", [delivery], out)
+        cursor.note(time)
+        return frame
 
     def _fetch(
         self,

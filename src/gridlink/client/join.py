@@ -28,7 +28,6 @@ from gridlink.client.net.discovery import (
 from gridlink.client.net.poller import Poller
 from gridlink.client.net.session import Session
 from gridlink.client.output import Output
-from gridlink.client.read_cursor import ReadCursor
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
@@ -216,13 +215,10 @@ def enter(
         if isinstance(error, GridlinkError):
             error.args = (f"{component} rank {rank}: join(): {error}",)
         raise
-    cursors: list[ReadCursor] = []
 
     def opened(kind: type[AnInput], coupling: Coupling) -> AnInput:
         word = read_word(spec.inputs, coupling.name)
-        input = kind(session, coupling, registration, joined, word, guest)
-        cursors.append(input.cursor)
-        return input
+        return kind(session, coupling, registration, joined, word, guest)
 
     inputs: dict[str, Input | MergedInput] = {}
     present = inputs_of({**run.components, component: spec}, component)
@@ -234,7 +230,7 @@ def enter(
         else:
             inputs[name] = opened(Input, coupling.with_all_versions())
     outputs = {
-        name: Output(session, sender, spec, name, writer, joined, cursors)
+        name: Output(session, sender, spec, name, writer, joined)
         for name, writer in writers.items()
     }
     starting = {i.coupling.input.grid for i in inputs.values() if i.coupling.input.initial}

@@ -78,9 +78,7 @@ class Link:
         self._stopwatch = Stopwatch(session, [*inputs.values(), *outputs.values()])
         self._account = self._stopwatch.account
         self._unmerged = [flow for flow in inputs.values() if isinstance(flow, Input)]
-        self._progress = ProgressThread(
-            session, self._busy, self._recover, self._save_reads, self._build_ahead
-        )
+        self._progress = ProgressThread(session, self._busy, self._recover, self._build_ahead)
         self._lock = self._progress.lock
         _links.add(self)
 
@@ -367,12 +365,6 @@ class Link:
         self._closed = True
         self._progress.stop()
         self._poller.close()
-
-    def _save_reads(self) -> None:
-        """In a synced shard, a read that no put follows is to outlast a power cut too."""
-        if self._session.placement and self._session.placement.durable:
-            for flow in self._inputs.values():
-                flow.cursor.send()
 
     def _build_ahead(self) -> None:
         for flow in self._unmerged:

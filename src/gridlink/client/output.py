@@ -1,6 +1,6 @@
 """One output of one rank: the order of its puts, their credit, and their acknowledgement."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,7 +11,6 @@ from gridlink.client.mismatch import DIFFERS, MISMATCHES, explain
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.client.net.signals import dies_of_sigpipe, warn
-from gridlink.client.read_cursor import ReadCursor
 from gridlink.config.spec import ComponentSpec
 from gridlink.errors import DataLost, GridlinkError, NotSaved, ReplayMismatch, UsageError
 from gridlink.plan import codec
@@ -28,7 +27,7 @@ from gridlink.wire.segment import credit_word
 _SEND_FROM_FILE = 128 << 10
 """A piece this long is sent from its segment, which spares the kernel a copy."""
 _RECORD, _FOR_EACH_NAME = 256, 96
-"""Room for a put's record in its slot, and for each input and set of rows that it names."""
+"""Room for a put's record in its slot, and for each set of rows that it names."""
 
 
 class _Rows(NamedTuple):
@@ -50,9 +49,8 @@ class Output:
         name: str,
         writer: PieceWriter,
         joined: m.Joined,
-        cursors: Sequence[ReadCursor],
     ) -> None:
-        self._session, self._sender, self._writer, self._cursors = session, sender, writer, cursors
+        self._session, self._sender, self._writer = session, sender, writer
         self._name, self.period = name, spec.outputs[name].every
         self._spec, self._recovered, self._end = (
             spec,
@@ -104,7 +102,7 @@ class Output:
                     orders.append((view(slot + at, capacity), *programs))
                     rows.append((plan, at))
                 at += capacity
-        put = m.Put(name, time, {}, slot, self._extent)
+        put = m.Put(name, time, slot, self._extent)
         if lanes := sender.due(name, time) if sender.routes else None:
             orders += sender.orders(lanes)
         try:
@@ -126,16 +124,8 @@ class Output:
                 put.rows = [(p, at, at + size) for (p, at), size in zip(rows, sizes, strict=False)]
             if put.size >= self._send_from_file:
                 piece.source = segment.memory.file, slot
-        riders = []
-        for cursor in self._cursors:
-            cursor.put_since = True
-            if cursor.carrier is None and cursor.next is not None and session.segment is not None:
-                put.reads[cursor.name] = cursor.next
-                riders.append(cursor)
         self._pending_time = time
         self.pending = call = session.submit(put, m.PutAck, piece)
-        for cursor in riders:
-            cursor.carrier = call
         self._packets = sender.pack(lanes, time, piece, sizes[len(rows) :]) if lanes else []
         call.answered = self._answered
         return call
@@ -236,7 +226,7 @@ class Output:
         """A page costs nothing until it is written, so slots have room for rows from the start."""
         piece = self._writer.capacity
         self._extent = piece + sum(rows.capacity for rows in self._rows.values())
-        names = len(self._cursors) + len(self._rows) + 2
+        names = len(self._rows) + 2
         needed = self._extent + _RECORD + _FOR_EACH_NAME * names
         self._slot_size = padded(max(needed, piece + piece // 2))
 

@@ -1,7 +1,7 @@
 """How far a rank has read one input, and how its holders come to know that.
 
-A get may return without a message only if both holders have the cursor of the read before. The
-rank's puts carry that. Where none comes between two gets, it is sent by itself after each get.
+A get may return without an answer only if both holders have the cursor of the read before. Each get
+sends its cursor as it ends, since the model may then compute for hours, or die with its machine.
 """
 
 from typing import Any
@@ -13,28 +13,15 @@ from gridlink.wire import messages as m
 
 
 class ReadCursor:
-    __slots__ = (
-        "_anxious",
-        "_every",
-        "_session",
-        "_taken_back",
-        "_word",
-        "carrier",
-        "name",
-        "next",
-        "put_since",
-    )
+    __slots__ = ("_every", "_session", "_taken_back", "_word", "carrier", "name", "next")
 
     def __init__(self, session: Session, coupling: Coupling, word: int) -> None:
         self._session, self._word = session, word
         self.name, self._every = coupling.name, coupling.input.every
-        self._anxious = coupling.input.max_behind <= m.FEW_BEHIND
         self.next: int | None = None
         """This life's next read, once it has made one."""
         self.carrier: PendingCall[Any] | None = None
         """The call of this attachment that tells the holders of `next`."""
-        self.put_since = False
-        """Whether the rank has put since its last get of this input."""
         self._taken_back: int | None = None
         session.on_attach.append(self._attached)
 
@@ -52,14 +39,10 @@ class ReadCursor:
         segment = self._session.segment
         return segment is not None and segment.note_read(self._word, time + self._every)
 
-    def passed(self, time: int, noted: bool) -> None:
+    def passed(self, time: int) -> None:
         """The read is made."""
-        rides, self.put_since = self.put_since and noted, False
         self.next, self.carrier = time + self._every, None
-        if not rides:
-            self.send()
-        elif self._anxious:
-            self._session.ring()
+        self.send()
 
     def send(self) -> None:
         if self.carrier is None and self.next is not None and self._session.attached:

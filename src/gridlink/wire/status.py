@@ -68,6 +68,8 @@ class RankStatus(Struct, kw_only=True):
     """Model seconds for each second of wall time, in its recent steps."""
     ended: bool = False
     """Whether its readers may have had `EndOfStream`, even if it is now being restarted."""
+    parting: str = ""
+    """The name of the error on which its last life left, if it said."""
 
 
 class InputStatus(Struct, kw_only=True):

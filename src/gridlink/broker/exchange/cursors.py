@@ -1,14 +1,15 @@
 """How far each rank of a consumer shard has read one input, and telling its producers so.
 
-A get notes its read in the rank's segment, and sends nothing. The cursor reaches both holders with
-the rank's next put. So credit can follow the note, but release follows only the cursor. If the note
-is lost with its machine, a new life may begin on either side of that one read.
+A get notes its read in the rank's segment, and sends its cursor without waiting for the answer. So
+credit can follow the note, but release follows only the cursor. If both are lost with their
+machine, a new life may begin on either side of that one read.
 """
 
 from collections.abc import Mapping
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.closes import Closes
+from gridlink.broker.sessions import RankSession
 from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.plan.schedule import SendTable
@@ -28,6 +29,8 @@ class CursorReporter:
         self.watched: dict[int, tuple[int, Segment]] = {}
         """For each rank: a read that it may make without a message, and where it would note
         that."""
+        self._heard: dict[int, int] = {}
+        """For each rank, the last life that has said where it is."""
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
         self._endpoints: dict[str, tuple[Peer, int]] = {}
@@ -59,6 +62,22 @@ class CursorReporter:
             self.report(self.unread())
         return renewed
 
+    def heard(self, session: RankSession, unread: int) -> None:
+        self._heard[session.rank] = session.attachment[0]
+        if session.segment is not None:
+            self.watched[session.rank] = unread, session.segment
+
+    def take_notes(self) -> None:
+        """For when the words are closed. A note counts as a write, so that this copy is the newer.
+
+        Any earlier, a release would follow a cursor that the far holder lacks.
+        """
+        for rank, (_, segment) in self.watched.items():
+            cursor = self.members[rank].cursors[self._coupling.name]
+            if (noted := segment.noted(self.word)) > cursor.unread:
+                cursor.passed(noted, notes=False)
+                self._epoch.state.number += 1
+
     def unread(self) -> dict[int, int]:
         """For each rank, the first read for which its producers wait.
 
@@ -73,7 +92,7 @@ class CursorReporter:
             if rank in self.watched:
                 made = self.watched[rank][1].noted(word) > known
             else:
-                made = cursor.advance == known and self._is_held_past(rank, known)
+                made = known < cursor.last_start() < m.ANY and self._is_held_past(rank, known)
             if made:
                 known += cursor.every  # No more, or credit would outrun the cursor and its release.
             if cursor.reach == m.ANY and member.time is not None:
@@ -84,11 +103,12 @@ class CursorReporter:
         return unread
 
     def _is_held_past(self, rank: int, read: int) -> bool:
-        """The read's note may have been lost. A new life that puts a later step has made it, and
-        cannot say so with a get, since that put waits."""
+        """The read's note may have been lost. A new life that is in a call for a later time has
+        made it, and cannot say so with a get, since that call waits."""
         session = self._epoch.sessions.by_rank.get((self._coupling.consumer, rank))
-        waiting = session.waiting if session else None
-        return waiting is not None and waiting.call == "put" and waiting.time > read > 0
+        if session is None or self._heard.get(rank) == session.attachment[0]:
+            return False
+        return session.waiting is not None and session.waiting.time > read
 
     def report(self, unread: Mapping[int, int]) -> None:
         name, members = self._coupling.name, self.members

@@ -101,10 +101,8 @@ class ReadServer:
         self._settled = False
         self._timer.set()
 
-    def passed(self, rank: int, unread: int, session: RankSession | None) -> None:
+    def passed(self, rank: int, unread: int) -> None:
         """Both holders have this cursor. The rank may now make the next read without a message."""
-        if session is not None and session.segment is not None:
-            self.cursors.watched[rank] = unread, session.segment
         self._position[rank], self._settled = unread, False
         if unread >= self._due:
             laggards = self._laggards
@@ -114,11 +112,6 @@ class ReadServer:
                     self._timer.set()
             if unread >= max(self._overdue, self._reported.get(rank, m.ANY) + self._slack):
                 self._timer.set()
-
-    def look_at(self, rank: int) -> None:
-        """The rank has noted a read that its producers may be waiting for."""
-        if self.coupling.input.max_behind <= m.FEW_BEHIND and rank in self._reported:
-            self._timer.set()
 
     def tick(self) -> None:
         """Hasten the gets that wait, and report what the ranks have noted once they are still."""
@@ -143,7 +136,7 @@ class ReadServer:
     def get(self, rank: int, session: RankSession | None, get: m.Get) -> None:
         given_up = session is None or get.ticket <= session.cancelled
         if not given_up or get.time > self._position.get(rank, -1):
-            self.passed(rank, get.time, session)
+            self.passed(rank, get.time)
         if session is None or given_up:
             return
         if not get.fetch:

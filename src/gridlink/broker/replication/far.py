@@ -95,8 +95,7 @@ class FarHolder:
         self._near.send(entry, None if type(write) is m.Put and write.slot >= 0 else body)
         if sync:
             synced = m.Synced(epoch.shard, epoch.number, entry.number)
-            awaited = not isinstance(write, m.Get | m.ReadDone)
-            epoch.store.append(self._state, lambda: self._near.send(synced), awaited)
+            epoch.store.append(self._state, lambda: self._near.send(synced))
 
     def _member(self, session: RankSession) -> RankState | None:
         """The caller's state, if it is the present life of a rank."""
@@ -154,8 +153,6 @@ class FarHolder:
         stream = member.streams[put.output]
         if put.time > stream.next:
             return session.fail(put.ticket, vanished(component, rank, stream.next))
-        if not put.reads.keys() <= member.cursors.keys():
-            put.reads = {}
         put.size, put.digest = len(piece.data), piece.digest
         sync = self._durable or memory.used > memory.budget
         if put.commits and put.time == stream.next and not sync:

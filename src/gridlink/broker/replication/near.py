@@ -128,6 +128,7 @@ class NearHolder:
         for rank in list(self._open):
             self._close_word(rank)
         for reader in self.readers.values():
+            reader.cursors.take_notes()
             reader.seal()
         self.epoch.seal()
 
@@ -158,26 +159,20 @@ class NearHolder:
         session = self._sessions.by_peer.get(peer)
         if session is not None and session.segment is not None:
             session.last_call, session.parting = self.epoch.env.now(), None
-            if not self._take_commits(session, session.segment):
-                for reader in self._inputs.get(session.component, {}).values():
-                    reader.look_at(session.rank)
+            self._take_commits(session, session.segment)
 
-    def _take_commits(self, session: RankSession, segment: Segment) -> bool:
-        """True if there were any."""
-        taken, memory = False, self._memory
+    def _take_commits(self, session: RankSession, segment: Segment) -> None:
+        memory = self._memory
         try:
             for put in segment.commits():
                 member = self._state.members[session.component][session.rank]
                 self._state.put(member, put, self._piece_in(segment, put))
-                self._note_reads(session.component, session.rank, put, session)
                 self._show(session.component, session.rank, member, put)
-                taken = True
         except (OSError, ValueError, LookupError):
             log.exception("%s rank %d has committed nonsense", session.component, session.rank)
             self.epoch.broken("a rank's segment is damaged", damaged=True)
         if memory.used > memory.budget:
             segment.throttle(True)
-        return taken
 
     def _piece_in(self, segment: Segment, put: m.Put) -> Blob:
         data, rows = segment.pin(put)
@@ -185,12 +180,6 @@ class NearHolder:
         if rows:
             piece.rows = rows
         return piece
-
-    def _note_reads(self, component: str, rank: int, put: m.Put, by: RankSession | None) -> None:
-        readers = self._inputs.get(component, {})
-        for name, unread in put.reads.items():
-            if name in readers:
-                readers[name].passed(rank, unread, by)
 
     def _show(self, component: str, rank: int, member: RankState, put: m.Put) -> None:
         """The piece is saved."""
@@ -217,17 +206,27 @@ class NearHolder:
         if type(write) is m.Put:
             return self._put(entry, write, session, body)
         self.epoch.apply(entry, None if body is None else Blob.of(self._memory, body))
+        if isinstance(write, m.Get | m.ReadDone):
+            if session is not None and (isinstance(write, m.Get) or write.notes):
+                time = write.time if isinstance(write, m.Get) else write.unread
+                self._inputs[entry.component][write.input].cursors.heard(session, time)
+            return self._when_safe(entry, partial(self._read, entry, write))
         if entry.sync:
             self._when_safe(entry, lambda: None)
-        if isinstance(write, m.Get):
-            self._inputs[entry.component][write.input].get(entry.rank, session, write)
-        elif isinstance(write, m.ReadDone):
-            reader = self._inputs[entry.component][write.input]
-            reader.passed(entry.rank, write.unread, session if write.notes else None)
+        self._changed(entry, session)
+
+    def _read(self, entry: m.LogEntry, read: m.Get | m.ReadDone) -> None:
+        """It is on record. The rank may have attached anew meanwhile, or been detached."""
+        session = self._sessions.author(entry)
+        if (reader := self._inputs.get(entry.component, {}).get(read.input)) is None:
             if session is not None:
-                session.peer.send(m.Okay(write.ticket))
+                session.fail(read.ticket, detached(entry.component))
+        elif isinstance(read, m.Get):
+            reader.get(entry.rank, session, read)
         else:
-            self._changed(entry, session)
+            reader.passed(entry.rank, read.unread)
+            if session is not None:
+                session.peer.send(m.Okay(read.ticket))
 
     def _put(
         self, entry: m.LogEntry, put: m.Put, session: RankSession | None, body: Body | None
@@ -243,7 +242,6 @@ class NearHolder:
         if entry.sync and put.time == member.streams[put.output].next:
             self.bundles.hide(component, rank, put)
         outcome = self.epoch.apply(entry, piece)
-        self._note_reads(component, rank, put, session)
 
         def answer(_pinned: Blob = piece) -> None:
             self._show(component, rank, member, put)
@@ -286,7 +284,7 @@ class NearHolder:
             {name: stream.next for name, stream in member.streams.items()},
             {name: reader.cursors.restart(session.rank) for name, reader in readers.items()},
             member.recovered,
-            member.has_closed,
+            member.has_closed or member.recovered,
         )
 
     def _when_safe(self, entry: m.LogEntry, answer: Callable[[], None]) -> None:
@@ -294,8 +292,7 @@ class NearHolder:
         number, memory = entry.number, self._memory
         if entry.sync or (memory.used > memory.budget and isinstance(entry.write, m.Put)):
             self._unsynced.append((number, number if entry.sync else 0, answer))
-            awaited = not isinstance(entry.write, m.Get | m.ReadDone)
-            self.epoch.store.append(self._state, partial(self._stored, number), awaited)
+            self.epoch.store.append(self._state, partial(self._stored, number))
         else:
             answer()
 

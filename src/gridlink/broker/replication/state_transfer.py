@@ -33,9 +33,9 @@ def begin_epoch(
         assert placement.start != "memory"
         state = (store.load() if from_disk else None) or ShardState(placement.generation)
     if from_disk or state.generation < placement.generation:
-        # Cursors are synced only by `down`, so a disk that has every put may still lack reads.
         exact = not from_disk or state.disk_state().stamp >= placement.closed_at
-        state.resume(placement.generation, context.view.run.fence, exact)
+        has_reads = exact or (placement.start == "disk" and state.syncs_reads)
+        state.resume(placement.generation, context.view.run.fence, exact, has_reads)
         if placement.start == "rollback" and not exact:
             state.recovered_in = len(state.rewinds)
     state.follow(context.view.run.rewinds, context.view.couplings)
@@ -44,7 +44,7 @@ def begin_epoch(
     state.stored |= from_disk or placement.durable
     # After an edit the shard begins anew. A disk from before that must not pass for a copy of it.
     state.stored |= placement.start == "empty" and context.view.run.fence > 1
-    state.epoch = placement.epoch
+    state.epoch, state.syncs_reads = placement.epoch, placement.durable
     return state
 
 

@@ -43,6 +43,8 @@ class ShardState(Struct):
     """Those that it has heeded."""
     recovered_in: int = -1
     """How many it had heeded when it last came from a disk that may have lacked puts."""
+    syncs_reads: bool = False
+    """Whether its cursors are on both disks before they are answered. Not so before 0.5.0."""
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)
@@ -120,8 +122,6 @@ class ShardState(Struct):
         if time > stream.next:
             raise ValueError("a put skips a step")
         member.time = time
-        for name, unread in put.reads.items():
-            member.cursors[name].passed(unread)
         if time < stream.next:
             return stream.compare(time, piece.digest)
         stream.next += stream.period
@@ -219,11 +219,11 @@ class ShardState(Struct):
         with as many entries, could otherwise pass for one that lacks nothing."""
         self.number += _HALTED
 
-    def resume(self, generation: int, fence: int, exact: bool) -> None:
+    def resume(self, generation: int, fence: int, exact: bool, has_reads: bool) -> None:
         """Carry the shard into a later generation. Unless `exact`, it may have lost writes."""
         for _, _, member in self.everyone():
-            if not exact:
-                member.recovered = True
+            member.recovered |= not exact
+            if not has_reads:
                 for cursor in member.cursors.values():
                     cursor.reach = m.ANY
             if member.generation < fence:

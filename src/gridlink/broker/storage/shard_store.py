@@ -27,8 +27,6 @@ RETRY = 0.5
 """Seconds before a read or write that has failed is tried again."""
 _FAILING = 3.0
 """For how long a disk counts as failing after a read that something waits for."""
-_UNHURRIED = 0.005
-"""How long a write that nobody waits for may wait to share a sync with one that somebody does."""
 
 
 class Unreadable(Exception):
@@ -163,14 +161,12 @@ class ShardStore:
         self.changes.forget()
         self.append(state, then)
 
-    def append(
-        self, state: ShardState, then: Callable[[], None] | None = None, awaited: bool = True
-    ) -> None:
+    def append(self, state: ShardState, then: Callable[[], None] | None = None) -> None:
         """Call back once the disk has the state as it is now, or as it is later."""
         self._state = state
         if then:
             self._waiting.append(then)
-        self._timer.set(RETRY if self.error else 0 if awaited else _UNHURRIED)
+        self._timer.set(RETRY if self.error else 0)
 
     def spill(self, blobs: list[Blob], then: Callable[[], None]) -> None:
         """Write out blobs that no state of this holder names yet."""

@@ -19,13 +19,11 @@ class ProgressThread:
         session: Session,
         busy: Callable[[], bool],
         recover: Callable[[], None],
-        tend: Callable[[], None],
         build: Callable[[], None],
     ) -> None:
         """`busy` says whether something is still on its way. `recover` is called first
-        whenever the thread wakes, `build` last, and `tend` about once a second."""
-        self._session, self._busy, self._recover, self._tend = session, busy, recover, tend
-        self._build = build
+        whenever the thread wakes, and `build` last."""
+        self._session, self._busy, self._recover, self._build = session, busy, recover, build
         self.lock = threading.RLock()
         self.minding = False
         """Whether something was on its way at the last look."""
@@ -65,7 +63,6 @@ class ProgressThread:
                 if poller.now() >= tend_at:
                     tend_at = poller.now() + _ROUND
                     session.tend()
-                    self._tend()
                 self._build()
                 self.mind()
             finally:

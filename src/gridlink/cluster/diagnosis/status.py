@@ -127,6 +127,7 @@ def _rank(
         timing=report.timing,
         speed=report.speed,
         ended=report.ended,
+        parting=report.parting.kind if report.parting else "",
     )
 
 

@@ -6,9 +6,6 @@ from gridlink.wire.messages.base import Message, Time
 from gridlink.wire.report import Failure
 from gridlink.wire.status import Timing
 
-FEW_BEHIND = 2
-"""With a `max_behind` this small, a rank tells its near holder of every read that it notes."""
-
 
 class Call(Message, kw_only=True):
     """As a `ToShard`. The rank's session addresses it, anew each time that it is sent."""
@@ -52,8 +49,6 @@ class Put(Call):
 
     output: str
     time: Time
-    reads: dict[str, Time] = {}
-    """The next read of these inputs, which the rank may then make without a message."""
     slot: int = -1
     extent: int = 0
     """The bytes of the slot, which begins with the piece."""
