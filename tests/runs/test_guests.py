@@ -232,8 +232,9 @@ def test_a_guest_that_attaches_again_takes_its_own_place(live):
     guest = run.guest("notebook", SEA)
     load = Pending(exchange, ocean, air, *range(50, 400, 10))
     read(guest, *range(guest.next_time("ocean"), 200, 10))
-    with pytest.raises(gridlink.ConfigError, match="first joined with"):
-        run.guest("notebook", SEA, grid=globe(3, 2))
+    with run.guest("notebook", SEA, grid=globe(3, 2)) as other:
+        assert (guest.component, other.component) == ("notebook", "notebook-2")
+    read(guest, *range(200, 400, 10))
     load.result()
 
 

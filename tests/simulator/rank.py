@@ -26,8 +26,6 @@ class Rank(Process):
         self.superseded = self.finished = False
         self.returns = False
         """It has ended, and its next life is on its way."""
-        self.gave_up = False
-        """Its last call failed in a wait, whose cause and deadline its death passes on."""
         self._getting = None
         self.generation = 0
         self.born, self._saved_before = world.clock.now, self._referee.saved[key]
@@ -154,14 +152,12 @@ class Rank(Process):
     def _call(self, function, *arguments):
         """A call that timed out changed nothing, so it is tried again."""
         while True:
-            self.gave_up = False
             try:
                 return self._despite_interrupts(function, *arguments)
             except (errors.PeerLost, errors.NotSaved) as error:
                 if self.superseded or self._world.beyond:
                     raise
                 self._judge(error)
-                self.gave_up = isinstance(error, errors.PeerLost)
                 self._world.happened(self, type(error).__name__, str(error))
                 sleep(0.5)
 

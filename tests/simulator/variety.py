@@ -122,7 +122,6 @@ class Wayward(Rank):
                 if self.superseded or self._world.beyond or self.greedy_until > self.now():
                     raise
                 self._judge(error)
-                self.gave_up = True
                 self._world.happened(self, type(error).__name__, str(error))
                 sleep(0.5)
 

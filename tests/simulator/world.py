@@ -221,7 +221,7 @@ class World:
         return rank.superseded and isinstance(error, errors.UsageError | errors.StepReleased)
 
     def _was_dropped(self, rank):
-        """Only the operator, a new generation, a long absence or a failed wait may do that.
+        """Only the operator, a new generation or a long absence may do that.
 
         A rank that never attaches under the guest's name is absent after `stalled`.
         """
@@ -229,8 +229,6 @@ class World:
             return False
         lasting = self.clock.now - self._trouble_began if self.troubled() else 0
         long = max(self._longest_trouble + RECOVERY, lasting) >= self.scenario.run.lost - 1
-        quitters = (life for life in self.rank_lives if life.gave_up and not life.alive)
-        long |= any(life.link and life.link.component == rank.link.component for life in quitters)
         joined = [x for x in self.rank_lives if x.link and x.link.component == rank.link.component]
         if len({life.key for life in joined}) < self.referee.specs[rank.key[0]].ranks:
             long |= self.clock.now - min(x.born for x in joined) >= self.scenario.run.stalled - 1

@@ -142,7 +142,15 @@ class Sessions:
         session = self.by_rank.get((entry.component, entry.rank))
         return session if session and session.attachment == entry.attachment else None
 
-    def seal(self) -> None:
-        """The epoch is over. Ranks attach to the next one anew, and repeat their calls."""
+    def forget_ended(self) -> None:
+        """Other brokers have held the shard since, so these say nothing of their ranks."""
+        self.by_rank = {key: each for key, each in self.by_rank.items() if each.ended is None}
+
+    def seal(self, most_idle: float) -> None:
+        """The epoch is over. Ranks attach to the next one anew, and repeat their calls.
+
+        Any may be in a call of which only the other holder knew, and needs time to repeat it.
+        """
         for session in self.by_rank.values():
+            session.last_call = max(session.last_call, self._env.now() - most_idle)
             session.retire()

@@ -193,8 +193,10 @@ def enter(
             if component_carryover
             else None
         )
+        registered = Body.of(codec.encode(registration))
         if guest:
-            component = _claim_as_guest(session, component, spec, rank, patience)
+            wish = m.AttachGuest(0, component, spec, rank, registered.digest)
+            component = _claim_as_guest(session, wish, patience)
         else:
             session.claim(component, rank, patience)
         run = in_history(run, session.rewinds)
@@ -204,7 +206,7 @@ def enter(
             name = callee(component, rank, session.life)
             address = poller.listen(session.bootstrap.local_host(), name, sender.receive)
         join = m.Join(socket.gethostname(), os.getpid(), address, rank_carryover is not None)
-        call = session.submit(join, m.Joined, rank_carryover or Body.of(codec.encode(registration)))
+        call = session.submit(join, m.Joined, rank_carryover or registered)
         joined = session.wait(call, patience=patience)
         if recording:
             make_link = recorder(
@@ -241,16 +243,12 @@ def enter(
     return link
 
 
-def _claim_as_guest(
-    session: Session, name: str, spec: ComponentSpec, rank: int, patience: float
-) -> str:
+def _claim_as_guest(session: Session, wish: m.AttachGuest, patience: float) -> str:
     """If the guest whose place it was to take has left meanwhile, it is admitted anew."""
     while True:
-        component = session.request(
-            m.AttachGuest(0, name, spec), m.AttachGuestReply, patience
-        ).component
+        component = session.request(wish, m.AttachGuestReply, patience).component
         with suppress(StepReleased):
-            session.claim(component, rank, patience)
+            session.claim(component, wish.rank, patience)
             return component
 
 

@@ -93,6 +93,9 @@ class ClusterMetadata:
         if self._present.pop(guest, None):
             self.couplings = {k: c for k, c in self.couplings.items() if c.consumer != guest}
 
+    def is_guest(self, component: str) -> bool:
+        return component in self.components and self.components[component].guest is not None
+
     def has_left(self, component: str) -> bool:
         """Whether it is a guest that has."""
         record = self.components.get(component)

@@ -52,6 +52,8 @@ class Ranks(Struct):
     history: int = 0
     heard: dict[int, int] = {}
     """By supervisor, the number of its last request."""
+    cells: dict[int, bytes] = {}
+    """By rank of a guest, the digest of its registration."""
 
 
 class RankRegistry:
@@ -172,7 +174,9 @@ class RankRegistry:
                 return refusal(admit, f"the run has no output {spec.producer}.{spec.output}.")
         name, number = admit.name, 1
         while (record := view.components.get(name)) and (
-            record.detached or record.guest != admit.spec
+            record.detached
+            or record.guest != admit.spec
+            or self.ranks(name).cells.get(admit.rank, admit.cells) != admit.cells
         ):
             number += 1
             name = f"{admit.name}-{number}"
@@ -181,6 +185,9 @@ class RankRegistry:
                 f"component/{name}", ComponentRecord(guest=admit.spec, history=view.run.history)
             )
             self._forget_guests()
+        if 0 <= admit.rank < admit.spec.ranks and admit.rank not in self.ranks(name).cells:
+            self.ranks(name).cells[admit.rank] = admit.cells
+            self._records.write(f"ranks/{name}", self.ranks(name))
         return m.AttachGuestReply(admit.ticket, name)
 
     def _forget_guests(self) -> None:

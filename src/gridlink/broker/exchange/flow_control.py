@@ -158,7 +158,7 @@ class FlowControl:
                 if (latest := consumers.latest)
                 for place in consumers.serves.get(session.rank, ())
                 if not latest.closed[place]
-                and self._held_from(coupling, max(latest.unread[place], feed.floor)) <= time
+                and self._held_from(coupling, feed.floor, latest.unread[place]) <= time
             ]
             if blockers:
                 yield WaitEdge(key, "put", time, [session.rank], blockers), []
@@ -228,12 +228,18 @@ class FlowControl:
             if not (consumers := known.get(shard)) or (consumers.ranks and not consumers.latest)
         ]
 
-    def _held_from(self, coupling: Coupling, unread: int) -> int:
-        limit = coupling.held_from(unread)
-        if coupling.checkpoint_every:
-            checkpoint = self._view.components[coupling.consumer].checkpoint
-            return min(limit, coupling.overdue_from(checkpoint))
-        return limit
+    def _held_from(self, coupling: Coupling, floor: int, unread: int = 0) -> int:
+        limit = coupling.held_from(max(floor, unread))
+        return min(limit, self._overdue_from(coupling, floor))
+
+    def _overdue_from(self, coupling: Coupling, floor: int) -> int:
+        """A consumer whose subscription had ended goes on from the floor, not its checkpoint."""
+        if not (every := coupling.checkpoint_every):
+            return m.ANY
+        checkpoint = self._view.components[coupling.consumer].checkpoint
+        if floor > max(coupling.round_up(checkpoint), coupling.first):
+            checkpoint = floor - floor % every
+        return coupling.overdue_from(checkpoint)
 
     def _kept_until(self, coupling: Coupling, unread: int) -> int:
         """The put that ends the subscription of a consumer rank that has closed.
@@ -296,7 +302,7 @@ class FlowControl:
         """How far each producer rank may put, and the floors that can be raised."""
         key, output = coupling.key, coupling.input.output
         members = self._state.members[coupling.producer]
-        ahead, overdue, oldest = coupling.held_from(0), self._held_from(coupling, m.ANY), m.ANY
+        ahead, oldest = coupling.held_from(0), m.ANY
         if coupling.checkpoint_every:
             oldest = coupling.round_up(self._view.components[coupling.consumer].checkpoint)
         limits: Limits = {}
@@ -304,6 +310,7 @@ class FlowControl:
         for rank, positions in self._positions(coupling).items():
             stream = members[rank].streams[output]
             floor = stream.feeds[key].floor
+            overdue = self._overdue_from(coupling, floor)
             let_past = self._let_past.get((coupling.producer, rank, output), -1)
             limit = open_limit = keep = m.ANY
             for unread, kept, closed in positions:

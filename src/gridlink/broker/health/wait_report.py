@@ -24,7 +24,11 @@ def report(
     members = {(c, r): member for c, r, member in state.everyone()} if state else {}
     readers = near.readers.values() if near else ()
     unread = {reader.coupling.key: reader.cursors.unread() for reader in readers}
-    abandoned = [(reader.coupling, why) for reader in readers if (why := reader.loader.given_up)]
+    abandoned = [
+        (reader.coupling, why)
+        for reader in readers
+        if (why := reader.loader.given_up or view.failure(reader.coupling.consumer))
+    ]
     unsure = role.pinned if isinstance(role, FarHolder) else {}  # perhaps never committed
     ranks = []
     for component, rank in {**members, **sessions}:

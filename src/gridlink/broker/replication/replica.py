@@ -145,7 +145,8 @@ class Replica:
         if self.role:
             self.role.seal()
         self.role, self._transfer, self._handlers = None, None, {}
-        self.sessions.seal()
+        spec = self._context.view.spec
+        self.sessions.seal(most_idle=max(0.0, spec.stalled - spec.lost))
 
     def _transfer_state(self, placement: Placement) -> None:
         context, store = self._context, self.store
@@ -158,8 +159,9 @@ class Replica:
                     message = m.Ready(placement.shard, placement.epoch, state.stored, whole)
                     context.tell(message, f"epoch/{placement.shard}")
 
-            if self.state is None:
+            if self.state is None or context.me not in placement.complete:
                 self.since = context.env.now()
+                self.sessions.forget_ended()
             self.state = state
             if state.stored or store.disk_state or store.unread or store.busy:
                 store.save(state, ready)

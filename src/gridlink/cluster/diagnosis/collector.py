@@ -177,7 +177,8 @@ class WaitCollector:
         answers: dict[Broker, m.WaitReport],
     ) -> None:
         root_of = {waiter: root for root in roots for waiter in root.waiters}
-        guests = {r.component for r in roots if r.due and self._is_guest(r.component)}
+        gone = (root for root in roots if root.due and root.kind != "deadlock")
+        guests = {root.component for root in gone if self._view.is_guest(root.component)}
         for guest in sorted(guests):
             self._registry.detach(m.Detach(0, guest))  # A guest's death does not end the run.
         speakers = dict(sorted(root_of, reverse=True))
@@ -198,9 +199,6 @@ class WaitCollector:
                     )
             if diagnoses:
                 broker.peer.send(m.Diagnoses(list(diagnoses.values())))
-
-    def _is_guest(self, component: str) -> bool:
-        return component in self._view.components and bool(self._view.components[component].guest)
 
 
 def _worth_logging(root: Root, waited: float) -> bool:

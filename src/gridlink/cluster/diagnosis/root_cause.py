@@ -48,6 +48,7 @@ class RootCauseClassifier:
     def __init__(self, view: ClusterMetadata, registry: RankRegistry, findings: Findings) -> None:
         self._view, self._registry = view, registry
         self._ranks, self._unserved = findings.ranks, findings.unserved
+        self._at_work: set[str] | None = None
         self.grace = min(view.spec.lost / 2, _GRACE + _GRACE_A_SHARD * len(view.placements))
         """For how long brokers that are not known to have failed count as only slow."""
 
@@ -64,7 +65,7 @@ class RootCauseClassifier:
             state = f'has no plan for "{coupling.name}": {why.text.rstrip(".")}'
             return _failing("brokers", key, time, state, why.kind, 0)
         if report.closed:
-            return Root("closed", *key, time, "has closed")
+            return self._closed(key, report, coupling, puts, time)
         if report.away != 0:
             return self._departed(key, report, time, where)
         if report.reason:
@@ -81,6 +82,30 @@ class RootCauseClassifier:
         if coupling.held_from(unread) > time:
             state = "is two intervals overdue with its checkpoint"
         return Root("behind", *key, unread, f"{state} ({where})")
+
+    def _closed(
+        self, key: Rank, report: RankReport, coupling: Coupling, puts: bool, time: int
+    ) -> Root:
+        """Its close will soon count, unless other ranks go on, and need it for a checkpoint."""
+        checkpoint = self._view.components[key[0]].checkpoint
+        overdue = puts and coupling.checkpoint_every and coupling.overdue_from(checkpoint) <= time
+        if not (overdue and self._is_at_work(key[0])):
+            return Root("closed", *key, time, "has closed")
+        state = "has closed, though no checkpoint of its component can be complete without it"
+        left = self._view.spec.lost - (report.away or report.idle)
+        return _failing("closed", key, time, state, "PeerLost", left)
+
+    def patience_to_join(self, component: str) -> float:
+        """A guest that has no rank at work may have died as it attached."""
+        spec = self._view.spec
+        dead = self._view.is_guest(component) and not self._is_at_work(component)
+        return min(spec.lost, spec.stalled) if dead else spec.stalled
+
+    def _is_at_work(self, component: str) -> bool:
+        if self._at_work is None:
+            reports = self._ranks.values()
+            self._at_work = {r.component for r in reports if r.away == 0 and not r.closed}
+        return component in self._at_work
 
     def unreachable(self, key: Rank, shard: str, time: int) -> Root:
         if why := self._view.placements[shard].lost:
@@ -112,7 +137,9 @@ class RootCauseClassifier:
             return _failing("lost", key, time, state, "PeerStalled", self._view.spec.stalled - away)
         left = self._view.spec.lost - away
         parting = report.parting
-        if parting and parting.component is not None and not self._recovered(parting, key):
+        # A rank says that at each failed wait, and may live on. A guest would be dropped for it.
+        trusted = not self._view.is_guest(key[0])
+        if trusted and parting and parting.component and not self._recovered(parting, key):
             state = f"left because of {parting.kind}: {parting.text.rstrip('.')}"
             return Root("lost", *key, time, state, parting, 0)
         how = f"left on {parting.kind}: {parting.text.rstrip('.')}" if parting else "is gone"

@@ -39,6 +39,9 @@ class AttachGuest(Request):
 
     name: str
     spec: ComponentSpec
+    rank: int = 0
+    cells: bytes = b""
+    """The digest of the rank's registration: its grids and its cells."""
 
 
 class AttachGuestReply(Reply):
