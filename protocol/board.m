@@ -4,7 +4,7 @@
 
 type Flaw: enum {
   none, no_second_look, stamps_repeat, no_time_check, ready_before_place, free_before_take_down,
-  free_board_first, keep_board };
+  free_board_first, keep_board, ahead_ignores_word };
 
 const FLAW: none; READS: 3; POSTINGS: 4; BUFFERS: 2; ASK: 0; PENDING: 1; READY: 2;
 
@@ -100,6 +100,14 @@ rule "the rank notes the read" rank.step = NOTE ==> begin
   if word_open then
     assert rank.sound "a frame has another read's bytes";
     if rank.next < READS then rank.next := rank.next + 1; end;
+  end;
+  begin_again();
+end;
+
+-- Its get may come in a later attachment, whose word is open.
+rule "the rank keeps a frame that it has built ahead" rank.step = NOTE ==> begin
+  if word_open | FLAW = ahead_ignores_word then
+    assert rank.sound "a frame that is kept has another read's bytes";
   end;
   begin_again();
 end;

@@ -105,6 +105,7 @@ CASES = [
     flaw("board", "free_before_take_down", TORN),
     flaw("board", "free_board_first", TORN),
     flaw("board", "keep_board", TORN),
+    flaw("board", "ahead_ignores_word", TORN),
     # Rule 15
     flaw("down", "no_jump", OLD_DISK),
     flaw("down", "jump_by_one", OLD_DISK),

@@ -33,8 +33,9 @@ def get():
             "c": np.stack([flat] * 2),
         }
         packet = packer.pack({0: exchange.piece(0, put)}).copy()
-        exchange.assemblers[0].check({} if out is None else out)
-        frame = exchange.assemblers[0].frame(0, "packets", [packet], out)
+        assembler = exchange.assemblers[0]
+        assembler.check(0, {} if out is None else out)
+        frame = assembler.hand_over(assembler.frame(0, "packets", [packet]), out)
         packet[:] = 0
         return frame
 

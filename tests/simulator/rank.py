@@ -168,7 +168,7 @@ class Rank(Process):
         if self._getting:
             name, time = self._getting
             cursor = self.link._inputs[name].cursor
-            noted = segment.words[cursor._word] & _VALUE if segment else 0
+            noted = segment.words[cursor.word] & _VALUE if segment else 0
             if max(noted, cursor.next or 0) > time:
                 self._referee.noted[*self.key, name].add(time)
 

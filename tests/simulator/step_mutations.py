@@ -180,10 +180,10 @@ def a_new_life_s_word_vouches_for_old_reads(real, *arguments):
 
 
 @around(Input, "_from_source")
-def a_read_is_noted_in_any_word(real, flow, source, time, until, deadline, out):
-    frame = real(flow, source, time, until, deadline, out)
+def a_read_is_noted_in_any_word(real, flow, source, time, until, deadline):
+    frame = real(flow, source, time, until, deadline)
     if frame is None and flow._session.segment and (rows := source.await_rows(time, 0)):
-        return flow._build(source, time, rows, out, False)
+        return flow._build(source, time, rows, False)
     return frame
 
 

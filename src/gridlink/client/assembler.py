@@ -8,9 +8,8 @@ from typing import Any, Literal
 import numpy as np
 
 from gridlink.client.budgets import budget, integrals
-from gridlink.client.dlpack import viewed_out
-from gridlink.client.frame import Frame, Out, check_out
-from gridlink.client.frame_pool import Field, FrameBuffer, FramePool, OutPool, handed_over
+from gridlink.client.frame import Frame, Out, check_out, copy_out
+from gridlink.client.frame_pool import Field, FramePool
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan.field_groups import FieldGroup, field_groups, planes_of
@@ -53,7 +52,6 @@ class FieldGroupAssembler:
         self._gathering = schedule.gatherings[k] if schedule.gatherings else None
         self._lanes = [len(lane.routes[k].operator) for lane in schedule.part.lanes.values()]
         self.pool = FramePool(field_group.fields, cells, order)
-        self.outs = OutPool(field_group.fields, order)
         self.planes: dict[str, slice] = {}
         planes = 0
         for name, spec in field_group.fields.items():
@@ -96,7 +94,6 @@ class FieldGroupAssembler:
         self,
         layout: Layout,
         inbox: list[Buffer],
-        out: Out,
         fields: dict[str, Field],
         converted: bool = True,
     ) -> Masks:
@@ -106,19 +103,9 @@ class FieldGroupAssembler:
             rows = blocks.read(_apply.combine(program, inbox))
             entries = self._finish.stages.apply(rows, self.field_group.arithmetic.extreme)
             program, inbox = self.summing, [blocks.write(entries)]
-        if out and (buffer := self.outs.find(out) or self.outs.make(out)):
-            fields.update(buffer.fields)
-            return _apply.finish(program, inbox, buffer.memory, buffer.flags, conversion)
         buffer = self.pool.take()
-        given = [out[name] for name in self.planes if name in out] if out else []
-        in_place = len(given) == len(self.planes) and all(array.flags.carray for array in given)
-        memory = given if in_place else buffer.memory
-        masks = _apply.finish(program, inbox, memory, buffer.flags, conversion)
         fields.update(buffer.fields)
-        for name in self.planes if given else ():
-            if name in out:
-                fields[name] = handed_over(fields[name], out[name], copy=not in_place)
-        return masks
+        return _apply.finish(program, inbox, buffer.memory, buffer.flags, conversion)
 
     def kinds(self, masks: Masks) -> dict[str, bytes]:
         """For each field, which masks its planes have."""
@@ -169,46 +156,34 @@ class FrameAssembler:
             for name, spec in self._specs.items()
         }
         self.frame_bytes = sum(prod(shape) * kind.itemsize for shape, kind in self._forms.values())
-        self._outs = [each.outs for each in self._field_groups if not each.field_group.budget]
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
         self._lag, self._span = coupling.input.lag, coupling.span
-        self._recognised: FrameBuffer | None = None
         first, *others = self._field_groups
         self._plain = None if others or first.summing else first
         """Most inputs are one field group of weighted sums."""
 
-    def frame(self, t: int, layout: Layout, rows: list[Buffer], out: Out | None = None) -> Frame:
-        """`rows` are in the order of the rank's senders or lanes. `out` is as last accepted."""
+    def frame(self, t: int, layout: Layout, rows: list[Buffer]) -> Frame:
+        """`rows` are in the order of the rank's senders or lanes."""
         plain = self._plain
-        if plain and (buffer := plain.pool.take() if out is None else self._recognised):
+        if plain:
+            buffer = plain.pool.take()
             last, program = t - self._lag, plain.programs[layout]
             masks = _apply.finish(program, rows, buffer.memory, buffer.flags, plain.conversion)
             fraction = partial(plain.fraction, masks)
             return Frame(t, (last - self._span, last), buffer.fields, fraction, None, self._specs)
         count = len(self._field_groups)
         parts = [blocks.split(each, count) for each in rows]
-        return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)], out)
+        return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)])
 
-    def accept(self, out: Out) -> Out:
-        """As arrays for `frame` to fill. A model gives the same ones at each step."""
-        plain, self._recognised = self._plain, None
-        if plain and type(out) is dict and len(out) == len(self._forms):
-            self._recognised = plain.outs.find(out)
-        if self._recognised is None:
-            self.check(out := viewed_out(out))
-        return out
-
-    def check(self, out: Out) -> None:
-        """Raises UsageError unless `out` holds arrays that can be filled with their fields."""
-        if type(out) is dict and len(out) == len(self._forms):
-            for pool in self._outs:
-                if not pool.find(out):
-                    break
-            else:
-                return
+    def check(self, t: int, out: Out) -> None:
+        """Raises UsageError unless `out` holds arrays that can be filled with the read's fields."""
         check_out(out, self._forms)
 
-    def _frame(self, t: int, layout: Layout, inboxes: list[list[Buffer]], out: Out | None) -> Frame:
+    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
+        """As the model gets it. Its own arrays are written only now that the read is made."""
+        return copy_out(frame, out)
+
+    def _frame(self, t: int, layout: Layout, inboxes: list[list[Buffer]]) -> Frame:
         """Budgets are of the values before their conversion, which are then made again."""
         fields, budgets, plain = self._no_fields.copy(), {}, not self._coupling.input.budget
         masks: list[Masks] = []
@@ -219,7 +194,7 @@ class FrameAssembler:
 
         for assembler, inbox in zip(assemblers, inboxes, strict=True):
             if not assembler.field_group.budget:
-                masks.append(assembler.fill(layout, inbox, out or {}, fields, plain))
+                masks.append(assembler.fill(layout, inbox, fields, plain))
                 continue
             sent = assembler.totals(layout, inbox)
             k = field_group_of[next(iter(assembler.planes))]
@@ -230,5 +205,5 @@ class FrameAssembler:
                 budgets[name] = budget(self._specs[name], sent[planes], received[name])
         for assembler, inbox in () if plain else zip(assemblers, inboxes, strict=True):
             if assembler.conversion:
-                assembler.fill(layout, inbox, out or {}, fields)
+                assembler.fill(layout, inbox, fields)
         return Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)

@@ -14,23 +14,22 @@ class BoardSource:
     trust = 0.25
 
     def __init__(
-        self, session: Session, inbox: SharedMemory, place: m.BoardPlace, every: int
+        self, session: Session, inbox: SharedMemory, place: m.BoardPlace, every: int, word: int
     ) -> None:
         self._session, self._inbox, self._place, self._every = session, inbox, place, every
-        self._segment = session.segment
-        """The board lasts only while this attachment's word is open."""
+        self._segment, self._word = session.segment, word
         self._words = board_words(inbox, place)
         self._stamp_at = self._stamp = 0
 
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
         session, words, place = self._session, self._words, self._place
-        if session.segment is not self._segment:
+        if not self._is_up():
             return None
         line = time // self._every % place.lines * place.width
         at, poller = line + place.stamp, session.poller
         while (stamp := words[at]) & STATE == PENDING and words[line] == time:
             left = until - poller.now()
-            if left <= 0 or session.segment is not self._segment:
+            if left <= 0 or not self._is_up():
                 return None
             if session.calls or poller.backlogs:
                 poller.wait(min(left, _GLANCE))
@@ -46,7 +45,12 @@ class BoardSource:
 
     def is_intact(self) -> bool:
         """Whether the rows that it last gave have stayed as they were."""
-        return self._words[self._stamp_at] == self._stamp and self._session.segment is self._segment
+        return self._words[self._stamp_at] == self._stamp and self._is_up()
+
+    def _is_up(self) -> bool:
+        """Once this attachment's word is closed, the board's place may hold another input's."""
+        segment = self._segment
+        return segment is self._session.segment and bool(segment and segment.is_open(self._word))
 
     def passed(self, time: int) -> None:
         pass

@@ -144,6 +144,6 @@ def copy_out(frame: Frame, out: Out | None) -> Frame:
             out := viewed_out(out),
             {name: (field.shape, field.dtype) for name, field in frame.items()},
         )
-        for name, array in out.items():
-            frame._fields[name] = handed_over(frame[name], array, copy=True)
+        given = {name: handed_over(frame[name], array) for name, array in out.items()}
+        frame._fields = frame._fields | given
     return frame

@@ -7,8 +7,6 @@ filling them.
 import math
 from collections.abc import Iterable, Mapping
 from itertools import groupby
-from mmap import mmap
-from operator import is_
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -39,11 +37,10 @@ def _masked(values: Any, missing: NDArray[Any]) -> Field:
     return values  # type: ignore[no-any-return]
 
 
-def handed_over(field: Field, array: NDArray[Any], copy: bool) -> Field:
+def handed_over(field: Field, array: NDArray[Any]) -> Field:
     """The field, now in the caller's array."""
     values, missing = np.asarray(array), vars(field)["_mask"]
-    if copy:
-        values[...] = field.data
+    values[...] = field.data
     if isinstance(array, np.ma.MaskedArray):
         array.mask = missing
     return _masked(values.view(_Bare), missing)
@@ -123,61 +120,3 @@ class FramePool:
                 values, missing = ([a[k, ...] for k in range(len(a))] for a in (values, missing))
             fields.update(zip(names, map(_masked, values, missing), strict=False))
         return fields
-
-
-class OutPool:
-    """Buffers whose values are the caller's own arrays. A model gives the same ones at each step.
-
-    A buffer's fingerprint takes in those arrays too, so one that is found needs no other check.
-    """
-
-    def __init__(self, names: Iterable[str], order: Iterable[str]) -> None:
-        self._names = list(names)
-        self._no_fields: dict[str, Any] = {name: None for name in order if name in self._names}
-        self._spares: list[FrameBuffer] = []
-
-    def find(self, out: Mapping[str, Any]) -> FrameBuffer | None:
-        for buffer in self._spares:
-            if all(map(is_, map(out.get, self._names), buffer.memory)) and _is_as_new(buffer):
-                return buffer
-        return None
-
-    def make(self, out: Mapping[str, Any]) -> FrameBuffer | None:
-        """For an `out` that has been checked. None unless the kernel can fill it all in place."""
-        arrays = [*map(out.get, self._names)]
-        if not all(map(_is_plain, arrays)):
-            return None
-        buffer = self._buffer_over(arrays)
-        if not any(map(_is_mapped, arrays)):
-            self._spares = [*filter(_may_serve, self._spares[1 - _SPARES :]), buffer]
-            buffer.made = fingerprint(buffer.fields)
-        return buffer
-
-    def _buffer_over(self, arrays: list[Any]) -> FrameBuffer:
-        buffer, at = FrameBuffer(arrays, np.empty(sum(array.size for array in arrays), BYTE)), 0
-        buffer.fields = self._no_fields.copy()
-        for name, array in zip(self._names, arrays, strict=True):
-            missing: Any = np.ndarray(array.shape, bool, buffer.flags, at)
-            buffer.fields[name] = _masked(array.view(_Bare), missing)
-            at += array.size
-        return buffer
-
-
-def _is_as_new(buffer: FrameBuffer) -> bool:
-    return 0 != fingerprint(buffer.fields) == buffer.made
-
-
-def _may_serve(buffer: FrameBuffer) -> bool:
-    """It is in use, or as new."""
-    return fingerprint(buffer.fields) in (0, buffer.made)
-
-
-def _is_plain(array: Any) -> bool:
-    return type(array) is np.ndarray and array.flags.carray
-
-
-def _is_mapped(owner: Any) -> bool:
-    """Its owner could not close such memory while a spare buffer referred to it."""
-    while isinstance(owner, np.ndarray | memoryview):
-        owner = owner.obj if isinstance(owner, memoryview) else owner.base
-    return isinstance(owner, mmap)

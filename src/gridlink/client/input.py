@@ -75,18 +75,20 @@ class Input:
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
         if time != cursor.next:
             self._check_order(time, deadline)
-        if out is not None:
-            out = self._assembler.accept(out) if self._assembler else viewed_out(out)
+        if (out := viewed_out(out)) is not None and self._assembler:
+            self._assembler.check(time, out)
         if source is not None and self._session.fatal is None:
             until = began + (source.trust if timeout is None else min(source.trust, timeout / 2))
-            frame = self._from_source(source, time, until, deadline, out)
+            frame = self._from_source(source, time, until, deadline)
         if frame is None:
             frame = self._from_holders(time, deadline, out)
+        assert self._assembler is not None
+        frame = self._assembler.hand_over(frame, out)
         if self._source is not None:
             self._source.passed(time)
         cursor.passed(time)
         if self._builds_ahead:
-            self._next_frame, self.wants_building = None, out is None
+            self._next_frame, self.wants_building = None, True
         return frame
 
     def build_ahead(self) -> None:
@@ -96,7 +98,7 @@ class Input:
             self.wants_building = self._next_frame is None
 
     def _from_source(
-        self, source: Source, time: int, until: float, deadline: float, out: Out | None
+        self, source: Source, time: int, until: float, deadline: float
     ) -> Frame | None:
         """The short way. A rank with no word must still have each read on record, by the log."""
         session, cursor, began = self._session, self.cursor, self._now()
@@ -111,7 +113,7 @@ class Input:
             self.waited += self._now() - began
         if rows is None or session.segment is not segment:
             return None
-        return self._build(source, time, rows, out, wordless=segment is None)
+        return self._build(source, time, rows, wordless=segment is None)
 
     def _await_cursor(self, until: float) -> bool:
         session, cursor = self._session, self.cursor
@@ -121,18 +123,23 @@ class Input:
             session.poller.wait(left)
         return cursor.is_saved()
 
-    def _build(
-        self, source: Source, time: int, rows: list[Buffer], out: Out | None, wordless: bool
-    ) -> Frame | None:
-        """None if the rows have changed under it, or the rank's word has been closed."""
+    def _build(self, source: Source, time: int, rows: list[Buffer], wordless: bool) -> Frame | None:
+        """None if the rows have changed under it, or the rank's attachment is over.
+
+        A holder that is dead or frozen closes no word. The news is then in the rank's sockets.
+        """
         assert self._assembler is not None
-        frame = self._next_frame
+        session, frame = self._session, self._next_frame
+        segment = session.segment
         try:
-            if frame is None or frame.time != time or out is not None:
-                frame = self._assembler.frame(time, self._layout, rows, out)
+            if frame is None or frame.time != time:
+                frame = self._assembler.frame(time, self._layout, rows)
         except ValueError:
             return None
-        return frame if source.is_intact() and (wordless or self.cursor.note(time)) else None
+        session.poller.wait(0)
+        if session.fatal or session.segment is not segment or not source.is_intact():
+            return None
+        return frame if wordless or self.cursor.note(time) else None
 
     def _from_holders(self, time: int, deadline: float, out: Out | None) -> Frame:
         """The holders may point back to the source."""
@@ -141,13 +148,13 @@ class Input:
         delivery = self._fetch(time, deadline, out, arrived, board=True)
         if delivery is None and (source := self._source) is not None:
             rows = source.await_rows(time, 0)
-            frame = None if rows is None else self._build(source, time, rows, out, False)
+            frame = None if rows is None else self._build(source, time, rows, False)
             if frame is not None:
                 return frame
         if delivery is None:
             delivery = self._fetch(time, deadline, out, None, board=False)
         assert self._assembler is not None and delivery is not None
-        frame = self._assembler.frame(time, "delivery", [delivery], out)
+        frame = self._assembler.frame(time, "delivery", [delivery])
         cursor.note(time)
         return frame
 
@@ -170,15 +177,18 @@ class Input:
             session.drop(call)
             return None
         if self._assembler is None:
-            self._take_schedule(codec.decode(session.schedules[self._name].data, RankSchedule), out)
+            schedule = codec.decode(session.schedules[self._name].data, RankSchedule)
+            assembler = self._take_schedule(schedule)
+            if out is not None:
+                assembler.check(time, out)
         if self._direct is not None:
             self._direct.connect(call.reply.addresses)
         elif call.reply.board and session.inbox and call.attachment == session.attachment:
-            every = self.coupling.input.every
-            self._source = BoardSource(session, session.inbox, call.reply.board, every)
+            every, word = self.coupling.input.every, self.cursor.word
+            self._source = BoardSource(session, session.inbox, call.reply.board, every, word)
         return call.body.data if call.body else None
 
-    def _take_schedule(self, schedule: RankSchedule, out: Out | None) -> None:
+    def _take_schedule(self, schedule: RankSchedule) -> FrameAssembler:
         part = schedule.part
         self.has_sources = any(finish.size for finish in part.finishes)
         if part.lanes:
@@ -187,8 +197,7 @@ class Input:
         self._assembler = self._assembler_type()(self.coupling, schedule, self._registration)
         self._builds_ahead = ahead.pays(self._assembler)
         del self._session.schedules[self._name]
-        if out is not None:
-            self._assembler.check(out)
+        return self._assembler
 
     def _assembler_type(self) -> type[FrameAssembler]:
         return assembler_for(self.coupling.input)

@@ -13,10 +13,10 @@ from gridlink.wire import messages as m
 
 
 class ReadCursor:
-    __slots__ = ("_every", "_session", "_taken_back", "_word", "carrier", "name", "next")
+    __slots__ = ("_every", "_session", "_taken_back", "carrier", "name", "next", "word")
 
     def __init__(self, session: Session, coupling: Coupling, word: int) -> None:
-        self._session, self._word = session, word
+        self._session, self.word = session, word
         self.name, self._every = coupling.name, coupling.input.every
         self.next: int | None = None
         """This life's next read, once it has made one."""
@@ -37,7 +37,7 @@ class ReadCursor:
     def note(self, time: int) -> bool:
         """Note the read in shared memory. False if the rank's word is closed."""
         segment = self._session.segment
-        return segment is not None and segment.note_read(self._word, time + self._every)
+        return segment is not None and segment.note_read(self.word, time + self._every)
 
     def passed(self, time: int) -> None:
         """The read is made."""

@@ -5,10 +5,11 @@ from typing import Any
 import numpy as np
 
 from gridlink.client.assembler import FieldGroupAssembler, FrameAssembler, Layout
-from gridlink.client.frame import Budget, Frame, Out
-from gridlink.client.versions import of_its_time
+from gridlink.client.frame import Budget, Frame, Out, check_out
+from gridlink.client.versions import of_its_time, served_names
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
+from gridlink.config.versions import version_at
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid.blocks import Buffer
@@ -48,13 +49,11 @@ class ConvertingAssembler(FrameAssembler):
         numbers = [(each.factor, each.offset) if each else (1, 0) for each in conversions]
         return np.array(numbers, np.float64).tobytes() if any(conversions) else None
 
-    def frame(self, t: int, layout: Layout, rows: list[Buffer], out: Out | None = None) -> Frame:
-        frame = super().frame(t, layout, rows, out)
+    def frame(self, t: int, layout: Layout, rows: list[Buffer]) -> Frame:
+        frame = super().frame(t, layout, rows)
         for name, (cells, number) in self._fills.items():
             np.asarray(frame[name])[cells] = number
             np.ma.getmaskarray(frame[name])[cells] = False
-            if out and isinstance(given := out.get(name), np.ma.MaskedArray):
-                np.ma.getmaskarray(given)[cells] = False
         if budgets := frame._budgets:
             factors = {n: getattr(self._reads[n].conversion, "factor", 1) for n in budgets}
             frame._budgets = {
@@ -67,8 +66,10 @@ class ConvertingAssembler(FrameAssembler):
 class VersionedAssembler(ConvertingAssembler):
     """For an input whose fields were edited: each frame has those of its own time."""
 
-    def check(self, out: Out) -> None:
-        """`frame` does it, since the fields depend on the time."""
+    def check(self, t: int, out: Out) -> None:
+        read, start = self._coupling.input, self._coupling.window(t)[0]
+        forms = {name: self._forms[own] for name, own in served_names(read, start).items()}
+        check_out(out, self._forms | forms if version_at(read, start) else forms)
 
-    def frame(self, t: int, layout: Layout, rows: list[Buffer], out: Out | None = None) -> Frame:
-        return of_its_time(super().frame(t, layout, rows), self._coupling.input, out)
+    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
+        return of_its_time(frame, self._coupling.input, out)

@@ -12,11 +12,17 @@ from gridlink.config.versions import version_at
 from gridlink.grids.arrays import Floats
 
 
+def served_names(read: InputSpec, start: int) -> dict[str, str]:
+    """For a window that begins then: each field's name among those of all versions."""
+    version = version_at(read, start)
+    return version.served if version else {n: n for n in read.fields if "." not in n}
+
+
 def of_its_time(whole: Frame, read: InputSpec, out: Out | None) -> Frame:
     """`whole` has the fields of all versions. In `out`, one that is too new becomes missing."""
     budgets, specs = whole._budgets or {}, whole._specs or {}
     version = version_at(read, whole.window[0])
-    names = version.served if version else {n: n for n in read.fields if "." not in n}
+    names = served_names(read, whole.window[0])
 
     def served(fraction: Callable[[str], Floats], name: str) -> Floats:
         return fraction(names[name])

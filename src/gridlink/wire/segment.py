@@ -53,6 +53,7 @@ class RankSegment:
         self.memory, self._allocator = memory, Allocator(memory)
         self.words = memory.words(self._allocator.take(8 * _WORDS), _WORDS)
         self._commits = self._taken = self._freed = 0
+        self._ends: dict[int, int] = {}
 
     @property
     def throttled(self) -> bool:
@@ -77,6 +78,7 @@ class RankSegment:
         except OSError:
             return -1
         self._taken += 1
+        self._ends[slot] = slot + size
         return slot
 
     def give_back(self, slot: int) -> None:
@@ -85,13 +87,18 @@ class RankSegment:
         self._allocator.give_back(slot)
 
     def commit(self, put: Put) -> bool:
-        """False if the word is closed. The put's record goes into its slot, after its extent."""
+        """False if the word is closed, or the put's record has no room after its extent."""
         record, count, words = _encode(put), self._commits, self.words
         at, entry = put.slot + put.extent, _COMMIT_RING + 2 * (count % SLOTS)
+        if at + len(record) > self._ends[put.slot]:
+            return False
         self.memory.write(at, record)
         words[entry], words[entry + 1] = at, len(record)
         self._commits += 1
         return words.swap(_COMMITS, count, count + 1)
+
+    def is_open(self, word: int) -> bool:
+        return 0 <= self.words[word] <= _VALUE
 
     def note_read(self, word: int, unread: int) -> bool:
         """False if the word is closed."""

@@ -266,7 +266,9 @@ class Session:
         for former in self._former:
             former.close()
         self.attached, self._former, self._uneasy = True, holders, 0
-        self.segment, self.inbox = holders[0].segment, holders[0].inbox
+        # A broker at its limit of open files is never given the segment, and sends no inbox.
+        self.inbox = holders[0].inbox
+        self.segment = holders[0].segment if self.inbox is not None else None
         self._doorbell = m.Committed(shard=self.shard, epoch=self._epoch)
         for ticket, call in list(self.calls.items()):
             if type(message := call.message) is m.Put:  # Its slot is in another segment.
