@@ -113,3 +113,10 @@ def test_an_early_read_has_a_budget_that_closes(start_run, tmp_path):
     with start_run(text).join("b", grid=grid, cells=[7, 2, 5, 1], halo=[0, 0, 0, 1]) as b:
         sent, received = b.get("in", 0).budget("y")
     assert sent == received == pytest.approx((7 + 5) * np.pi / 2)
+
+
+def test_early_reads_are_counted_from_the_runs_beginning(start_run, tmp_path):
+    dataset(np.stack([VALUES, VALUES + 10]), days=[0, 1]).to_netcdf(tmp_path / "first.nc")
+    run = start_run("run.begin = 600\n" + RUN.format(file=tmp_path / "first.nc", levels=0))
+    with run.join("b", grid=grid_of(4)) as b:
+        assert [b.get("in", t)["y"][0, 0] for t in (600, 660)] == [0, 10]

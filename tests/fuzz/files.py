@@ -18,7 +18,8 @@ from gridlink.broker.storage.shard_file import read_log
 from gridlink.broker.storage.shard_store import ShardStore, Unreadable
 from gridlink.client.carryover import inherit
 from gridlink.client.frame import Budget, Frame
-from gridlink.client.offline.recording import Sent, Track, write_label
+from gridlink.client.offline.recording import write_label
+from gridlink.client.offline.reels import Sent, Track
 from gridlink.client.offline.replay import ReplayLink
 from gridlink.cluster.store import sqlite_worker
 from gridlink.config.coupling import couplings

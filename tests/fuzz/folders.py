@@ -6,7 +6,7 @@ A refusal must leave the folder as it was. Otherwise the result must be that of 
 import logging
 import shutil
 
-from gridlink.client.offline.recording import take_back
+from gridlink.client.offline.reels import take_back
 from gridlink.client.offline.replay import ReplayLink
 from gridlink.config.coupling import inputs_of
 from gridlink.config.runfile import parse
@@ -101,14 +101,10 @@ def merged_recordings(scratch):
         shares = frames[-1].fraction("x", part="ice"), link.coverage("ground", part="ice")
         return [*map(bits, planes), *(share.tobytes() for share in shares)]
 
-    expected, files = replayed(sound), _contents(sound)
+    expected = replayed(sound)
 
     def case(dice):
         place = spoil_one(dice, sound, scratch / "spoilt")
-        for name, content in _contents(place).items():
-            if name.endswith(".frames") and content in files.values():
-                # A frame's checksum covers its time, but not its input: this would go unnoticed.
-                (place / name).write_bytes(files[name])
         try:
             if dice.random() < 0.3:
                 take_back(place, inputs.values(), [80, 40])

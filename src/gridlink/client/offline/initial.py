@@ -53,7 +53,8 @@ def initial_frame(
 
 def _record(file: "File", field: "StoredField", coupling: Coupling, t: int, dated: bool) -> int:
     """Records answer the reads in the order of their times, if they have any."""
-    reads = coupling.first // coupling.input.every
+    early = range(coupling.round_up(coupling.output.begin), coupling.first, coupling.input.every)
+    reads = len(early)
     if field.records == 1:
         return 0
     if field.records != reads:
@@ -65,7 +66,7 @@ def _record(file: "File", field: "StoredField", coupling: Coupling, t: int, date
     times = file.numbers(axis) if axis in file and file.is_numeric(axis) else np.arange(reads)
     if dated and field.time_coordinate:
         _check_steps(file, field, coupling, times)
-    return int(np.argsort(times, axis=None, kind="stable")[t // coupling.input.every])
+    return int(np.argsort(times, axis=None, kind="stable")[early.index(t)])
 
 
 def _check_steps(file: "File", field: "StoredField", coupling: Coupling, times: Any) -> None:

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from gridlink.client.frame import Frame
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import Track
+from gridlink.client.offline.recording import read_label
+from gridlink.client.offline.reels import Track
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan.coverage import plain
@@ -44,12 +45,13 @@ class MergedPlayback(Playback):
 
 def record_coverage(root: Path, coupling: Coupling, share: LocalCells, coverage: Floats) -> None:
     track = Track.create(root, _of_coverage(coupling), share)
-    track.write(Frame(0, (0, 0), {"x": np.ma.MaskedArray(coverage)}, lambda _: coverage))
-    track.sync()
+    t = read_label(root).begin
+    track.write(Frame(t, (t, t), {"x": np.ma.MaskedArray(coverage)}, lambda _: coverage))
 
 
 def recorded_coverage(root: Path, coupling: Coupling, share: LocalCells) -> Floats:
-    return Playback(root, _of_coverage(coupling), share, 0).frame(0).fraction("x")
+    playback = Playback(root, _of_coverage(coupling), share, 0)
+    return playback.frame(read_label(root).begin).fraction("x")
 
 
 def _of_coverage(coupling: Coupling) -> Coupling:

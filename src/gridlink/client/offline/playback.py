@@ -1,16 +1,17 @@
 """Frames out of a recording, on any cells of the recorded grid."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.budgets import from_storage
-from gridlink.client.frame import Frame
-from gridlink.client.offline.recording import PARTS, Sent, Track, frame_layout
+from gridlink.client.frame import Field, Frame
+from gridlink.client.offline.reels import PARTS, Sent, Track, frame_layout
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError, DataLost, EndOfStream
-from gridlink.grids.arrays import locate
+from gridlink.grids.arrays import Floats, locate
 from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import LocalCells
 from gridlink.plan.weighting import budget_areas
@@ -28,12 +29,14 @@ class Playback:
         self._absent = ~share.cells.mask[share.places.ravel()]
         self._sources = []
         """Each track, which of our cells it has, and where."""
-        recorded = self._absent.copy()
+        recorded, sourceless = self._absent.copy(), self._absent.copy()
         for track in Track.find(root, coupling, share):
             order = track.index.argsort()
             place, found = locate(track.index[order], self._index)
             self._sources.append((track, np.flatnonzero(found), order[place[found]]))
             recorded |= found
+            sourceless |= found & track.is_sourceless
+        self.has_sources = not sourceless.all()
         if not recorded.all():
             raise ConfigError(
                 f'{root} never recorded cell {self._index[~recorded][0]} of "{coupling.name}". '
@@ -60,11 +63,29 @@ class Playback:
             values, mask, fractions[name] = (whole[name][p].reshape(shape).copy() for p in PARTS)
             fields[name] = np.ma.MaskedArray(values, mask)
         sent = self._sent.share(t, self._rank) if t >= self.coupling.first else None
-        budgets = from_storage(self.coupling, self._areas, fields, fractions, sent)
-        if t >= self.coupling.first:  # It may begin before an edit. A later field has no fraction.
+        budgets = from_storage(
+            self.coupling, self._areas, self._unfilled(t, fields, fractions), fractions, sent
+        )
+        if t >= self.coupling.first:  # It may begin before an edit.
             specs |= self.coupling.at(t).fields
-            fields = {name: f for name, f in fields.items() if not np.isnan(fractions[name]).any()}
+            fields = {name: f for name, f in fields.items() if not self._is_later(whole[name])}
         return Frame(t, self.coupling.window(t), fields, fractions.__getitem__, budgets, specs)
+
+    def _unfilled(
+        self, t: int, fields: Mapping[str, Field], fractions: Mapping[str, Floats]
+    ) -> dict[str, Field]:
+        """As they were when the run worked out their budgets, before numbers filled bare cells."""
+        reads = self.coupling.at(t).input.fields
+        return dict(fields) | {
+            name: np.ma.masked_where(fractions[name] == 0, fields[name])
+            for name in reads.keys() & fields.keys()
+            if self._areas is not None and isinstance(reads[name].fill, float)
+        }
+
+    def _is_later(self, field: NDArray[np.void]) -> bool:
+        """Whether it is marked as added by a later edit. A NaN in the data is not masked."""
+        marked = (field["mask"] & np.isnan(field["fraction"]))[:, ~self._absent]
+        return bool(marked.size and marked.all())
 
     def _lack(self, t: int, wanted: NDArray[np.bool_]) -> DataLost | EndOfStream:
         name, producer = self.coupling.name, self.coupling.producer

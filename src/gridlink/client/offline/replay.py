@@ -2,11 +2,12 @@
 
 import os
 import threading
+import time as clock
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -24,14 +25,16 @@ from gridlink.client.offline.merges import (
     recorded_coverage,
 )
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import Sent, Track, read_label, take_back, write_label
+from gridlink.client.offline.recording import BY_UMASK, adopt, read_label, write_label
+from gridlink.client.offline.reels import Sent, Track, take_back
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
-from gridlink.errors import ConfigError, GridlinkError, UsageError
+from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.plan.cell_query import BUDGET_RANK
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration
+from gridlink.util.full_disk import when_there_is_room
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import Timing
 
@@ -49,61 +52,103 @@ def recorder(
     rank: int,
     registration: Registration,
 ) -> Callable[..., Link]:
-    """Prepare a rank's files, once the run has accepted its grid. Gives what makes its link."""
-    reels: dict[str, list[Track | Sent]] = {}
-    with _writing(root):
-        if run.history:  # A rewind may have moved the times of its edits.
-            write_label(root, folder, run, component)
-        for coupling in inputs_of(run.components, component).values():
-            share = registration.grids[coupling.input.grid]
-            reels[coupling.name] = [Track.create(root, coupling, share)]
-            if coupling.input.budget and rank == BUDGET_RANK:
-                reels[coupling.name].append(sent := Sent(root, coupling))
-                sent.path.touch()
-            for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
-                reels[coupling.name].append(PartTrack.create(root, part, share))
-    return partial(RecordingLink, root, registration, reels)
+    """Gives what makes a rank's link, once the run has accepted its grid."""
+    if run.history:  # A rewind may have taken back an edit.
+        claim_recording(root, folder, run, component)
+    return partial(RecordingLink, root, f"{component} rank {rank}", registration)
 
 
 class RecordingLink(Link):
-    def __init__(
-        self, root: Path, own: Registration, reels: dict[str, list[Track | Sent]], *arguments: Any
-    ) -> None:
+    """A get returns only when its frame is on disk, and one that does not return is unread."""
+
+    def __init__(self, root: Path, who: str, own: Registration, *arguments: Any) -> None:
         super().__init__(*arguments)
-        self._root, self._shares, self._reels = root, own.grids, reels
-        if rewinds := self.rewinds:
-            with _writing(root):
-                take_back(root, inputs_of(self.run.components, self.component).values(), rewinds)
+        self._root, self._who, self._shares = root, who, own.grids
+        self._reels: dict[str, list[Track | Sent]] = {}
+        self._tracks: dict[str, Track] = {}
+        self._unreturned: dict[str, int] = {}
+        """For each input, a read that the brokers gave an earlier life, but the model never got."""
+        try:
+            self._write(self._prepare)
+        except BaseException as error:
+            self.abort(error)
+            raise
+
+    def _prepare(self) -> None:
+        root, inputs = self._root, inputs_of(self.run.components, self.component)
+        adopt(root, self.run_id, self.run)
+        if self.rewinds or (root / "history").exists():
+            take_back(root, inputs.values(), self.rewinds)
+        for name, coupling in inputs.items():
+            share = self._shares[coupling.input.grid]
+            reels: list[Track | Sent] = []
+            if coupling.input.budget and self.rank == BUDGET_RANK:
+                reels.append(Sent(root, coupling))
+            for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
+                reels.append(PartTrack.create(root, part, share))
+            self._tracks[name] = track = Track.create(root, coupling, share)
+            self._reels[name] = [*reels, track]  # The last vouches for the others.
+            with suppress(FileNotFoundError, ValueError):
+                if track.read(begun := int(self._note(name).read_bytes())) is None:
+                    self._unreturned[name] = begun
 
     def _coverage(self, coupling: Coupling) -> Floats:
-        found = super()._coverage(coupling)
-        with _writing(self._root):
-            record_coverage(self._root, coupling, self._shares[coupling.input.grid], found)
+        found, share = super()._coverage(coupling), self._shares[coupling.input.grid]
+        self._write(partial(record_coverage, self._root, coupling, share, found))
         return found
+
+    def next_time(self, name: str) -> int:
+        time, begun = super().next_time(name), self._unreturned.get(name)
+        if begun is None or self._inputs[name].cursor.next is not None:
+            return time
+        coupling = self.couplings[name]
+        return begun if coupling.first <= begun == time - coupling.input.every else time
 
     def get(
         self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
     ) -> Frame:
-        frame = super().get(input, t, timeout, out)
-        for reel in self._reels[input]:
-            with _writing(reel.path):
-                reel.write(frame)
-        return frame
-
-    def checkpoint(self, t: Any) -> None:
-        self._sync()  # no restart will get these frames again
-        super().checkpoint(t)
+        if input not in self._inputs or self._closed or not self.due(input, t):
+            return super().get(input, t, timeout, out)  # It says what is wrong.
+        time, cursor = model_time(self.run, t), self._inputs[input].cursor
+        deadline = inf if timeout is None else clock.monotonic() + timeout
+        before, frame = cursor.next, None
+        try:
+            if before in (None, time):
+                self._write(partial(self._note_get, input, time), deadline)
+            frame = super().get(input, t, timeout, out)
+            if before is None and (found := self.has_sources(input)) is not None:
+                self._write(partial(self._tracks[input].note_sources, found), deadline)
+            for reel in self._reels[input]:
+                self._write(partial(reel.write, frame), deadline)
+            return frame
+        except BaseException as error:
+            if cursor.next != before and (
+                frame is not None or not isinstance(error, GridlinkError)
+            ):
+                with self._lock:
+                    self._session.torn = True
+                    cursor.take_back(time)
+            raise
 
     def close(self) -> None:
-        try:
-            self._sync()
-        finally:
-            super().close()
+        was_open = not self._closed
+        super().close()
+        for name in self._reels if was_open else ():
+            if name not in self._unreturned or self._inputs[name].cursor.next is not None:
+                with _writing(self._root):
+                    self._note(name).unlink(missing_ok=True)
 
-    def _sync(self) -> None:
-        for reel in chain.from_iterable(self._reels.values()):
-            with _writing(reel.path):
-                reel.sync()
+    def _note(self, input: str) -> Path:
+        return self._root / input / f"{self.rank}.getting"
+
+    def _note_get(self, input: str, time: int) -> None:
+        """In place, so that it is never found empty."""
+        with open(os.open(self._note(input), os.O_WRONLY | os.O_CREAT, BY_UMASK), "wb") as file:
+            file.write(b"%20d" % time)
+
+    def _write(self, write: Callable[[], None], deadline: float = inf) -> None:
+        with _writing(self._root, deadline):
+            when_there_is_room(write, self._root, self._who, self.explain, deadline)
 
 
 @dataclass
@@ -182,9 +227,16 @@ class ReplayLink(Link):
     def close(self) -> None:
         self._closed = True
 
-    def has_sources(self, input: str) -> bool:
-        """A recording ends, whatever its cells hold."""
-        return True
+    def has_sources(self, input: str) -> bool | None:
+        """As in the run. But a recording ends, whatever its cells hold."""
+        found: bool = self._find(input, self._inputs, "input").has_sources
+        every, first = self.couplings[input].input.every, self.couplings[input].first
+        return found if self._next.get(input, first) - every >= first else None
+
+    @contextmanager
+    def _sole_turn(self) -> Iterator[None]:
+        with self._lock:
+            yield
 
     def explain(self, reason: str) -> None:
         """Nobody waits for a replay."""
@@ -224,8 +276,9 @@ def _any_rank(component: str) -> int:
 
 
 @contextmanager
-def _writing(path: Path) -> Iterator[None]:
+def _writing(path: Path, deadline: float = inf) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise GridlinkError(f"Cannot record into {path}: {error.strerror}.") from None
+        kind = Timeout if clock.monotonic() > deadline else GridlinkError
+        raise kind(f"Cannot record into {path}: {error.strerror}.") from None

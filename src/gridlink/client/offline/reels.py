@@ -1,0 +1,266 @@
+"""A recording of one component's inputs, as files.
+
+    recording.json          the label
+    run                     the identity of the run
+    history                 how many of the run's rewinds it has heeded
+    INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
+    INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
+    INPUT/HASH.sourceless   exists if no producer cell reached those cells
+    INPUT/sent              with a budget, what the producer sent
+    INPUT/RANK.getting      until that rank closes, the time of the last get that it began
+
+Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
+same place. Each has a checksum, so one that was torn, misplaced or never written is not taken for
+data.
+"""
+
+import os
+import shutil
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from gridlink.client.budgets import budgeted
+from gridlink.client.frame import Frame
+from gridlink.client.offline.recording import BY_UMASK, damaged, read_label
+from gridlink.config.coupling import Coupling, MergedCoupling
+from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Floats, locate
+from gridlink.grids.cells import Cells
+from gridlink.plan import codec
+from gridlink.plan.cell_query import BUDGET_RANK
+from gridlink.plan.registration import LocalCells
+from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.exclusive import exclusively, unused
+
+PARTS = ("values", "mask", "fraction")
+_FILE_BYTES = 1 << 30
+"""A recording may begin late in a run, and file systems limit even a sparse file's length."""
+
+
+class _Cells(msgspec.Struct, omit_defaults=True):
+    grid: str
+    index: bytes
+    geometry: bytes = b""
+    """If the rank knew only its own cells, so that the grid's digest is of its shape alone."""
+
+
+def _read_cells(file: Path) -> _Cells:
+    content = file.read_bytes()
+    if xxhash.xxh3_128_hexdigest(content) != file.stem:
+        raise damaged(file)
+    return msgspec.msgpack.decode(content, type=_Cells)
+
+
+def _agree(geometry: bytes, own: Cells) -> bool:
+    """Whether the cells that both have are the same."""
+    if not geometry:
+        return True
+    theirs = codec.decode(geometry, Cells)
+    _, *places = np.intersect1d(own.index, theirs.index, return_indices=True)
+    return not len(places[0]) or codec.encode(own.take(places[0])) == codec.encode(
+        theirs.take(places[1])
+    )
+
+
+def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) -> None:
+    """Move the frames that the run's rewinds have abandoned to `rewound/`."""
+    with exclusively(root / ".lock"):
+        note = root / "history"
+        heeded = note.read_bytes() if note.exists() else b"0"
+        if not (heeded.isdigit() and len(heeded) < 19):
+            raise damaged(note)
+        if int(heeded) == len(rewinds):
+            return
+        unheeded = rewinds[int(heeded) :]  # None, if the run has been restored from a backup.
+        for coupling in inputs if unheeded else ():
+            reels: list[Reel] = [Sent(root, coupling)] if coupling.input.budget else []
+            reels += Track.every(root, coupling)
+            for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
+                reels += Track.every(root, part)
+            for reel in reels:
+                reel.cut_off(coupling.first_forgotten(min(unheeded)))
+        write_whole(note, b"%d" % len(rewinds), BY_UMASK)
+
+
+class Reel:
+    """Files with a record of one layout for each read."""
+
+    def __init__(self, path: Path, coupling: Coupling, layout: np.dtype[np.void]) -> None:
+        self.path, self.layout, self._root = path, layout, path.parent.parent
+        self._every, self._size = coupling.input.every, 8 + layout.itemsize
+        label = read_label(self._root)
+        self._begin, self._per_file, self._owner = label.begin, 1 << 63, ""
+        if label.format > 1:
+            self._per_file = max(1, _FILE_BYTES // self._size)
+            self._owner = f"{label.origin} {path.parent.name}/{path.name}"
+
+    def store(self, t: int, record: NDArray[np.void]) -> None:
+        """Return once it is on disk: the brokers may free a read as soon as the next is made."""
+        content = record.tobytes()
+        if self._contradicts(t, content):
+            # The run has gone back with no rewind, as to a backup. What follows is not its future.
+            with exclusively(self._root / ".lock"):
+                if self._contradicts(t, content):
+                    self.cut_off(t)
+        number, offset = self._place(t)
+        with open(os.open(self._file(number), os.O_WRONLY | os.O_CREAT, BY_UMASK), "wb") as file:
+            if not file.seek(0, os.SEEK_END):  # It may be new.
+                sync_folder(self.path.parent)
+            file.seek(offset)
+            file.write(self._checksum(t, content))
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+
+    def read(self, t: int) -> NDArray[np.void] | None:
+        """None if the record is not in the file, or is damaged."""
+        number, offset = self._place(t)
+        try:
+            with self._file(number).open("rb") as file:
+                file.seek(offset)
+                checksum, content = file.read(8), file.read(self.layout.itemsize)
+        except FileNotFoundError:
+            return None
+        if checksum != self._checksum(t, content):
+            return None
+        return np.frombuffer(content, self.layout).reshape(())
+
+    def reaches(self, t: int) -> bool:
+        """Whether the files are long enough to hold the record at `t`."""
+        number, offset = self._place(t)
+        ends = ((k, length) for k, length in self._lengths().items() if length)
+        return any(end >= (number, offset + self._size) for end in ends)
+
+    def cut_off(self, t: int) -> None:
+        """Move the records from `t` on to files in `rewound/`, at the same offsets."""
+        first, folder = self._place(t), self._root / "rewound" / self.path.parent.name
+        for number, length in sorted(self._lengths().items(), reverse=True):
+            path, offset = self._file(number), first[1] if number == first[0] else 0
+            if number >= first[0] and length > offset:
+                folder.mkdir(parents=True, exist_ok=True)
+                with path.open("r+b") as file, unused(folder / path.name).open("wb") as rest:
+                    file.seek(rest.seek(offset))
+                    shutil.copyfileobj(file, rest)
+                    file.truncate(offset)
+                    os.fsync(file.fileno())
+
+    def _contradicts(self, t: int, content: bytes) -> bool:
+        found = self.read(t)
+        return found is not None and found.tobytes() != content
+
+    def _checksum(self, t: int, content: bytes) -> bytes:
+        seed = xxhash.xxh3_64_intdigest(self._owner.encode(), t) if self._owner else t
+        return xxhash.xxh3_64_digest(content, seed)
+
+    def _place(self, t: int) -> tuple[int, int]:
+        """The number of the file that has the record, and its offset there."""
+        number, place = divmod((t - self._begin) // self._every, self._per_file)
+        return number, place * self._size
+
+    def _file(self, number: int) -> Path:
+        return self.path.with_name(f"{self.path.name}.{number}") if number else self.path
+
+    def _lengths(self) -> dict[int, int]:
+        later = (file.suffix[1:] for file in self.path.parent.glob(f"{self.path.name}.*"))
+        numbers = [0] * self.path.exists() + [int(text) for text in later if text.isdecimal()]
+        return {number: self._file(number).stat().st_size for number in numbers}
+
+
+class Track(Reel):
+    """The frames of one input on one set of cells."""
+
+    def __init__(self, path: Path, coupling: Coupling, index: NDArray[np.int64]) -> None:
+        super().__init__(path, coupling, frame_layout(coupling, index.size))
+        self.index = index
+
+    @classmethod
+    def create(cls, root: Path, coupling: Coupling, share: LocalCells) -> "Track":
+        index = share.cells.index[share.places.ravel()].astype("<i8")
+        geometry = codec.encode(share.cells) if share.partial else b""
+        content = msgspec.msgpack.encode(_Cells(share.digest, index.tobytes(), geometry))
+        path = root / coupling.name / f"{xxhash.xxh3_128_hexdigest(content)}.frames"
+        path.parent.mkdir(exist_ok=True)
+        sync_folder(root)
+        write_whole(path.with_suffix(".cells"), content, BY_UMASK)
+        return cls(path, coupling, index)
+
+    @classmethod
+    def every(cls, root: Path, coupling: Coupling) -> Iterator["Track"]:
+        for path in (root / coupling.name).glob("*.cells"):
+            index = np.frombuffer(_read_cells(path).index, "<i8")
+            yield cls(path.with_suffix(".frames"), coupling, index)
+
+    @classmethod
+    def find(cls, root: Path, coupling: Coupling, share: LocalCells) -> list["Track"]:
+        """Those that hold any of a rank's cells, the closest match first."""
+        found = []
+        for path in sorted((root / coupling.name).glob("*.cells")):
+            header = _read_cells(path)
+            if header.grid != share.digest or not _agree(header.geometry, share.cells):
+                raise ConfigError(
+                    f'"{coupling.name}" was recorded on another grid or mask than this one.'
+                )
+            index = np.frombuffer(header.index, "<i8")
+            if shared := int(locate(share.cells.index, index)[1].sum()):
+                track = cls(path.with_suffix(".frames"), coupling, index)
+                found.append((shared / index.size, track))
+        return [track for _, track in sorted(found, key=lambda pair: -pair[0])]
+
+    @property
+    def is_sourceless(self) -> bool:
+        return self.path.with_suffix(".sourceless").exists()
+
+    def note_sources(self, has_sources: bool) -> None:
+        if has_sources:
+            self.path.with_suffix(".sourceless").unlink(missing_ok=True)
+        else:
+            write_whole(self.path.with_suffix(".sourceless"), b"", BY_UMASK)
+
+    def write(self, frame: Frame) -> None:
+        stored = np.zeros((), self.layout)
+        for name in self.layout.names or ():
+            if name not in frame:  # It begins before the edit that added this field.
+                stored[name] = np.nan, True, np.nan
+                continue
+            field = frame[name]
+            parts = field.data, np.ma.getmaskarray(field), frame.fraction(name)
+            for into, part in zip(PARTS, parts, strict=True):
+                stored[name][into] = part.reshape(stored[name][into].shape)
+        self.store(frame.time, stored)
+
+
+class Sent(Reel):
+    """One input's integrals sent. The others follow from the frames, on any decomposition."""
+
+    def __init__(self, root: Path, coupling: Coupling) -> None:
+        planes = [(name, "f8", (spec.levels or 1,)) for name, spec in budgeted(coupling).items()]
+        super().__init__(root / coupling.name / "sent", coupling, np.dtype(sorted(planes)))
+
+    def write(self, frame: Frame) -> None:
+        stored = np.zeros((), self.layout)
+        for name in self.layout.names or ():
+            stored[name] = frame.budget(name).sent if name in frame else np.nan
+        self.store(frame.time, stored)
+
+    def share(self, t: int, rank: int) -> dict[str, Floats]:
+        """NaN stands for what is damaged, or was never recorded."""
+        stored = self.read(t) if rank == BUDGET_RANK else np.zeros((), self.layout)
+        return {
+            name: np.full(self.layout[name].shape, np.nan if stored is None else stored[name])
+            for name in self.layout.names or ()
+        }
+
+
+def frame_layout(coupling: Coupling, cells: int) -> np.dtype[np.void]:
+    """For each field its values, mask and fraction, shaped (levels, cells)."""
+    fields = []
+    for name, spec in sorted(coupling.fields.items()):
+        shape = (spec.levels or 1, cells)
+        parts = [("values", spec.dtype, shape), ("mask", "?", shape), ("fraction", "f8", shape)]
+        fields.append((name, parts))
+    return np.dtype(fields)

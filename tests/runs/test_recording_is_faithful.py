@@ -1,0 +1,240 @@
+"""A recording has every frame that the model got, and a replay gives what the run gave."""
+
+import errno
+import os
+import shutil
+import sys
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+import gridlink
+from gridlink import ConfigError, DataLost, EndOfStream, Grid
+from gridlink.client.offline import reels
+from tests.harness import PATIENCE
+from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, globe, model, pair, put, read, values
+from tests.runs.test_edits import edit
+
+NORTHERN_SEA = globe(6, 4, INDEX >= 12)
+
+
+@pytest.fixture
+def tape(tmp_path, monkeypatch):
+    class Tape:
+        path = tmp_path / "tape"
+
+        @contextmanager
+        def _set(self, variable):
+            with monkeypatch.context() as patch:
+                patch.setenv(variable, str(self.path))
+                yield
+
+        def record(self, run, rank=0, grid=GRID, **options):
+            with self._set("GRIDLINK_RECORD"):
+                return run.link("air", rank, grid=grid, **options)
+
+        def replay(self, grid=GRID, **options):
+            with self._set("GRIDLINK_REPLAY"):
+                return gridlink.join("air", grid=grid, **options)
+
+    return Tape()
+
+
+@contextmanager
+def failing_store(monkeypatch, *errors):
+    store, errors = reels.Reel.store, list(errors)
+
+    def failing(*arguments):
+        if errors:
+            raise errors.pop()
+        store(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(reels.Reel, "store", failing)
+        yield
+    assert not errors
+
+
+def after_one_read(story, tape):
+    run = story(pair())
+    put(run.link("ocean"), 0, 10, 20)
+    read(air := tape.record(run), 0)
+    return run, air
+
+
+def test_a_get_outwaits_a_full_disk(story, tape, monkeypatch):
+    _, air = after_one_read(story, tape)
+    with failing_store(monkeypatch, OSError(errno.ENOSPC, "No space")):
+        read(air, 10)
+    read(tape.replay(), 0, 10)
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EIO, "I/O error"), KeyboardInterrupt()])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_get_whose_frame_was_not_written_is_unread(story, tape, monkeypatch, error, restarts):
+    run, air = after_one_read(story, tape)
+    raised = pytest.raises((gridlink.GridlinkError, KeyboardInterrupt))
+    with failing_store(monkeypatch, error), raised:
+        air.get("ocean", 10)
+    if restarts:
+        air.abort()
+        air = tape.record(run)
+    assert air.next_time("ocean") == 10
+    read(air, 10, 20)
+    read(tape.replay(), 0, 10, 20)
+
+
+def test_a_read_that_returned_is_not_offered_to_the_next_life(story, tape):
+    run, air = after_one_read(story, tape)
+    air.abort()
+    assert tape.record(run).next_time("ocean") == 10
+
+
+def test_a_frame_is_synced_before_its_get_returns(story, tape, monkeypatch):
+    (_, air), synced, sync = after_one_read(story, tape), [], os.fsync
+    monkeypatch.setattr(os, "fsync", lambda file: (sync(file), synced.append(os.fstat(file))))
+    read(air, 10)
+    (frames,) = (file.stat() for file in tape.path.glob("ocean/*.frames"))
+    assert (frames.st_ino, frames.st_size) in [(each.st_ino, each.st_size) for each in synced]
+
+
+@pytest.mark.parametrize("cells", [1, 24])
+def test_a_field_whose_cover_is_nan_is_replayed(story, tape, cells):
+    text = pair(fields=["x"]).replace('fields = ["x"]', 'fields.x.weight_by = "cover"')
+    run = story(text.replace("fields.x = {", "fields.cover = {}\nfields.x = {"))
+    run.link("ocean").put("out", 0, {"x": values(0), "cover": np.where(cells > INDEX, np.nan, 1)})
+    live, again = (link.get("ocean", 0) for link in (tape.record(run), tape.replay()))
+    np.testing.assert_array_equal(again["x"].data, live["x"].data)
+
+
+def test_a_run_with_the_same_token_is_refused(story, tape):
+    first, _ = after_one_read(story, tape)
+    second = story(pair(), up=False)
+    second.dir.mkdir()
+    shutil.copy(first.folder.token_file, second.dir)
+    with pytest.raises(ConfigError, match="recording of another run"):
+        tape.record(second.up())
+
+
+def test_a_restored_backup_sets_aside_the_frames_that_followed_it(story, tape, tmp_path):
+    run = story(pair())
+    run.down()
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    put(run.up().link("ocean"), 0, 10, 20)
+    read(tape.record(run), 0, 10, 20)
+    run.down()
+    shutil.rmtree(run.dir)
+    (tmp_path / "backup").rename(run.dir)
+    put(ocean := run.up().link("ocean"), 0)
+    ocean.put("out", 10, {"x": values(99)})
+    air = tape.record(run)
+    air.get("ocean", 0), air.get("ocean", 10)
+    read(replay := tape.replay(), 0)
+    np.testing.assert_allclose(replay.get("ocean", 10)["x"], values(99))
+    with pytest.raises(EndOfStream):
+        replay.get("ocean", 20)
+
+
+def test_the_frames_of_another_input_are_not_taken_for_its_own(story, tape):
+    reads = {"ocean": {}, "late": {"source": "ocean", "lag": 10}}
+    run = story(model("ocean", puts=True) + model("air", reads=reads))
+    put(run.link("ocean"), 0, 10)
+    read(air := tape.record(run), 0, 10)
+    air.get("late", 10)
+    shutil.copy(next(tape.path.glob("late/*.frames")), tape.path / "ocean")
+    with pytest.raises(DataLost):
+        tape.replay().get("ocean", 10)
+
+
+def test_a_run_that_begins_late_has_a_short_recording(story, tape):
+    late = 10**13
+    run = story(f"run.begin = {late}\n" + pair())
+    put(run.link("ocean"), late)
+    read(air := tape.record(run), late)
+    cover = air.coverage("ocean")
+    read(replay := tape.replay(), late)
+    assert np.array_equal(replay.coverage("ocean"), cover)
+    assert sum(file.stat().st_size for file in tape.path.glob("*/*")) < 10_000
+
+
+def test_frames_go_on_in_further_files_and_are_cut_off_there_too(story, tape, monkeypatch):
+    monkeypatch.setattr(reels, "_FILE_BYTES", 1000)
+    run, times = story(pair(max_behind=9)), range(0, 50, 10)
+    put(run.link("ocean"), *times)
+    read(air := tape.record(run), *times)
+    assert len(list(tape.path.glob("ocean/*.frames*"))) == 3
+    read(replay := tape.replay(), *times)
+    with pytest.raises(EndOfStream):
+        replay.get("ocean", 50)
+    reels.take_back(tape.path, air.couplings.values(), [10])
+    read(replay := tape.replay(), 0)
+    with pytest.raises(EndOfStream):
+        replay.get("ocean", 10)
+
+
+def test_it_does_not_go_on_with_another_normalize_if_it_has_budgets(story, tape):
+    run = story(pair(budget=True))
+    tape.record(run).close()
+    run.down()
+    edit(run, pair(budget=True, normalize="cell")).up()
+    with pytest.raises(ConfigError, match="change its budgets"):
+        tape.record(run)
+
+
+def test_its_label_has_nobodys_environment(story, tape):
+    text = pair().replace("ranks = 1", 'ranks = 1\ncommand = "true"\nenv.PASSWORD = "swordfish"')
+    tape.record(story(text))
+    assert "swordfish" not in (tape.path / "recording.json").read_text()
+
+
+def test_a_replay_may_be_left_by_exit_0(story, tape):
+    after_one_read(story, tape)
+    with pytest.raises(SystemExit), tape.replay():
+        sys.exit(0)
+
+
+def test_cells_that_hold_the_fill_number_are_no_part_of_a_replays_budget(story, tape):
+    text = pair(budget=True, normalize="cell") + "fields.x.fill = 7.0\nfields.y.from = 'x'\n"
+    run = story(text)
+    put(run.link("ocean", grid=NORTHERN_SEA), 0)
+    live, again = (link.get("ocean", 0) for link in (tape.record(run), tape.replay()))
+    assert live["x"][0, 0] == 7
+    assert again.budget("x") == pytest.approx(live.budget("x"))
+
+
+def test_a_replay_knows_which_ranks_had_sources(story, tape):
+    run, bands = story(pair(air={"ranks": 2})), (SOUTH, NORTH)
+    put(run.link("ocean", grid=NORTHERN_SEA), 0)
+
+    def answers(links):
+        before = [link.has_sources("ocean") for link in links]
+        for link in links:
+            link.get("ocean", 0, timeout=PATIENCE)
+        return before + [link.has_sources("ocean") for link in links]
+
+    live = answers([tape.record(run, rank, cells=cells) for rank, cells in enumerate(bands)])
+    assert live == [None, None, False, True]
+    assert answers([tape.replay(cells=cells) for cells in bands]) == live
+
+
+def test_a_grid_of_which_each_rank_knows_its_own_cells_must_be_the_same(story, tape):
+    def own(west):
+        lon = west + 60.0 * np.arange(6)[:, None] + [0, 60, 60, 0]
+        lat = np.tile([0.0, 0, 30, 30], (6, 1))
+        return Grid.polygons(lon, lat, cells=np.arange(6), shape=(6,))
+
+    run = story(pair())
+    put(run.link("ocean"), 0)
+    live = tape.record(run, grid=own(0), cells=range(6)).get("ocean", 0)
+    assert np.array_equal(tape.replay(own(0), cells=range(6)).get("ocean", 0)["x"], live["x"])
+    with pytest.raises(ConfigError, match="another grid"):
+        tape.replay(own(180), cells=range(6))
+
+
+def test_a_replay_has_the_outputs_of_the_last_job_that_was_recorded(story, tape):
+    run = story(pair())
+    tape.record(run).close()
+    run.down()
+    tape.record(edit(run, pair(air={"puts": True})).up())
+    assert "out" in tape.replay().spec.outputs
