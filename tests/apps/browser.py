@@ -3,6 +3,7 @@
 import re
 import shutil
 import socket
+from pathlib import Path
 from urllib.request import Request, urlopen
 
 import pytest
@@ -14,11 +15,12 @@ def start_viewer(run, *options):
     viewer = run.start(gridlink_command("view", *options))
 
     def printed():
-        alive, found = viewer.alive, re.search(r"(http\S+)/#key=(\w+)", viewer.output)
+        alive, found = viewer.alive, re.search(r"with the key is in (.+\.url)\n", viewer.output)
         assert alive or found, viewer.output
         return found
 
-    return viewer, wait_until(printed).groups()
+    address = Path(wait_until(printed)[1]).read_text()
+    return viewer, re.search(r"(http\S+)/#key=(\w+)", address).groups()
 
 
 def start_guest(run, *options):

@@ -61,7 +61,7 @@ def test_a_person_opens_the_page_and_reads_the_models_values_off_the_map(start_r
         page.mouse.down()
         page.mouse.up()
         salt = ocean.fields(PERIOD)["salt"][1, 4, 6]
-        expect(page.locator("#place")).to_have_text(f"salt at 45°N 165°W: {salt:.6g} 1e-3")
+        expect(page.locator("#place")).to_have_text(f"salt at 45°N 165°W: {salt:.6g} (1e-3)")
         expect(page.locator("#components")).to_contain_text("2030-01-31 00:00")
         expect(page.locator("#lags")).to_contain_text("viewer0 of 4")
         expect(page.locator("#brokers")).to_contain_text("3 up · two copies for 2 of 2 ranks")

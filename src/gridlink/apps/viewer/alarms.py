@@ -2,6 +2,7 @@
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gridlink import Grid
 from gridlink.apps.viewer.snapshot import Picture, Snapshot
@@ -21,6 +22,9 @@ class Timer(Struct, frozen=True, kw_only=True):
     cells: int
     """How many went bad, in all levels."""
     from_start: bool
+    cell: int
+    recovered: int | None = None
+    """The time of the first snapshot in which that cell was sound again."""
 
 
 class Alarms:
@@ -28,12 +32,28 @@ class Alarms:
 
     def __init__(self) -> None:
         self._always_bad: dict[tuple[str, str], Ints] = {}
+        self._began: dict[str, int] = {}
+        """The time of each input's first snapshot."""
         self.raised: list[Timer] = []
         """The earliest first. Other threads read it, so it is replaced and never changed."""
+
+    def take_back(self, cut: int) -> None:
+        """Forget all that was learned from snapshots at `cut` or later."""
+        self._began = {name: time for name, time in self._began.items() if time < cut}
+        self._always_bad = {k: v for k, v in self._always_bad.items() if k[0] in self._began}
+        self.raised = [
+            each
+            if each.recovered is None or each.recovered < cut
+            else replace(each, recovered=None)
+            for each in self.raised
+            if each.time < cut
+        ]
 
     def check(self, name: str, snapshot: Snapshot, grid: Grid) -> list[Timer]:
         """The alarms that this snapshot raises. It takes the place of any that is not earlier."""
         kept = [each for each in self.raised if each.input != name or each.time < snapshot.time]
+        kept = [_followed(each, snapshot) if each.input == name else each for each in kept]
+        self._began.setdefault(name, snapshot.time)
         known = {each.field for each in kept if each.input == name and not each.from_start}
         new = []
         for field in (field for field in snapshot.fields if field not in known):
@@ -58,10 +78,19 @@ class Alarms:
                     value="NaN" if np.isnan(picture.values[levels[0], cell]) else "infinite",
                     cells=len(bad),
                     from_start=first,
+                    cell=int(cell),
                 )
                 new.append(alarm)
         self.raised = sorted(kept + new, key=lambda alarm: (alarm.from_start, alarm.time))
         return new
+
+
+def _followed(alarm: Timer, snapshot: Snapshot) -> Timer:
+    if alarm.recovered is not None and alarm.recovered < snapshot.time:
+        return alarm
+    picture = snapshot.fields[alarm.field]
+    is_bad = alarm.level * picture.values.shape[1] + alarm.cell in _bad(picture)
+    return replace(alarm, recovered=None if is_bad else snapshot.time)
 
 
 def _bad(picture: Picture) -> Ints:

@@ -10,12 +10,14 @@ _MOST_BROKERS = 4
 
 
 def changes(before: Status, after: Status) -> list[Finding]:
-    if after.generation != before.generation:
+    running = {(b.host, b.pid) for b in before.brokers if b.state != "down"}
+    now = {(b.host, b.pid) for b in after.brokers if b.state != "down"}
+    if now and not now & running:
         return [Finding("well", "All the brokers have started anew.")]
     brokers = list(_of_brokers(before, after))
     if (more := len(brokers) - _MOST_BROKERS) > 1:
         brokers[_MOST_BROKERS:] = [Finding("slow", f"{more:,} more brokers have changed.")]
-    return [*brokers, *_of_ranks(before, after)]
+    return [*brokers, *(_of_ranks(before, after) if after.generation == before.generation else ())]
 
 
 def _of_brokers(before: Status, after: Status) -> Iterator[Finding]:
@@ -25,7 +27,10 @@ def _of_brokers(before: Status, after: Status) -> Iterator[Finding]:
         if old is None:
             yield Finding("well", f"Broker {name} has joined.")
         elif (broker.host, broker.pid) != (old.host, old.pid):  # It is down until it is admitted.
-            yield Finding("slow", f"Broker {name} was lost, and has restarted.")
+            if old.state == "down":  # Perhaps only since the last job. A loss has been told of.
+                yield Finding("well", f"Broker {name} has restarted.")
+            else:
+                yield Finding("slow", f"Broker {name} was lost, and has restarted.")
         elif broker.state == "down" != old.state:
             yield Finding("fault", f"Broker {name} was lost.")
         elif broker.state != old.state:
@@ -41,7 +46,7 @@ def _of_ranks(before: Status, after: Status) -> Iterator[Finding]:
     for rank in after.ranks:
         if old := earlier.get((rank.component, rank.rank)):
             lost[rank.component] += rank.state == "lost" != old.state
-            restarted[rank.component] += 0 < old.life < rank.life
+            restarted[rank.component] += old.state != "absent" and 0 < old.life < rank.life
     for name, count in (+lost).items():
         yield Finding("fault", f"{name} lost {counted(count, 'rank')}.")
     for name, count in (+restarted).items():

@@ -12,6 +12,9 @@ from gridlink.geometry import Bools, Floats
 _SHOWN = 1e7
 """The page shows a mean to one part in this, at most."""
 
+_LIFT = 2.0**500
+"""Keeps the products of the smallest values and their weights from vanishing."""
+
 Form = Literal["covered", "cell", "total"]
 """A value is for each unit of the valid area, for each unit of the cell's, or the cell's total."""
 
@@ -40,15 +43,17 @@ def figures_of(
         values, fraction = np.where(finite, values, np.nan), fraction * finite
     lows, highs = np.fmin.reduce(values, axis=1), np.fmax.reduce(values, axis=1)
     covered = fraction * share
-    weights = np.broadcast_to(
-        {"covered": covered, "cell": share, "total": np.ones(1)}[form], values.shape
-    )
+    # A cell that was filled has a value, but no fraction, and so no part in the mean.
+    weights = covered if form == "covered" else np.where(fraction > 0, share, 0)
+    if form == "total":
+        weights = np.ones_like(weights)
     areas = np.sign(finite.sum(axis=1)) if form == "total" else covered.sum(axis=1)
     counted = values if finite.all() else np.where(finite, values, 0)
     found, precision = [], max(float(np.finfo(values.dtype).eps), 1e-13)
     for level, area in enumerate(areas.tolist()):
         low, high = float(lows[level]), float(highs[level])
-        mean = _dot(counted[level], weights[level]) / area if area else math.nan
+        lift = _LIFT if max(-low, high) < 1 / _LIFT else 1
+        mean = _dot(counted[level], weights[level] * lift) / area / lift if area else math.nan
         if low < 0 < high and abs(mean) < _SHOWN * precision * max(-low, high):
             size = _dot(np.abs(counted[level]), weights[level]) / area
             mean = _without_noise(mean, size * precision)

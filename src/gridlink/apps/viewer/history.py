@@ -24,8 +24,7 @@ class SnapshotHistory:
         """Keep it, and let the oldest go to make room. Each input's latest always stays."""
         with self._lock:
             own = self._pages.setdefault(name, deque())
-            while own and own[-1].time >= snapshot.time:  # The run went back to a checkpoint.
-                self._used -= own.pop().nbytes
+            self._drop_from(own, snapshot.time)  # The viewer went back to a checkpoint.
             own.append(snapshot)
             self._used += snapshot.nbytes
             if len(own) > MOST_SNAPSHOTS:
@@ -35,6 +34,16 @@ class SnapshotHistory:
                 if not spare:
                     break
                 self._used -= min(spare, key=lambda page: page[0].time).popleft().nbytes
+
+    def take_back(self, cut: int) -> None:
+        """Forget every snapshot that holds a put at `cut` or later."""
+        with self._lock:
+            for own in self._pages.values():
+                self._drop_from(own, cut)
+
+    def _drop_from(self, own: deque[Snapshot], time: int) -> None:
+        while own and own[-1].time >= time:
+            self._used -= own.pop().nbytes
 
     def snapshots(self, name: str) -> list[Snapshot]:
         with self._lock:

@@ -79,7 +79,7 @@ class _Handler(BaseHTTPRequestHandler):
 @contextmanager
 def serving(site: Site, token: str, port: int) -> Iterator[str]:
     """Serve in the background. Gives the page's address, with the key in it."""
-    key = hmac.digest(token.encode(), b"gridlink view", "sha256").hex()[:32]
+    key = hmac.digest(token.encode(), b"gridlink view key", "sha256").hex()[:32]
     try:
         server = _Server(port, site, (token, key))
     except OSError as error:

@@ -3,7 +3,7 @@
 import math
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -36,6 +36,15 @@ class Edition:
         self.inputs = inputs
         self.kept = SnapshotHistory(history)
         self.alarms = Alarms()
+        self.rewinds: int | None = None
+        """How many the run had had when the viewer last joined it."""
+
+    def follow(self, rewinds: Sequence[int]) -> None:
+        """Before any read of a new job: forget what the run's rewinds have abandoned."""
+        if unheeded := rewinds[self.rewinds or 0 :]:
+            self.kept.take_back(min(unheeded))
+            self.alarms.take_back(min(unheeded))
+        self.rewinds = len(rewinds)
 
 
 class Site:
@@ -103,6 +112,7 @@ class Site:
             "headline": headline,
             "live": not (halt or seen.standstill),
             "closing": self._closing,
+            "rewinds": edition.rewinds,
             "alarms": edition.alarms.raised,
             "seen": seen,
         }

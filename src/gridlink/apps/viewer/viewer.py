@@ -1,12 +1,13 @@
 """The viewer's process. It makes every read, whether or not a browser looks."""
 
 import logging
+import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 
-from gridlink import Grid
+from gridlink import Grid, Link
 from gridlink.apps import guests
 from gridlink.apps.consumer import Consumer, OnFrame, Read
 from gridlink.apps.monitor.overview import Finding
@@ -44,9 +45,11 @@ def view(
     site = Site(consumer.run.name, watcher, history)
     site.present(consumer, _grids(consumer, globe))
     with watcher.watching(), serving(site, handle.token(), port) as address, _closing(site):
-        write_whole(handle.path / f"{consumer.name}.url", f"{address}\n".encode())
+        write_whole(file := handle.path / f"{consumer.name}.url", f"{address}\n".encode())
         if stay and consumer.inputs is None:
             handle.declare_staying(consumer.name)
+        if not sys.stdout.isatty():  # Others may read a log.
+            address = f"{address.partition('#')[0]}, and its address with the key is in {file}"
         print(f"The viewer is at {address}", flush=True)
         reader = _Reader(site, on_frame, stay)
         while True:
@@ -93,8 +96,12 @@ class _Reader:
         if guest:
             consumer, grids = _with_grids_named_by_content(consumer, grids)
         edition = self._site.present(consumer, grids)
-        with consumer.reads(grids, patient=True, leave_on=BaseException) as reads:
+
+        def joined(link: Link) -> None:
+            edition.follow(link.rewinds)
             self.joined, self._site.halt = True, None
+
+        with consumer.reads(grids, patient=True, leave_on=BaseException, on_join=joined) as reads:
             for read in reads:
                 if self._on_frame:
                     self._on_frame(read)

@@ -12,6 +12,7 @@ export const chosen = {
   playing: false,
   cameras: {}, // For each grid whose map the user has moved.
   styles: {},
+  rewinds: null, // How many the run had had when the ranges in `styles` were seen.
 };
 
 export function recall() {

@@ -3,7 +3,7 @@
 import { markSlider, showAlarms } from "./alarms.js";
 import { chosen, recall, styleOf } from "./choices.js";
 import { PALETTES, Scale } from "./colours.js";
-import { $, clamp, element, number, say, tone } from "./dom.js";
+import { $, clamp, digitsFor, element, number, say, tone, withUnits } from "./dom.js";
 import { Field } from "./field.js";
 import { followKeys, followPointers } from "./gestures.js";
 import { WorldMap, placeName } from "./map.js";
@@ -18,6 +18,7 @@ let shown = null; // What is on the map. It changes together with its labels, ne
 let pointer = null; // A point of the canvas.
 let cursor = null; // The keyboard's place on the map.
 let flowing = false; // Whether more snapshots are to come.
+let rewinds = null; // As the viewer last told.
 let latestTicket = 0;
 const map = new WorldMap($("map"), () => {
   if (shown) chosen.cameras[shown.input.grid] = map.camera;
@@ -45,6 +46,10 @@ export function showStatus(status) {
   showAlarms(alarms, inputs, showAlarm);
   if (changed && shown) draw();
   flowing = status.live;
+  if (status.rewinds !== null && status.rewinds !== rewinds) {
+    rewinds = status.rewinds;
+    refresh();
+  }
   enableControls(true);
 }
 
@@ -104,7 +109,10 @@ async function refresh() {
   const cell = field && chosen.place ? field.cellAt(chosen.place) : -1;
   const series = cell < 0 ? null : await fetched("point", { cell });
   if (ticket !== latestTicket) return;
-  const redraw = !same || shown.cell !== cell;
+  const rewound = rewinds !== null && (chosen.rewinds ?? rewinds) !== rewinds;
+  if (rewound) for (const style of Object.values(chosen.styles)) style.seen = {};
+  chosen.rewinds = rewinds ?? chosen.rewinds;
+  const redraw = !same || shown.cell !== cell || rewound;
   shown = { input, spec, level, times, step, field, figures, cell };
   if (chosen.live && step) chosen.time = step.time;
   showPlot(series);
@@ -124,7 +132,7 @@ function draw() {
   say("broken", `${figures?.broken} NaN or infinite`);
   const named = { "map minimum": figures?.low, [spec.extensive ? "total" : "area mean"]: figures?.mean, "map maximum": figures?.high };
   $("statistics").replaceChildren(...Object.entries(named).map(([name, value]) =>
-    element("div", "", element("dt", "", name), element("dd", "", Number.isFinite(value) ? number(value) : "–"))));
+    element("div", "", element("dt", "", name), element("dd", "", Number.isFinite(value) ? number(value, digitsFor(figures, spec.dtype)) : "–"))));
   const scale = colourScale();
   scale.drawBar();
   if (field && input.region === undefined) input.region = field.region();
@@ -149,7 +157,8 @@ function rings() {
   const { input, spec, step, field, figures, cell } = shown;
   if (!field) return [];
   const own = (alarm) => alarm.input === input.name && alarm.field === spec.name;
-  const raised = alarms.filter((alarm, n) => alarm.time <= step.time && (own(alarm) || (n === 0 && !alarm.from_start)));
+  const lasts = ({ time, recovered }) => time <= step.time && step.time < (recovered ?? Infinity);
+  const raised = alarms.filter((alarm, n) => lasts(alarm) && (own(alarm) || (n === 0 && !alarm.from_start)));
   const broken = figures.broken <= MOST_RINGS ? field.brokenCells(figures.broken).map((each) => field.centre(each)) : [];
   return [
     ...[...broken, ...raised].map((place) => ({ place, colour: tone("broken"), radius: 13 })),
@@ -174,8 +183,8 @@ function showPlot(series) {
 }
 
 function valueOf(cell) {
-  const { field, spec } = shown;
-  return field.isMissing(cell) ? "missing" : `${number(field.values[cell])} ${spec.units}`;
+  const { field, figures, spec } = shown;
+  return field.isMissing(cell) ? "missing" : withUnits(number(field.values[cell], digitsFor(figures, spec.dtype)), spec.units);
 }
 
 // The value under the pointer, or else at the keyboard's cursor.
