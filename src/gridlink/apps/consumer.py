@@ -108,13 +108,15 @@ class Consumer:
         leave_on: type[BaseException],
         on_end: OnEnd | None = None,
         on_join: Callable[[Link], None] = lambda _: None,
+        on_released: Callable[[str, int], None] = lambda *_: None,
     ) -> Iterator[Iterator[Read]]:
         """Every read, until each stream ends or the run stops.
 
         The brokers keep a read until the next one of its input is taken from the iterator. The
-        first of each input may have been given to this rank's last life already. A `patient`
-        consumer outwaits a lost producer. A guest leaves the run on a `leave_on` exception; any
-        other is a crash, after which the run keeps its reads for it.
+        first of each input may have been given to this rank's last life already, and
+        `on_released` is told if that one is no longer kept. A `patient` consumer outwaits a lost
+        producer. A guest leaves the run on a `leave_on` exception; any other is a crash, after
+        which the run keeps its reads for it.
         """
         shares = {name: self.share(grid) for name, grid in grids.items()}
         cells = {name: np.arange(share.start, share.stop) for name, share in shares.items()}
@@ -128,7 +130,9 @@ class Consumer:
 
         def each_read() -> Iterator[Read]:
             on_join(link)
-            for name, t, frame, repeated in _frames(link, self.handle, patient, on_end):
+            for name, t, frame, repeated in _frames(
+                link, self.handle, patient, on_end, on_released
+            ):
                 grid = self.couplings[name].input.grid
                 yield Read(link, name, t, frame, grids[grid], cells[grid], repeated)
 
@@ -142,7 +146,11 @@ class Consumer:
 
 
 def _frames(
-    link: Link, handle: RunHandle, patient: bool, on_end: OnEnd | None
+    link: Link,
+    handle: RunHandle,
+    patient: bool,
+    on_end: OnEnd | None,
+    on_released: Callable[[str, int], None],
 ) -> Iterator[tuple[str, int, Frame, bool]]:
     inputs = link.couplings
     try:
@@ -157,11 +165,12 @@ def _frames(
 
         def turn(name: str) -> tuple[int, bool]:
             """The producers' order, so that a lagged input never waits behind a later put."""
-            return due[name] - inputs[name].input.lag, link.has_sources(name) is False
+            return due[name] - inputs[name].input.lag, is_sourceless(link, name)
 
         while due:
-            if interval and (reached := min(due.values()) // interval * interval) > marked:
-                link.checkpoint(marked := reached)
+            # None is left out: a checkpoint is complete only when every rank has taken it.
+            while interval and marked + interval - marked % interval <= min(due.values()):
+                link.checkpoint(marked := marked + interval - marked % interval)
             name = min(due, key=turn)
             t = due[name]
             try:
@@ -171,7 +180,7 @@ def _frames(
                     # Only a get tells. An input without sources then lets the others go first.
                     first[name] = _get(link, name, t, patient)
                     continue
-                if not link.has_sources(name):
+                if is_sourceless(link, name):
                     pacer.await_put(inputs[name], t)
                 frame = first.pop(name) if name in first else _get(link, name, t, patient)
                 yield name, t, frame, t < unread[name]
@@ -184,10 +193,16 @@ def _frames(
             except StepReleased:
                 if t >= unread[name]:
                     raise
+                on_released(name, t)
             due[name] += inputs[name].input.every
     except RunStopped as error:
         if REWOUND in str(error):
             log.warning("%s", error)
+
+
+def is_sourceless(link: Link, name: str) -> bool:
+    """Whether its gets are known to return at once and without end. A replay's do end."""
+    return bool(link.run_id) and link.has_sources(name) is False
 
 
 def _get(link: Link, name: str, t: int, patient: bool) -> Frame:

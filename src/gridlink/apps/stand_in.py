@@ -59,3 +59,4 @@ def _serve(link: Link, data: ForcingData) -> None:
                 link.get(name, t)
             except EndOfStream:
                 ended.add(name)
+                link.set_aside(name)

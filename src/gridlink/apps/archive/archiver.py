@@ -1,24 +1,23 @@
 """One rank of the archiver. It asks for a read only when the one before is on disk."""
 
-import errno
 import logging
-import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache, partial
 from pathlib import Path
 
 from gridlink import Grid, Link
 from gridlink.apps.archive.input_writer import InputWriter
+from gridlink.apps.archive.sourceless import Siblings, earliest_guest_read
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.unfinished import unfinished
-from gridlink.apps.consumer import Consumer, OnEnd, OnFrame, Read
+from gridlink.apps.consumer import Consumer, OnFrame, Read, is_sourceless
 from gridlink.errors import ConfigError, RunStopped, Timeout
 from gridlink.spec import Coupling, MergedCoupling
+from gridlink.util.full_disk import when_there_is_room
 
 log = logging.getLogger(__name__)
-_FULL = errno.ENOSPC, errno.EDQUOT
-_REMINDER_SECONDS = 60
+_MOST_MOVES = 3
 
 
 def archive(
@@ -55,12 +54,37 @@ def archive(
         if link.run_id and consumer.inputs is None:
             with suppress(RunStopped):
                 consumer.handle.declare_archiver(consumer.name)
+        links.append(link)
         for writer in writers.values():
-            writer.follow(link)
+            _persistently(partial(writer.follow, link), link, out)
 
+    def released(name: str, t: int) -> None:
+        writers[name].require(t)
+
+    def store(read: Read) -> None:
+        writer, alone = writers[read.name], is_sourceless(read.link, read.name)
+        if alone and read.time < earliest.get(read.name, 0) and not writer.is_begun(read.time):
+            return
+        _persistently(partial(writer.store, read), read.link, out)
+        if alone:
+            siblings.keep_near(writer, read)
+
+    links: list[Link] = []
+    guest, siblings, earliest = consumer.inputs is not None, Siblings(consumer.handle), {}
+    if guest and consumer.spec.ranks > 1:
+        for name, coupling in consumer.couplings.items():
+            earliest[name] = earliest_guest_read(consumer.handle, coupling)
+    join = partial(
+        consumer.reads,
+        patient=guest,
+        leave_on=KeyboardInterrupt,
+        on_end=ended,
+        on_join=joined,
+        on_released=released,
+    )
     with ExitStack() as stack:
         try:
-            reads = _join(stack, consumer, grids, ended, joined)
+            reads = stack.enter_context(join(grids))
         except ConfigError:
             # A rank's cells are fixed by its first join, which may have been under 0.3.0.
             earlier = {
@@ -68,29 +92,19 @@ def archive(
             }
             if all(earlier[name].digest == grid.digest for name, grid in grids.items()):
                 raise
-            reads = _join(stack, consumer, earlier, ended, joined)
-        stack.enter_context(suppress(RunStopped))
-        for read in reads:
-            if on_frame:
-                on_frame(read)
-            if len(read.cells):  # There may be more ranks than cells.
-                _store_when_there_is_room(writers[read.name], read, out)
+            reads = stack.enter_context(join(earlier))
+        try:
+            for read in reads:
+                if on_frame:
+                    on_frame(read)
+                if len(read.cells):  # There may be more ranks than cells.
+                    store(read)
+        except RunStopped as error:  # The rest of the reads are for the ranks of its next job.
+            if not consumer.handle.stopped:
+                log.warning("%s", error)
+                return
         for writer in writers.values():
-            writer.close()
-
-
-def _join(
-    stack: ExitStack,
-    consumer: Consumer,
-    grids: Mapping[str, Grid],
-    on_end: OnEnd,
-    on_join: Callable[[Link], None],
-) -> Iterator[Read]:
-    guest = consumer.inputs is not None
-    reads = consumer.reads(
-        grids, patient=guest, leave_on=KeyboardInterrupt, on_end=on_end, on_join=on_join
-    )
-    return stack.enter_context(reads)
+            _persistently(writer.close, links[0], out)
 
 
 def _common_source(grid_of: Callable[[str, str], Grid], couplings: Sequence[Coupling]) -> Grid:
@@ -112,28 +126,10 @@ def _common_source(grid_of: Callable[[str, str], Grid], couplings: Sequence[Coup
     )
 
 
-def _store_when_there_is_room(writer: InputWriter, read: Read, out: Path) -> None:
-    who = f"{read.link.component} rank {read.link.rank}"
-    told, moves = None, 0
-    while True:
-        try:
-            writer.store(read)
-            break
-        except FileNotFoundError:
-            if (moves := moves + 1) > 3:  # Else the folder was moved away just then.
-                raise
-        except OSError as error:
-            if error.errno not in _FULL:
-                raise
-            read.link.explain(f"{error.strerror} in {out}")
-            if told is None or time.monotonic() - told > _REMINDER_SECONDS:
-                told = time.monotonic()
-                log.error(
-                    '%s cannot write "%s" at t=%d to %s: %s. Nothing is lost, and the run waits '
-                    "until there is room.",
-                    *(who, read.name, read.time, out, error.strerror),
-                )
-            time.sleep(0.5)
-    if told is not None:
-        read.link.explain("")
-        log.warning("%s has room in %s again.", who, out)
+def _persistently(write: Callable[[], None], link: Link, out: Path) -> None:
+    """Through a full disk, and through a move of the archive just then."""
+    who = f"{link.component} rank {link.rank}"
+    for _ in range(_MOST_MOVES):
+        with suppress(FileNotFoundError):
+            return when_there_is_room(write, out, who, link.explain)
+    return when_there_is_room(write, out, who, link.explain)

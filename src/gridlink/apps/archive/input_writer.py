@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -12,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gridlink import Frame, Grid, Link, RunHandle
+from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.meaning import Meaning
 from gridlink.apps.archive.months import Month, months, take_back
@@ -20,8 +22,8 @@ from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.writers import Writers
 from gridlink.apps.consumer import Read
 from gridlink.dates import DAY, date_of, month_around
-from gridlink.errors import ConfigError, RunStopped, Timeout
-from gridlink.spec import InputSpec, cut_period, version_at
+from gridlink.errors import ConfigError, DataLost, RunStopped, Timeout
+from gridlink.spec import Coupling, InputSpec, cut_period, version_at
 from gridlink.util.exclusive import alongside, exclusively
 
 log = logging.getLogger(__name__)
@@ -36,6 +38,7 @@ class InputWriter:
         self._handle, self._run, self._cells, self._out = handle, run, cells, out
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
         self._target, self._coupling = target, target.coupling
+        self._guest = target.coupling.consumer not in run.components
         self._whole_days = self._coupling.input.every % DAY == 0
         self._versions: dict[int | None, tuple[Layout, Callable[[Frame], Frame]]] = {}
         if monthly:
@@ -56,27 +59,33 @@ class InputWriter:
         own = self._work_folder(content)
         self._writers = Writers(out / HIDDEN / f"{name}.writers", content, cells, read.every)
         # No file comes into sight before the work folder exists, so look for files first.
-        pattern = f"{name}_[0-9][0-9][0-9][0-9]*-*.nc"
+        pattern = re.compile(rf"{re.escape(name)}_-?\d{{4,}}-\d\d(-\d\d(T\d{{6}})?)?\.nc")
         strangers = self._writers.strangers()
-        if not any(out.glob(pattern)) and not any(out.glob(f"monthly/{pattern}")):
+        in_sight = (file for where in ("*", "monthly/*") for file in out.glob(where))
+        if not any(pattern.fullmatch(file.name) for file in in_sight):
             self._writers.forget(strangers)
         elif strangers or not own.exists():
             raise ConfigError(
                 f"{out} has files of {name} from another run, or with other fields, "
                 "times or another grid. Choose another folder with --out, or move them away."
             )
-        meaning = Meaning(target)
+        meaning, self._forms = Meaning(target), Forms(own)
         new_series = partial(
             Series,
             size=grid.size,
             before_making=self._check_place,
             meaning=meaning.name,
-            blank=lambda band: self._layout.blank(meaning.fields, band),
+            blank=lambda form, band: self._forms.layouts[form].blank(meaning.fields, band),
+            refit=self._forms.refit,
         )
-        self._steps = new_series(out, own / "steps", cells)
+        self._steps = new_series(out, own / "steps", cells, may_lack=self._may_lack)
         self._month_series = partial(new_series, out / "monthly", own / "months")
         self._own, self._pattern, self._meaning, self._monthly = own, pattern, meaning, monthly
-        self._resume()
+
+    def _may_lack(self, name: str) -> bool:
+        """Ranks begin at different reads in a guest, and in a folder that is new to the run."""
+        files = self._steps.files(self._pattern)
+        return self._guest or all(order(file.name) > order(name) for file in files)
 
     def _resume(self) -> None:
         self._steps.finish()
@@ -93,6 +102,9 @@ class InputWriter:
         """Before any read is stored: take back what the run's rewinds have abandoned."""
         writers, self._coupling = self._writers, link.couplings[self._coupling.name]
         writers.run, writers.history = link.run_id, len(rewinds := link.rewinds)
+        if writers.is_abandoned() or writers.is_refused(link.run_id):
+            raise self._another_runs()
+        self._resume()
         if not rewinds or not self._cells:
             return
         with exclusively(self._own / "lock"):
@@ -103,7 +115,8 @@ class InputWriter:
     def _take_back(self, run: str, first: int) -> None:
         """Every step can be repeated. The writers' entries say that all were made."""
         last, (begin, _) = first - self._coupling.input.every, self.bounds(first)
-        if self._writers.are_others_past(run, last):
+        # An archive in the run's folder was copied with it, so what others wrote is its own past.
+        if not self._in_run_folder and self._writers.are_others_past(run, last):
             raise self._another_runs()
         to, month = self._out / "rewound", self._name(begin, "%Y-%m")
         moved = self._steps.take_back(self._pattern, self._step_name(begin), to)
@@ -118,7 +131,8 @@ class InputWriter:
     def _another_runs(self) -> ConfigError:
         return ConfigError(
             f"{self._out} has files of {self._coupling.name} from another run, such as a copy "
-            "of this one, or its original. Choose another folder with --out: no read is lost."
+            "of this one, its original, or what followed a backup that has been restored. Choose "
+            "another folder with --out: no read is lost."
         )
 
     def _ends_at_cuts(self) -> list[int]:
@@ -130,7 +144,7 @@ class InputWriter:
         self._check_place()
         with alongside(self._own / "lock"):
             if self._writers.is_abandoned():  # Ranks of the next history have begun elsewhere.
-                raise RunStopped("the run has been rewound.")
+                raise RunStopped("the run was rewound, and this rank is of the history it left.")
             self._store(read)
 
     def _store(self, read: Read) -> None:
@@ -144,18 +158,46 @@ class InputWriter:
                 *(self._coupling.key, self._latest, name),
             )
         self._latest = ""
+        if not self._own.exists():  # It has been moved away.
+            self._steps.finish()
         layout, fit = self._version(read)
         frame = fit(read.frame)
-        self._steps.write(name, layout.extents(begin, end, frame, self._cells), layout.form)
+        extents = list(layout.extents(begin, end, frame, self._cells))
+        self._forms.keep(layout)
+        # A power cut may bring a read again. Only with other values is it of another history.
+        if not read.repeated and self._steps.contradicts(name, extents, layout.form, layout.length):
+            self._writers.refuse(read.link.run_id)
+            raise self._another_runs()
+        self._steps.write(name, extents, layout.form)
         for month, series in self._months:
             series.finish()
             if whole := month.add(begin, end, frame):
-                extents = layout.extents(*whole, month.means(), month.cells)
-                series.write(self._name(begin, "%Y-%m"), extents, layout.form)
+                means = layout.extents(*whole, month.means(), month.cells)
+                series.write(self._name(begin, "%Y-%m"), means, layout.form)
             period, put = cut_period(self._run), self._coupling.window(read.time)[1]
             if period and put % period + self._coupling.input.every >= period:
                 with suppress(Timeout):
                     month.copy_for_cut(end, self._ends_at_cuts)
+
+    def require(self, t: int) -> None:
+        """The last life was given the read at `t`, and the run has let it go since."""
+        if not self._guest and self._writers.last_begun() == t - self._coupling.input.every:
+            raise DataLost(
+                f"{self._coupling.key}: {self._out / self.file_of(t)} was never written, and the "
+                "run no longer has that read. To go on without it, choose another --out."
+            )
+
+    def is_begun(self, t: int) -> bool:
+        """Whether some rank has left the file of this read half written."""
+        return self._steps.is_begun(self.file_of(t))
+
+    def is_far_ahead(self, read: Read) -> bool:
+        """Whether another rank is more than `max_behind` reads behind this one, which is stored."""
+        spec = self._coupling.input
+        if self._writers.last_begun() is None:  # The archive has been moved away.
+            return False
+        lead = read.time - self._writers.slowest(self._target.grid.size)
+        return lead > spec.max_behind * spec.every and not self._writers.is_abandoned()
 
     def _version(self, read: Read) -> tuple[Layout, Callable[[Frame], Frame]]:
         """A file from before an edit has the fields that its frame has."""
@@ -179,18 +221,11 @@ class InputWriter:
         return self._step_name(self.bounds(t)[0])
 
     def bounds(self, t: int) -> tuple[int, int]:
-        """The model times that a read stands for.
-
-        A put stands for the period that it ends. With a lag of one period, the way to read fluxes
-        that are stamped at their interval's start, it stands for the period that it begins.
-        """
-        first, last = self._coupling.window(t)
-        period = self._coupling.output.every
+        """The model times that a read stands for. In a merge, each part has its own period."""
         if not self._coupling.reduced:
-            return last, last
-        if self._coupling.input.lag == period:
-            return first, last + period
-        return first - period, last
+            return (self._coupling.window(t)[1],) * 2
+        parts = [_stands_for(part, t) for part in self._coupling.each_part() if part.reduced]
+        return min(begin for begin, _ in parts), max(end for _, end in parts)
 
     def _step_name(self, t: int) -> str:
         date = date_of(self._run, t)
@@ -203,7 +238,7 @@ class InputWriter:
     def _check_place(self) -> None:
         """Another experiment may take the name of a run folder that has gone."""
         if self._in_run_folder and (fate := self._handle.displacement()):
-            raise RunStopped(f"{fate}, with the archive in it.")
+            raise ConfigError(f"{fate}, with the archive in it.")
 
     def _check_months(self) -> None:
         read = self._coupling.input
@@ -229,6 +264,16 @@ class InputWriter:
                     if self._work_folder(content).exists():
                         return content, shown
         return None
+
+
+def _stands_for(coupling: Coupling, t: int) -> tuple[int, int]:
+    """A put stands for the period that it ends.
+
+    With a lag of one period, the way to read fluxes that are stamped at their interval's start, it
+    stands for the period that it begins.
+    """
+    (first, last), period = coupling.window(t), coupling.output.every
+    return (first, last + period) if coupling.input.lag == period else (first - period, last)
 
 
 def _content(token: str, read: InputSpec, grid: Grid) -> str:

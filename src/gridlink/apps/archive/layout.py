@@ -8,7 +8,7 @@ memory. Every rank can then tell where its cells go without opening a file that 
 
 import math
 import struct
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from typing import Any
 
@@ -54,10 +54,29 @@ class Layout:
         # The library may pad the image, so only the header can say where the record begins.
         begin = opening.index(_END_OF_TIME) + len(_END_OF_TIME)
         (self._record_at,) = struct.unpack_from(">Q", opening, begin)
-        shape = self._record_at, self._dtypes, sorted(self._levels.items())
-        self.form = xxhash.xxh3_64_hexdigest(repr(shape).encode())
+        self.form = self._form(self._record_at)
         """The same for layouts that have each value at the same place."""
+        fraction = 0 if plain else _FRACTION.itemsize
+        planes = sum((t.itemsize + fraction) * self._levels[n] for n, t in self._dtypes.items())
+        self.length = self._record_at + (24 if self._bounded else 8) + planes * self._size
         self._opening = self._with_one_record(opening) if 0 in cells else b""
+
+    def _form(self, record_at: int) -> str:
+        shape = record_at, self._dtypes, sorted(self._levels.items())
+        return xxhash.xxh3_64_hexdigest(repr(shape).encode())
+
+    def opening(self) -> bytes:
+        """All that comes before the record."""
+        return self._opening or self._with_one_record(self._make_opening())
+
+    def behind(
+        self, opening: bytes, form: str, extents: Iterable[tuple[int, bytes]]
+    ) -> list[tuple[int, bytes]] | None:
+        """The bytes for a file of another form, unless that has other variables."""
+        if self._form(len(opening)) != form:
+            return None
+        shift = len(opening) - self._record_at
+        return [(at + shift, content) if at else (0, opening) for at, content in extents]
 
     def _with_one_record(self, opening: bytes) -> bytes:
         return opening[:4] + struct.pack(">I", 1) + opening[8 : self._record_at]
@@ -65,7 +84,7 @@ class Layout:
     def blank(self, names: Collection[str], cells: range) -> Iterator[tuple[int, bytes]]:
         """The bytes that make these fields missing in any band, and that label them as now."""
         if names and 0 in cells:
-            yield 0, self._with_one_record(self._make_opening())
+            yield 0, self.opening()
         at = self._record_at + (24 if self._bounded else 8)
         for name, dtype in self._dtypes.items():
             for kind, value in [(dtype, FILL), *([] if self._plain else [(_FRACTION, 0)])]:

@@ -152,7 +152,10 @@ class Month:
             self._save(self._reach, self._totals, self._meant, self._quantities)
 
     def copy_for_cut(self, end: int, wanted: Callable[[], Collection[int]]) -> None:
-        """Keep the totals that reach to this time. Of older copies only those `wanted` stay."""
+        """Keep the totals that reach to this time. Of older copies only those `wanted` stay.
+
+        A rank may be some reads ahead of the models, whose cuts will yet need those copies.
+        """
         band = self._file(self.cells).stem
         if self._reach and self._reach[1] == end:
             copy = self._folder / f"{band}.{end}.cut"
@@ -160,7 +163,13 @@ class Month:
         copies = sorted((int(f.name.split(".")[1]), f) for f in self._folder.glob("*.cut"))
         old = sorted({reach for reach, _ in copies})[:-PENDING]
         if len(old) > self._run.keep_checkpoints + PENDING:
-            stale = set(old).difference(wanted())
+            kept = wanted()
+            reads = (
+                read for each in self._run.components.values() for read in each.inputs.values()
+            )
+            lead = sum(read.max_behind * read.every for read in reads)
+            settled = max(*kept, old[-1] - lead, 0)
+            stale = {reach for reach in old if reach <= settled}.difference(kept)
             for reach, file in copies:
                 if reach in stale:
                     file.unlink(missing_ok=True)

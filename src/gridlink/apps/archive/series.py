@@ -23,7 +23,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, DataLost
 from gridlink.util.durable import sync_folder
 from gridlink.util.exclusive import unused
 
@@ -33,6 +33,12 @@ _MOST_TRIES = 100
 
 Extents = Iterable[tuple[int, bytes]]
 """Bytes, with their offsets in the file."""
+Refit = Callable[[Extents, str, str], Extents]
+"""From bytes of one form, those of another. It raises if there are none."""
+
+
+def _no_refit(extents: Extents, form: str, wanted: str) -> Extents:
+    raise ConfigError(f"bytes of form {form} do not fit a file of form {wanted}.")
 
 
 class Series:
@@ -44,14 +50,17 @@ class Series:
         size: int,
         before_making: Callable[[], None] = lambda: None,
         meaning: str = "",
-        blank: Callable[[range], Extents] = lambda _: (),
+        blank: Callable[[str, range], Extents] = lambda *_: (),
+        refit: Refit = _no_refit,
+        may_lack: Callable[[str], bool] = lambda _: True,
     ) -> None:
         """This rank writes `cells` of a grid of `size`. Both folders are on one file system.
 
         `before_making` may raise, if folders that have gone must not be made anew. `blank` gives
-        the bytes that strike out what a band of cells was given under another `meaning`.
+        the bytes that strike out what a band of cells was given under another `meaning`. A file
+        that some rank has passed over is an error, unless the series `may_lack` it.
         """
-        self._meaning, self._blank = meaning, blank
+        self._meaning, self._blank, self._refit, self._may_lack = meaning, blank, refit, may_lack
         self._before_making = before_making
         self._folder = folder
         self._drafts = drafts
@@ -65,7 +74,7 @@ class Series:
     def write(self, name: str, extents: Extents, form: str = "") -> None:
         """Put this rank's bytes on disk. The numbers in the names give the files' order.
 
-        Bytes of two `form`s, from both sides of an edit of the run file, never share a file.
+        A file keeps the `form` that it was begun in, though the run file is edited meanwhile.
         """
         extents, self._forms[name] = list(extents), form
         self._while_in_place(name, extents)
@@ -75,18 +84,39 @@ class Series:
         """Bring every whole draft into sight."""
         self._while_in_place("", ())
 
-    def latest(self, pattern: str) -> str:
+    def contradicts(self, name: str, extents: Extents, form: str, length: int) -> bool:
+        """Whether the file, which has this `length` in this form, has other values already.
+
+        Values are placed from the file's end, since an edit may have changed the header.
+        """
+        extents, draft = list(extents), self._draft(name)
+        with suppress(FileNotFoundError), _opened(draft) as place:
+            if (self._cells, self._meaning) in _marks(place):
+                theirs = self._fitted(extents, form, _form_of(place) or form)
+                return _differs(draft / "data", [each for each in theirs if each[0]], 0)
+        with suppress(FileNotFoundError):
+            shift = (self._folder / name).stat().st_size - length
+            return _differs(self._folder / name, [each for each in extents if each[0]], shift)
+        return False
+
+    def is_begun(self, name: str) -> bool:
+        return self._draft(name).exists()
+
+    def files(self, pattern: re.Pattern[str]) -> list[Path]:
+        return [file for file in self._folder.glob("*") if pattern.fullmatch(file.name)]
+
+    def latest(self, pattern: re.Pattern[str]) -> str:
         """The last name that any rank has begun to write, or empty."""
         files = [draft.stem for draft in self._drafts.glob("*.draft")]
-        files += [file.name for file in self._folder.glob(pattern)]
+        files += [file.name for file in self.files(pattern)]
         return max(files, key=order, default="")
 
-    def take_back(self, pattern: str, first: str, to: Path) -> int:
+    def take_back(self, pattern: re.Pattern[str], first: str, to: Path) -> int:
         """Drop the drafts from this name on, and move such files. Gives how many were moved."""
         for draft in self._drafts.glob("*.draft"):
             if order(draft.stem) >= order(first):
                 _drop(draft)
-        files = [file for file in self._folder.glob(pattern) if order(file.name) >= order(first)]
+        files = [file for file in self.files(pattern) if order(file.name) >= order(first)]
         for file in files:
             make_folder(to)
             file.rename(unused(to / file.name))
@@ -134,16 +164,20 @@ class Series:
             if not any(draft.glob(f"{self._band}.*")) and not (self._folder / name).exists():
                 make_folder(draft)
                 with _opened(draft) as place:
-                    if not _takes(place, self._forms[name]):
-                        return
+                    own = self._forms[name]
+                    form = _settle_form(place, own)
+                    extents = self._fitted(extents, own, form)
                     for band, meaning in _marks(place):
-                        if meaning != self._meaning and (struck := list(self._blank(band))):
+                        if meaning != self._meaning and (struck := list(self._blank(own, band))):
                             log.warning("%s: fields that changed their meaning have gaps", name)
-                            self._write_data(place, struck)
+                            self._write_data(place, self._fitted(struck, own, form))
                     self._write_data(place, extents)
                     os.fsync(place)
                     os.close(os.open(mark, os.O_WRONLY | os.O_CREAT, 0o666, dir_fd=place))
             sync_folder(draft)
+
+    def _fitted(self, extents: Extents, own: str, form: str) -> Extents:
+        return extents if own == form else self._refit(extents, own, form)
 
     def _write_data(self, place: int, extents: Extents) -> None:
         with open(os.open("data", os.O_WRONLY | os.O_CREAT, 0o666, dir_fd=place), "wb") as file:
@@ -163,15 +197,22 @@ class Series:
             if not self._publish(draft):
                 unfinished.append(draft)
                 continue
-            _drop(draft)
-            # Every rank has passed this file, so none will add to an earlier one. Such drafts
-            # are left when the ranks of a guest begin at different reads. One that was only
-            # written again is of a file that had been finished, and went with the archive.
+            # Every rank has passed this file, so none will add to an earlier one. One that was
+            # only written again is of a file that had been finished, and went with the archive.
             for earlier in unfinished:
                 if not self._publish(earlier) and any(earlier.glob("*.written")):
-                    log.warning("%s is left out: not every rank read it", earlier.stem)
+                    self._give_up(earlier)
                 _drop(earlier)
+            _drop(draft)  # Until now, it has told a later life of the earlier ones.
             unfinished.clear()
+
+    def _give_up(self, draft: Path) -> None:
+        if not self._may_lack(draft.stem):
+            raise DataLost(
+                f"{self._folder / draft.stem} cannot be finished: some ranks have not written it, "
+                f"and the run no longer has that read. To go on without it, remove {draft}."
+            )
+        log.warning("%s is left out: not every rank read it", draft.stem)
 
     def _publish(self, draft: Path) -> bool:
         """Whether the draft's file is durably in sight now."""
@@ -204,17 +245,29 @@ def _marks(place: int) -> list[tuple[range, str]]:
     return [(range(int(mark[1]), int(mark[2])), mark[3] or "") for mark in marks if mark]
 
 
-def _takes(place: int, form: str) -> bool:
-    """Whether a draft may be given bytes of this form. If not, it will never be whole."""
-    own = f"{form}.form"
-    others = [name for name in os.listdir(place) if name.endswith(".form") and name != own]
-    if others and _marks(place):
-        return False
-    for name in others:
-        with suppress(FileNotFoundError):
-            os.unlink(name, dir_fd=place)
-    os.close(os.open(own, os.O_WRONLY | os.O_CREAT, 0o666, dir_fd=place))
-    return True
+def _form_of(place: int) -> str | None:
+    forms = (name.removesuffix(".form") for name in os.listdir(place) if name.endswith(".form"))
+    return next(forms, None)
+
+
+def _settle_form(place: int, own: str) -> str:
+    """That of the bytes which a draft has, or else this one."""
+    if _marks(place) and (form := _form_of(place)) is not None:
+        return form
+    for name in os.listdir(place):
+        if name.endswith(".form") and name != f"{own}.form":
+            with suppress(FileNotFoundError):
+                os.unlink(name, dir_fd=place)
+    os.close(os.open(f"{own}.form", os.O_WRONLY | os.O_CREAT, 0o666, dir_fd=place))
+    return own
+
+
+def _differs(path: Path, extents: Extents, shift: int) -> bool:
+    with path.open("rb") as file:
+        return any(
+            at + shift < 0 or os.pread(file.fileno(), len(content), at + shift) != content
+            for at, content in extents
+        )
 
 
 def order(name: str) -> list[int]:

@@ -7,6 +7,7 @@ makes its entry before it looks at the others, so of two that come at once, one 
 """
 
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -50,7 +51,30 @@ class Writers:
         return min((entry.history for entry in self._entries()), default=0)
 
     def is_abandoned(self) -> bool:
+        """Whether the files have heeded a rewind of this run that this rank does not know of."""
         return any(e.history > self.history and e.run == self.run for e in self._entries())
+
+    def slowest(self, size: int) -> float:
+        """The last read that has been begun for every one of the grid's cells."""
+        entries = self._entries()
+        edges = {0, *(entry.stop for entry in entries)} - {size}
+        return min(
+            max((e.time for e in entries if e.start <= cell < e.stop), default=-inf)
+            for cell in edges
+        )
+
+    def last_begun(self) -> int | None:
+        """The last read that any rank has begun to write for these cells."""
+        return max((entry.time for entry in self._sharing()), default=None)
+
+    def refuse(self, run: str) -> None:
+        """For good: its next life would take the read for one that it has written already."""
+        make_folder(self._folder)
+        (self._folder / f"{run}.refused").touch()
+        sync_folder(self._folder)
+
+    def is_refused(self, run: str) -> bool:
+        return (self._folder / f"{run}.refused").exists()
 
     def are_others_past(self, run: str, t: int) -> bool:
         """Whether another run, such as this one's original, has written after the read at `t`."""
@@ -73,8 +97,7 @@ class Writers:
         if self._made is None:
             self._made = t if repeated else t - self._every
         entry = Entry(self._content, run, self._cells.start, self._cells.stop, t, self.history)
-        refusal = self._folder / f"{run}.refused"  # The read counts as made from now on.
-        if refusal.exists() or self.strangers():
+        if self.is_refused(run) or self.strangers():
             return False
         before = self._sharing()
         resumed = any(other.run == run for other in before)
@@ -87,7 +110,7 @@ class Writers:
                 self.forget([e for e in passed if entry.start <= e.start and e.stop <= entry.stop])
                 return True
             self.forget([entry])
-        refusal.touch()
+        self.refuse(run)
         return False
 
     def _agree(self, entries: list[Entry], run: str, resumed: bool) -> bool:

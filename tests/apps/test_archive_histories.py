@@ -1,0 +1,236 @@
+"""An archive has one history, whole: through edits, backups, rewinds and ranks over land."""
+
+import errno
+import os
+import re
+import shutil
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray
+
+import gridlink
+from gridlink import DataLost, RunHandle
+from gridlink.apps.archive.archiver import archive
+from gridlink.apps.archive.series import Series
+from gridlink.apps.consumer import Consumer
+from tests.apps import ocean
+from tests.apps.ocean import DAY, OCEAN
+from tests.apps.test_archive import assert_daily_means, dataset, start_archiver, with_archiver
+from tests.apps.test_archive_jobs import copy_of, job, names
+from tests.harness import cli, gridlink_command, results, wait_until
+
+DAILY = """
+run.start = "1980-01-01"
+[components.ocean]
+ranks = {ranks}
+checkpoint_every = "2d"
+outputs.surface = {{ every = "1d", fields = ["x"] }}
+[components.archiver]
+ranks = {ranks}
+{archiver}
+"""
+SEA = 'inputs.sea = "ocean.surface"'
+NORTHERN = gridlink.Grid.rectilinear(ocean.LON, ocean.LAT, np.arange(72).reshape(6, 12) >= 36)
+HALVES = NORTHERN.index[:3], NORTHERN.index[3:]
+
+
+def put_daily(link, days, value=0):
+    for day in days:
+        if day % 2 == 0 and link.spec.checkpoint_every:
+            link.checkpoint(day * DAY)
+        link.put("surface", day * DAY, {"x": np.full(link.cell_shapes[""], value + day, float)})
+
+
+def daily_job(run, days, *options, value=0):
+    rank = start_archiver(run.up(), *options)
+    with run.join("ocean", grid=NORTHERN) as link:
+        put_daily(link, days, value)
+    rank.wait()
+    run.down()
+    return rank
+
+
+def means(folder, name="sea"):
+    files = [file for file in names(folder) if re.match(rf"{name}_1980", file)]
+    return [float(xarray.load_dataset(folder / file).x.mean()) for file in files]
+
+
+def rewind(run, to):
+    done = cli("rewind", "--dir", run.dir, "--to", to)
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("behind", [0, 1])
+def test_days_that_are_half_written_outlive_an_edit_that_lengthens_the_header(start_run, behind):
+    text = with_archiver(2)
+    run = start_run(text)
+    out, link = run.dir / "archive", run.join("ocean", grid=ocean.grid())
+    ranks = [start_archiver(run, rank=rank) for rank in range(2)]
+    ocean.put_days(link, 0, 1)
+    wait_until(lambda: names(out))
+    ranks[behind].pause()
+    with link:
+        ocean.put_days(link, 1, 4)
+    ranks[1 - behind].result()
+    ranks[behind].kill()
+    run.down()
+    longer = text.replace('"Salinity"', '"Practical salinity of the sea near its surface"')
+    run.spec = start_run(longer, up=False).spec
+    results(job(run, 4, 6))
+    assert len(names(out)) == 6
+    for day, name in enumerate(names(out)):
+        assert_daily_means(xarray.load_dataset(out / name), [day])
+
+
+def test_a_component_never_passes_over_a_day_that_cannot_be_finished(tmp_path):
+    def write(rank, name):
+        cells = range(rank, rank + 1)
+        series = Series(tmp_path / "out", tmp_path / "drafts", cells, 2, may_lack=lambda _: False)
+        series.write(name, [(rank, b"x")])
+
+    write(0, "day1")
+    write(0, "day2")
+    for _ in range(2):
+        with pytest.raises(DataLost, match="day1 cannot be finished"):
+            write(1, "day2")
+    shutil.rmtree(tmp_path / "drafts/day1.draft")
+    write(1, "day2")
+    assert os.listdir(tmp_path / "out") == ["day2"]
+
+
+@pytest.mark.parametrize(("value", "rewound"), [(0, False), (100, False), (100, True)])
+def test_a_restored_backup_goes_on_only_with_the_same_values(start_run, tmp_path, value, rewound):
+    run, options = start_run(DAILY.format(ranks=1, archiver=SEA)), ("--out", tmp_path / "out")
+    daily_job(run, range(2), *options).result()
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    daily_job(run, range(2, 5), *options).result()
+    if rewound:
+        rewind(run, "4d")
+        daily_job(run, [4], *options).result()
+    shutil.rmtree(run.dir)
+    (tmp_path / "backup").rename(run.dir)
+    rank = daily_job(run, range(2, 6), *options, value=value)
+    if not value:
+        rank.result()
+        assert means(tmp_path / "out") == [0, 1, 2, 3, 4, 5]
+        return
+    for life in (rank, daily_job(run, [], *options)):
+        assert life.wait() == 1
+        assert "a backup that has been restored" in life.output
+    assert means(tmp_path / "out") == [0, 1, 2, 3, 4]
+    daily_job(run, [], "--out", tmp_path / "new").result()
+    assert means(tmp_path / "new")[-4:] == [102, 103, 104, 105]
+
+
+def test_a_rewind_leaves_alone_an_input_whose_name_extends_anothers(start_run):
+    run = start_run(DAILY.format(ranks=1, archiver=f'{SEA}\ninputs.sea_2000m = "ocean.surface"'))
+    daily_job(run, range(4)).result()
+    rewind(run, "2d")
+    daily_job(run, range(2, 4), value=100).result()
+    for name in ("sea", "sea_2000m"):
+        assert means(run.dir / "archive", name) == [0, 1, 102, 103]
+
+
+def test_a_copy_that_is_rewound_takes_back_its_own_archive(start_run):
+    run = start_run(text := DAILY.format(ranks=1, archiver=SEA))
+    daily_job(run, range(4)).result()
+    rewind(copy := copy_of(start_run, run, text), "2d")
+    daily_job(copy, range(2, 4), value=100).result()
+    assert means(copy.dir / "archive") == [0, 1, 102, 103]
+    assert means(run.dir / "archive") == [0, 1, 2, 3]
+
+
+def join_halves(run):
+    return [run.join("ocean", r, grid=NORTHERN, cells=cells) for r, cells in enumerate(HALVES)]
+
+
+def test_a_rank_over_land_stays_near_the_others_and_takes_every_checkpoint(start_run):
+    text = DAILY.replace('checkpoint_every = "2d"', "")
+    run = start_run(text.format(ranks=2, archiver=f'{SEA}\ncheckpoint_every = "2d"'))
+    out = run.dir / "archive"
+    for first, last in ((0, 12), (12, 40)):
+        land, sea = join_halves(run.up())
+        ranks = [start_archiver(run, rank=rank) for rank in range(2)]
+        put_daily(land, range(land.next_time("surface") // DAY, 100))
+        put_daily(sea, range(first, last))
+        wait_until(lambda last=last: len(names(out)) == last)
+        wait_until(lambda: len(list(out.glob(".gridlink/*/steps/*.draft"))) >= 5)
+        wait_until(lambda last=last: run.status().components[1].restart_time == last * DAY)
+        archiver = [each for each in run.status().ranks if each.component == "archiver"]
+        assert archiver[0].inputs["sea"] <= (last + 6) * DAY
+        run.down()
+        results(ranks)
+        land.abort(), sea.abort()
+    assert means(out) == list(range(40))
+
+
+def test_a_guests_rank_over_land_begins_where_the_others_do(start_run):
+    run = start_run(DAILY.format(ranks=1, archiver=SEA).partition("[components.archiver]")[0])
+    out, link = run.dir / "archive", run.join("ocean", grid=NORTHERN)
+    put_daily(link, range(200))
+    command = gridlink_command("archive", "--ranks", 2, "--reduce", "instant")
+    ranks = [run.start(command, rank=rank) for rank in range(2)]
+    wait_until(lambda: any(c.guest and c.joined == 2 for c in run.status().components))
+    put_daily(link, range(200, 210))
+    wait_until(lambda: len(names(out)) == 10)
+    for rank in ranks:
+        rank.signal(signal.SIGINT)
+        rank.wait()
+    link.close()
+    assert sum(rank.output.count("left out") for rank in ranks) < 20
+
+
+def archive_where_no_folder_can_be_made_while(flag):
+    mkdir = Path.mkdir
+
+    def failing(path, *arguments, **options):
+        if flag.exists() and "archive" in path.parts:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        mkdir(path, *arguments, **options)
+
+    Path.mkdir = failing
+    handle = RunHandle(os.environ["GRIDLINK_RUN"])
+    archive(Consumer(handle, "archiver"), handle.path / "archive")
+
+
+def test_a_disk_that_is_full_at_the_start_is_outwaited(start_run):
+    run = start_run(with_archiver(1))
+    (flag := run.path / "full").touch()
+    ranks = [run.spawn(archive_where_no_folder_can_be_made_while, flag)]
+    ranks.append(run.spawn(ocean.run_ocean, 2))
+    wait_until(lambda: "No space left on device" in ranks[0].output)
+    flag.unlink()
+    results(ranks)
+    assert_daily_means(dataset(run.dir / "archive"), range(2))
+
+
+def test_a_merges_days_have_24_hours_whichever_part_is_listed_first(start_run):
+    run = start_run(
+        OCEAN.replace("outputs.surface]", "outputs.slow]")
+        + """
+        [components.ocean.outputs.fast]
+        every = "1h"
+        fields.sst = "K"
+        [components.archiver]
+        ranks = 1
+        [components.archiver.inputs.sea]
+        every = "1d"
+        merge.ice = { from = "ocean.slow", fields = ["sst"], reduce = "mean" }
+        merge.water = { from = "ocean.fast", fields = ["sst"], reduce = "mean" }
+        """
+    )
+    rank = start_archiver(run, "--grid", "12x6")
+    with run.join("ocean", grid=ocean.grid()) as link:
+        for t in range(0, DAY + 1, 3600):
+            link.put("fast", t, {"sst": ocean.fields(t)["sst"]})
+            if link.due("slow", t):
+                link.put("slow", t, ocean.fields(t))
+    rank.result()
+    day = xarray.load_dataset(run.dir / "archive/sea_2030-01-30.nc")
+    assert [str(each)[:13] for each in day.time_bnds.values[0]] == [
+        "2030-01-30 00",
+        "2030-01-31 00",
+    ]
