@@ -17,9 +17,9 @@ import numpy as np
 
 from gridlink.config import expressions
 from gridlink.config.coupling import couplings, inputs_of
-from gridlink.config.cuts import cut_period
+from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.description import describe
-from gridlink.config.earlier_fields import Progress
+from gridlink.config.earlier_fields import Progress, Reads
 from gridlink.config.edits import edited, other_edits, with_settings
 from gridlink.config.runfile import parse
 from gridlink.config.spec import RunSpec
@@ -201,7 +201,9 @@ def edits(folder):
             repeated = {each for each in streams if dice.random() < 0.1}
             period = cut_period(stored)
             cuts = range(period, now + period, period) if period else range(0)
-            progress = Progress(dict.fromkeys(streams, now), repeated, oldest, oldest, cuts)
+            reads = {key: Reads(time, time, time) for key, time in oldest.items()}
+            archivers = {n for n, s in run.components.items() if own_program(s) == "archive"}
+            progress = Progress(dict.fromkeys(streams, now), repeated, reads, cuts, archivers, {})
             try:
                 after = edited(stored, run, progress)
             except ConfigError:

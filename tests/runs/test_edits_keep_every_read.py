@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 
 import gridlink
+from gridlink.client import admin
 from gridlink.config.edits import refuse_at_sight
 from gridlink.config.runfile import parse
 from gridlink.launch.redecompose.stored_run import StoredRun
-from tests.harness import cli, wait_until
-from tests.runs.mishaps import cut_power
+from tests.harness import PATIENCE, cli, wait_until
+from tests.runs.mishaps import cut_power, stored
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, pair, put, read, values
 from tests.runs.test_redecompose import refused, resume
 from tests.runs.test_redecompose_readers import halves, put_halves
@@ -21,14 +22,23 @@ COAST = globe(6, 4, mask=INDEX < 6)
 
 
 def test_a_join_that_a_power_cut_undid_leaves_its_carryover(story):
-    run = story(pair())
+    run = story(pair(), simulate_machines=False)
     put(run.link("ocean"), 0, 10)
     run.link("air")
     run.down()
-    links = [resume(run, pair(air=TWO)).link("ocean"), *halves(run, "air")]
-    links[1].get("ocean", 0)  # So both are sealed, though nothing is on disk.
+    links = halves(resume(run, pair(air=TWO)), "air", broker="b0")
+    synced = {file: file.read_bytes() for file in stored(run)}
+    links.append(run.link("ocean", broker="b0"))
+    wait_until(
+        lambda: admin.browse(run.folder, PATIENCE).components["ocean"].registration != "open"
+    )
     cut_power(run, links)
-    run.up().down()
+    for file in stored(run):
+        file.unlink()
+    for file, content in synced.items():
+        file.write_bytes(content)
+    run.up().holders("air")
+    run.down()
     assert run.up().link("ocean").next_time("out") == 20
     for link, cells in zip(halves(run, "air"), (SOUTH, NORTH), strict=True):
         read(link, 0, 10, cells=cells)
