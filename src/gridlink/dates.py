@@ -1,5 +1,6 @@
 """Public: model time as dates and as text."""
 
+from datetime import timedelta
 from typing import Any
 
 import cftime
@@ -29,7 +30,7 @@ def date_of(run: RunSpec, t: int) -> Any:
 def month_around(run: RunSpec, t: int) -> tuple[int, int]:
     """The model times at which the month that holds `t` begins and ends."""
     first = date_of(run, t).replace(day=1, hour=0, minute=0, second=0)
-    following = first.replace(year=first.year + first.month // 12, month=first.month % 12 + 1)
+    following = (first + timedelta(days=31)).replace(day=1)  # Some calendars have no year 0.
     begin, end = cftime.date2num([first, following], time_units(run), run.calendar)
     return int(begin), int(end)
 

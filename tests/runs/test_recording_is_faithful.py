@@ -4,7 +4,7 @@ import errno
 import os
 import shutil
 import sys
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -238,3 +238,17 @@ def test_a_replay_has_the_outputs_of_the_last_job_that_was_recorded(story, tape)
     run.down()
     tape.record(edit(run, pair(air={"puts": True})).up())
     assert "out" in tape.replay().spec.outputs
+
+
+def test_what_the_model_does_with_its_arrays_is_not_recorded(story, tape):
+    run, scratch = (
+        story(pair() + "fields.x = {}\nfields.y = { from = 'x', units = '%' }\n"),
+        np.zeros(GRID.shape),
+    )
+    put(run.link("ocean"), 0)
+    air = tape.record(run)
+    with pytest.raises(gridlink.UsageError, match='get\\("ocean", t=0\\)'):
+        air.get("ocean", 0, out={"x": np.zeros(3)})
+    with suppress(gridlink.UsageError):
+        air.get("ocean", 0, out={"x": scratch, "y": scratch})
+    read(tape.replay(), 0)

@@ -36,9 +36,17 @@ def guest_inputs(
     for field in fields:
         if field not in known:
             raise ConfigError(f"There is no field {shown(field)}. {suggestion(field, known)}")
-    inputs = {}
+    inputs: dict[str, dict[str, Any]] = {}
+    names = [source.replace(".", "_") for source in chosen]
     for source, output in chosen.items():
         name = source.replace(".", "_")
+        if names.count(name) > 1:  # As of ocean.ice_flux and ocean_ice.flux.
+            name = source.replace(".", "__")
+        if name in inputs:
+            raise ConfigError(
+                f"{inputs[name]['from']} and {source} would both be named {name}. Choose one "
+                "with --from."
+            )
         if wanted := [field for field in output.fields if field in fields or not fields]:
             every = usual + -usual % output.every
             inputs[name] = {"from": source, "fields": wanted, "grid": name, "every": every}

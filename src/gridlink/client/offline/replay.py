@@ -115,12 +115,15 @@ class RecordingLink(Link):
         try:
             if before in (None, time):
                 self._write(partial(self._note_get, input, time), deadline)
-            frame = super().get(input, t, timeout, out)
+            frame = super().get(input, t, timeout)  # The arrays in `out` may overlap.
             if before is None and (found := self.has_sources(input)) is not None:
                 self._write(partial(self._tracks[input].note_sources, found), deadline)
             for reel in self._reels[input]:
                 self._write(partial(reel.write, frame), deadline)
-            return frame
+            try:
+                return copy_out(frame, out)
+            except GridlinkError as error:
+                raise self._placed(error, "get", input, t) from None
         except BaseException as error:
             if cursor.next != before and (
                 frame is not None or not isinstance(error, GridlinkError)
