@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
+import xarray
 
 import gridlink
 from gridlink import ConfigError, DataLost, EndOfStream, Grid
@@ -252,3 +253,12 @@ def test_what_the_model_does_with_its_arrays_is_not_recorded(story, tape):
     with suppress(gridlink.UsageError):
         air.get("ocean", 0, out={"x": scratch, "y": scratch})
     read(tape.replay(), 0)
+
+
+@pytest.mark.parametrize("begin", [0, 10])
+def test_a_replay_begins_with_the_first_read_that_the_model_made(story, tape, tmp_path, begin):
+    xarray.Dataset({"x": (("j", "i"), values(0))}).to_netcdf(tmp_path / "first.nc")
+    run = story(pair(lag=10, initial=str(tmp_path / "first.nc")))
+    put(run.link("ocean"), 0)
+    tape.record(run).get("ocean", begin)
+    assert tape.replay().next_time("ocean") == begin

@@ -43,6 +43,9 @@ class Playback:
                 "Record every rank, into a folder that all of them share."
             )
 
+    def has(self, t: int) -> bool:
+        return any(track.read(t) is not None for track, _, _ in self._sources)
+
     def frame(self, t: int) -> Frame:
         whole = np.zeros((), self._layout)
         for name in self.coupling.input.fields:

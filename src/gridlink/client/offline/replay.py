@@ -225,7 +225,11 @@ class ReplayLink(Link):
             return self._next[name]
         every = self._every(name)
         time = self._restart_time + -self._restart_time % every
-        return time if self.due(name, time) else self.couplings[name].first
+        if name not in self.couplings:
+            return time
+        first = self.couplings[name].first
+        # A model that began at its first window has left the reads of `initial` unrecorded.
+        return time if time >= first or self._inputs[name].has(time) else first
 
     def close(self) -> None:
         self._closed = True
