@@ -141,8 +141,8 @@ def test_down_without_a_coordinator_does_not_claim_to_have_stopped_the_run(start
     machine = start_machine(run, free_seeds(), 3, "3/4")
     wait_until(lambda: RunFolder(run.path / "disk3").card("m3"))
     down = cli("down", "--dir", run.path / "disk3")
-    assert down.returncode == 0
-    assert "Stopped this machine's brokers" in down.stdout
+    assert (down.returncode, down.stdout) == (1, "")
+    assert "No broker runs on this machine now, but others may" in down.stderr
     assert "with this machine's token" in down.stderr
     assert machine.wait() == 1
 
@@ -228,7 +228,8 @@ def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, late)
     hold.unlink()
     results(machines)
     broker.kill()  # Whatever the others sent it last is lost, as it is behind a cut.
-    assert "the seeds are gone" in straggler.result()
+    assert straggler.wait() == 1
+    assert "the seeds are gone, and have not said whether the run did" in straggler.output
     assert reads(run, "atmosphere") == EVERY_STEP
 
 

@@ -105,7 +105,8 @@ def test_a_copy_of_a_live_run_leaves_the_original_alone(story):
     put(ocean, 10)
     brokers = {broker.name: broker.pid for broker in run.status().brokers}
     copy(run.dir, other.dir)
-    other.down()
+    with pytest.raises(gridlink.NotSaved, match="not in good order"):  # It lacks their memory.
+        other.down()
     other.up()
     assert other.link("ocean").run_id != ocean.run_id
     other.down()

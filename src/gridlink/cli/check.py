@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -10,7 +11,11 @@ def command(
     run_file: RunFile,
     folder: Annotated[
         Path | None,
-        typer.Option("--dir", help="Also say what it would do to the run in this folder."),
+        typer.Option(
+            "--dir",
+            help="Also say what it would do to the run in this folder.",
+            show_default="GRIDLINK_RUN, if that holds a run",
+        ),
     ] = None,
 ) -> None:
     """Validate a run file and show how it was understood, without starting anything."""
@@ -18,15 +23,17 @@ def command(
     from gridlink.config.runfile import load
     from gridlink.errors import ConfigError
     from gridlink.plan.file_check import check_files
+    from gridlink.wire.folder import RunFolder
 
     run = load(run_file)
+    if not folder and (usual := os.environ.get("GRIDLINK_RUN")):
+        folder = Path(usual) if RunFolder(usual).manifest_file.exists() else None
     typer.echo(describe(run))
     try:
         for line in check_files(run):
             typer.echo(line)
         if folder:
             from gridlink.launch.preview import preview
-            from gridlink.wire.folder import RunFolder
 
             for line in preview(run, RunFolder(folder)):
                 typer.echo(line)

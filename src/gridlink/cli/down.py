@@ -10,7 +10,5 @@ def command(folder: Folder) -> None:
 
     place = RunFolder(folder)
     place.hold()
-    if down(place):
-        typer.echo(f"Stopped the run in {folder}.")
-    else:
-        typer.echo("Stopped this machine's brokers. Do the same on any others that still run.")
+    down(place)
+    typer.echo(f"Stopped the run in {folder}.")

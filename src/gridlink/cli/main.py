@@ -1,5 +1,6 @@
 """The `gridlink` command. Each subcommand is the function `command` of the module of its name."""
 
+import io
 import logging
 import os
 import signal
@@ -58,6 +59,8 @@ def main() -> None:
     # While SIGCHLD is ignored, the kernel discards a child's exit status, and Python then gives 0.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())  # Blocked signals are inherited too.
+    if isinstance(sys.stdout, io.TextIOWrapper):  # It passes on whatever the models print.
+        sys.stdout.reconfigure(errors="replace")
     logging.basicConfig(format="gridlink: %(message)s")
     logging.getLogger("gridlink.launch").setLevel(logging.INFO)
     try:

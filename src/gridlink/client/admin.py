@@ -1,7 +1,9 @@
 """What commands ask of a running run. Each raises `Timeout` if no coordinator answers in time."""
 
+import logging
 import secrets
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from math import inf
 from typing import Any, Literal
@@ -14,7 +16,7 @@ from gridlink.client.net.discovery import RunLocator
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.cuts import most_cuts
-from gridlink.errors import ConfigError, GridlinkError, Timeout
+from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.grids.arrays import Bools
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
@@ -30,6 +32,8 @@ from gridlink.wire.plan_report import PlanReport
 from gridlink.wire.records import Placement
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
+
+log = logging.getLogger(__name__)
 
 _SECOND_OPINION = 0.5
 """After this long without an answer, another broker is asked too."""
@@ -64,20 +68,50 @@ def stop(
     via: BrokerInfo | None = None,
     keep_status: bool = True,
     failed: str = "",
+    finished: bool = False,
 ) -> None:
-    """Have every broker write what it holds to disk and exit. `failed` is the machine to blame."""
+    """Have every broker write what it holds to disk and exit. `failed` is the machine to blame.
+
+    A slow disk may take long, so the wait outlasts `timeout` while a coordinator is at work.
+    """
     patience = min(timeout, _PATIENCE * _size(folder.manifest()))
     progress(folder, patience, via)  # Without a coordinator, give up early.
     if keep_status:
-        (folder.path / _LAST_STATUS).unlink(missing_ok=True)  # It may be an earlier job's.
-        with suppress(Timeout):
+        with suppress(Timeout, OSError):
+            forget_status(folder)
             keep(folder, status(folder, patience, via))
-    _ask(folder, m.Stop(1, failed), timeout, via)
+    request, look = m.Stop(1, failed, finished), timeout / 3
+    _ask(folder, request, look, via, lambda: _at_work(folder, timeout - look, via))
+
+
+def is_stopping(folder: RunFolder, timeout: float, via: BrokerInfo | None = None) -> bool:
+    """Whether a coordinator says that it waits for the brokers' last writes."""
+    try:
+        _ask(folder, m.GetMetadata(1), timeout, via)
+    except GridlinkError as error:
+        return isinstance(error, RunStopped)
+    return False
+
+
+def _at_work(folder: RunFolder, timeout: float, via: BrokerInfo | None) -> bool:
+    """Whether a coordinator answers, and can write its records."""
+    try:
+        _ask(folder, m.GetMetadata(1), timeout, via)
+    except GridlinkError as error:
+        return isinstance(error, RunStopped)
+    return True
+
+
+def forget_status(folder: RunFolder) -> None:
+    (folder.path / _LAST_STATUS).unlink(missing_ok=True)
 
 
 def keep(folder: RunFolder, last: Status) -> None:
     """For `gridlink report`, once the run has stopped."""
-    write_whole(folder.path / _LAST_STATUS, msgspec.json.encode(last))
+    try:
+        write_whole(folder.path / _LAST_STATUS, msgspec.json.encode(last))
+    except OSError as error:
+        log.warning("Cannot keep the run's last status: %s", error)
 
 
 def last_status(folder: RunFolder) -> Status:
@@ -114,16 +148,33 @@ def standby(folder: RunFolder, spare: int, timeout: float) -> m.SpareAssignment 
     return reply if isinstance(reply, m.SpareAssignment) else None
 
 
-def restart(folder: RunFolder, card: BrokerInfo, component: str, seen: int, timeout: float) -> int:
-    """Have the other machines restart their ranks of it too. Gives its count of restarts."""
-    request = m.Restart(1, component, seen, card.name, card.machine)
+def restart(
+    folder: RunFolder,
+    card: BrokerInfo,
+    component: str,
+    seen: int,
+    timeout: float,
+    whole: bool = False,
+) -> int:
+    """Have the other machines restart their ranks of it too. Gives its count of restarts.
+
+    Unless `whole`, that is only for a component with checkpoints.
+    """
+    request = m.Restart(1, component, seen, card.name, card.machine, whole)
     counts: dict[str, int] = _ask(folder, request, timeout).counts
     return counts[component]
 
 
 def relaunch(folder: RunFolder, ranks: dict[str, list[int]], timeout: float = 1) -> None:
     """Say that these ranks are being started again, so that nobody takes them for lost."""
-    _ask(folder, m.Relaunch(1, ranks), timeout)
+    tell(folder, m.Relaunch(1, ranks), timeout)
+
+
+def tell(
+    folder: RunFolder, word: m.Relaunch | m.Exited, timeout: float, via: BrokerInfo | None = None
+) -> None:
+    """Return once the coordinator has recorded what a supervisor says of its ranks."""
+    _ask(folder, word, timeout, via)
 
 
 def restarts(
@@ -263,13 +314,22 @@ def _ask_shard(
 
 
 def _ask(
-    folder: RunFolder, request: m.Request, timeout: float, via: BrokerInfo | None = None
+    folder: RunFolder,
+    request: m.Request,
+    timeout: float,
+    via: BrokerInfo | None = None,
+    wait_on: Callable[[], bool] = bool,
 ) -> Any:
-    """Any broker passes a request on, also to the next coordinator. Each may be repeated."""
+    """Any broker passes a request on, also to the next coordinator. Each may be repeated.
+
+    `wait_on` says whether to wait for another `timeout`. The answer may come while it decides.
+    """
     if via:
         with calling(folder) as caller:
             caller.send(via.address, request)
-            if caller.wait(timeout):
+            while not caller.wait(timeout) and caller.open and wait_on():
+                pass
+            if caller.wait(0):
                 return caller.reply
             why = f"in {timeout:g} s" if caller.open else "before its end"
         raise Timeout(f"No coordinator has answered broker {via.name} {why}. {_NEEDS_SEEDS}")
@@ -280,11 +340,14 @@ def _ask(
     elif isinstance(request, m.OfferSpare):  # Its answer may be held for a second.
         patience += 1
     with calling(folder) as caller:
-        for attempt in caller.attempts(timeout, patience, pause=0.02):
-            if address := locator.address(attempt):
-                caller.send(address, request)
-    if caller.reply is not None:
-        return caller.reply
+        waiting = True
+        while waiting:
+            for attempt in caller.attempts(timeout, patience, pause=0.02):
+                if address := locator.address(attempt):
+                    caller.send(address, request)
+            waiting = caller.reply is None and wait_on()
+            if caller.wait(0):
+                return caller.reply
     raise Timeout(
         f"No coordinator of the run in {folder.path} has answered in {timeout:g} s. "
         + (_NEEDS_SEEDS if locator.manifest.seeds else _NEEDS_UP)

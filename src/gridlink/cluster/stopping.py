@@ -3,6 +3,8 @@
 A broker that has stopped serving can pass nothing on. So the holders first write their shards
 while they still serve: one that is silent, or whose disk fails, is then replaced as in any
 failover. Only after that do they stop, and write the little that has come since.
+
+A copy counts only if a broker reports it in this stop. What an earlier job saved may be gone.
 """
 
 from collections.abc import Callable
@@ -11,7 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gridlink.cluster.membership import Broker, Membership
+from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
@@ -20,6 +22,10 @@ from gridlink.wire.report import Failure
 
 _MOVE_TICKS = 150
 """How long a stop waits for shards to get two sound holders."""
+_SLOWEST_COPY = 1e6
+"""Bytes a second. A copy that is under way is waited for as if it were so slow."""
+_VOTE_TICKS = 600
+"""How long it waits for a seed that is rejoining etcd, and so has none of the records."""
 _LAST_CHANCE_TICKS = 20
 """How long it waits for a broker that is silent or whose disk fails, if none can take its place."""
 _NAMED = 4
@@ -40,6 +46,8 @@ class Stopping:
         self._asked: set[tuple[Broker, str, int]] = set()
         self._flushed: dict[tuple[int, str], Stamp] = {}
         """What each life is known to have on disk of each shard."""
+        self._voters: set[int] = set()
+        """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
         self.over = False
         self.failure: Failure | None = None
 
@@ -60,12 +68,16 @@ class Stopping:
         for broker in brokers.live():
             if broker.health.disk_error:  # It would seem sound again once it has given all up.
                 brokers.shunned.add(broker.holder.life)
-        ready = [self._flush(placement) for placement in view.placements.values()]
-        can_move = sum(brokers.fit(broker.holder) for broker in brokers.live()) >= 2
-        patience = _MOVE_TICKS if can_move else _LAST_CHANCE_TICKS
-        if all(ready) or brokers.ticks - self._began >= patience:
-            self._publish("run", replace(view.run, stopping=True, failed=self.request.failed))
-            brokers.changed = True
+        placements, waited = view.placements.values(), brokers.ticks - self._began
+        unready = [placement for placement in placements if not self._flush(placement)]
+        if any(waited < self._patience(placement) for placement in unready):
+            return
+        if self._voteless() and waited < _VOTE_TICKS:
+            return
+        request = self.request
+        run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
+        self._publish("run", run)
+        brokers.changed = True
 
     def finish(self) -> None:
         """Record how far each shard got, unless brokers are still writing."""
@@ -77,21 +89,28 @@ class Stopping:
         if self.over or awaited or not all(broker.stored for broker in due):
             return
         self.over, run = True, self._view.run
-        unsaved, single = [], []
+        unsaved: list[str] = []
+        unseen: list[str] = []
+        single = []
         for placement in placements:
-            copies = self._close(placement)
-            earlier = placement.closed_at != NEVER
+            copies = self._close(placement) or self._saved_earlier(placement)
             if len(copies) == 1:
                 single.append(self._one_copy(placement, copies[0]))
-            elif placement.complete and not (
-                copies or placement.synced or earlier or placement.lost
-            ):
-                unsaved.append(placement.shard)
+            elif placement.complete and not (copies or placement.lost):
+                on_disk = placement.synced or placement.closed_at != NEVER
+                (unseen if on_disk else unsaved).append(placement.shard)
         if run.saved_in == run.generation:  # By an earlier coordinator, which sent brokers away.
             return
         if unsaved:
             text = f"No broker could write the steps of the ranks on {', '.join(unsaved)} to disk."
             text += " The next job has to start from the last checkpoints."
+            self.failure = Failure("NotSaved", text)
+        elif unseen:
+            text = (
+                f"The run has stopped, but no broker that answers has vouched for the steps of the "
+                f"ranks on {', '.join(unseen[:_NAMED])}. Keep all the disks, and start all the "
+                "brokers in the next job."
+            )
             self.failure = Failure("NotSaved", text)
         elif single:
             more = f" So have those of {len(single) - _NAMED} more." * (len(single) > _NAMED)
@@ -100,14 +119,36 @@ class Stopping:
                 f"{more} Keep the disks that have them: the next job makes the second copies."
             )
             self.failure = Failure("NotSaved", text)
+        elif voteless := self._voteless():
+            text = (
+                f"The run has stopped with all its steps on two disks, but the seed {voteless[0]} "
+                "has not rejoined etcd, and may lack the coordinator's records. Keep the other "
+                "seeds' disks."
+            )
+            self.failure = Failure("NotSaved", text)
         else:
             self._publish("run", replace(run, saved_in=run.generation))
+
+    def _voteless(self) -> list[str]:
+        live = self._brokers.live()
+        self._voters |= {b.holder.life for b in live if b.health.votes is not False}
+        return [b.holder.name for b in live if b.holder.life not in self._voters]
+
+    def _patience(self, placement: Placement) -> float:
+        """In ticks."""
+        brokers, source = self._brokers, None if placement.active else placement.source
+        joiners = (holder for holder in placement.holders if holder != source)
+        if source and brokers.alive(source) and any(map(brokers.fit, joiners)):
+            health = brokers.by_name[source.name].health
+            return _MOVE_TICKS + max(health.memory_bytes, health.disk_bytes) / _SLOWEST_COPY / TICK
+        can_move = sum(brokers.fit(broker.holder) for broker in brokers.live()) >= 2
+        return _MOVE_TICKS if can_move else _LAST_CHANCE_TICKS
 
     def _flush(self, placement: Placement) -> bool:
         """False while it is worth waiting for this shard."""
         brokers, shard, epoch = self._brokers, placement.shard, placement.epoch
         if not any(brokers.alive(h) or brokers.awaited(h) for h in placement.complete):
-            return True
+            return not self._may_come_from_disk(placement)
         if not (placement.active and all(map(brokers.alive, placement.holders))):
             return False
         for broker in (brokers.by_name[holder.name] for holder in placement.holders):
@@ -115,6 +156,14 @@ class Stopping:
                 self._asked.add((broker, shard, epoch))
                 self._records.after(partial(broker.peer.send, m.Flush(shard)))
         return all(self._has(holder, shard, (epoch, 0)) for holder in placement.holders)
+
+    def _may_come_from_disk(self, placement: Placement) -> bool:
+        """For a shard whose last holders are away. Their brokers may have started again."""
+        if placement.complete and placement.generation < self._view.run.generation:
+            return True
+        return not (placement.lost or placement.awaits) and any(
+            map(self._brokers.gone, placement.complete)
+        )
 
     def _has(self, holder: Holder, shard: str, stamp: Stamp) -> bool:
         return self._flushed.get((holder.life, shard), (-1, 0)) >= stamp
@@ -134,10 +183,23 @@ class Stopping:
         self._publish(f"placement/{shard}", replace(placement, floor=end, closed_at=end))
         return [h for h in placement.complete if h in stamps or self._has(h, shard, end)]
 
+    def _saved_earlier(self, placement: Placement) -> list[Holder]:
+        """The brokers whose disks still have all that the last `down` left of the shard."""
+        return [
+            broker.holder
+            for broker in self._brokers.live()
+            if broker.stored and broker.holder.life not in placement.damaged
+            if (disk := broker.disks.get(placement.shard)) and disk.stamp >= placement.closed_at
+        ]
+
     def _one_copy(self, placement: Placement, holder: Holder) -> str:
-        other = next(each for each in placement.complete if each != holder)
-        error = self._brokers.alive(other) and self._brokers.by_name[other.name].health.disk_error
-        why = f"cannot write to its disk ({error})" if error else "is gone or silent"
+        other = next(each for each in placement.complete if each.name != holder.name)
+        if not (broker := self._brokers.named(other.name)):
+            why = "is gone or silent"
+        elif broker.health.disk_error:
+            why = f"cannot write to its disk ({broker.health.disk_error})"
+        else:
+            why = "has started again, and has not been given its copy"
         return (
             f"Those of the ranks on {placement.shard} have one, on broker {holder.name}, since "
             f"{other.name} {why}."

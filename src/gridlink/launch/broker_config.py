@@ -15,9 +15,9 @@ from msgspec import Struct
 
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import locks
+from gridlink.launch import locks, stop_note
 from gridlink.launch.liveness import ended
-from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.durable import sync_folder
 from gridlink.util.logs import log_as_broker
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, RunManifest
@@ -74,7 +74,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 ended=ended,
             )
             if run.stopping and not self.shared_host:  # `down` may have been given another folder.
-                write_whole(folder.stopped_file, run.failed.encode())
+                stop_note.write(folder, stop_note.of(run))
 
     def _take_disk(self, folder: RunFolder) -> Identity:
         disk, own = folder.data_dir(self.name), folder.own_stamp()

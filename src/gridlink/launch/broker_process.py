@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 import time
-from contextlib import suppress
 
 import msgspec
 
@@ -50,17 +49,22 @@ class BrokerProcess:
     def running(self) -> bool:
         return self._process.poll() is None
 
+    @property
+    def has_left(self) -> bool:
+        """Whether it has ended in good order, as after a drain."""
+        return self._process.returncode == 0
+
     def wait(self) -> bool:
         """Give the broker its time to end. False if it has not."""
-        with suppress(subprocess.TimeoutExpired):
-            self._process.wait(local.STOP_TIMEOUT)
-        return self._process.returncode is not None
+        return local.await_writers(self._folder, lambda: self.running)
 
-    def stop(self) -> None:
+    def stop(self) -> bool:
+        """False if it had to be killed."""
         self._process.terminate()
-        if not self.wait():
+        if not (ended := self.wait()):
             self._process.kill()
             self._process.wait()
+        return ended
 
     def _start(self) -> "subprocess.Popen[bytes]":
         orders = msgspec.json.encode(self._config)

@@ -1,10 +1,12 @@
 """Where a supervised run's brokers and ranks go."""
 
 import logging
+import secrets
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
+from itertools import count
 from queue import SimpleQueue
 
 import psutil
@@ -12,11 +14,14 @@ import psutil
 from gridlink.client import admin
 from gridlink.client.net.discovery import STARTED_TWICE
 from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError
 from gridlink.launch import local, locks
 from gridlink.launch.crash_report import Crash, RunFailed, failure
+from gridlink.launch.strays import is_alive
 from gridlink.launch.tasks import Task, tasks_of
 from gridlink.util.logs import tail
-from gridlink.wire.folder import RunFolder
+from gridlink.wire import messages as m
+from gridlink.wire.folder import BrokerInfo, RunFolder
 
 log = logging.getLogger(__name__)
 
@@ -26,12 +31,15 @@ MAX_DEATHS_A_MINUTE = 10
 class Launcher(ABC):
     rest = 0.1
     """The longest that its supervisor sleeps."""
+    heir = False
+    """Whether it takes over from a launcher that was lost, in the middle of a job."""
 
     def __init__(self, run: RunSpec, folder: RunFolder) -> None:
         self.run = run
         self.folder = folder
         self.news: SimpleQueue[None] = SimpleQueue()
         """Any thread or signal handler may wake the supervisor by this."""
+        self._id, self._numbers = 1 + secrets.randbits(62), count(1)
 
     def tasks(self) -> list[Task]:
         components = self.run.components.items()
@@ -52,18 +60,50 @@ class Launcher(ABC):
                 crash, "Its command starts its own ranks, and needs `starts_ranks = true`."
             )
 
-    def announce_restart(self, component: str) -> None:  # noqa: B027
+    def announce_restart(self, component: str, whole: bool = False) -> None:  # noqa: B027
         """Tasks of the component are about to start again, which other launchers may need to
-        know."""
+        know. With `whole`, all of its tasks are."""
 
-    def announce_relaunch(self, tasks: Iterable[Task]) -> None:
-        """These are starting again, however long that takes. Raises if no coordinator hears it."""
+    def announce_relaunch(self, tasks: Iterable[Task], timeout: float, job: bool = False) -> None:
+        """These are about to be ended or started, so the closes of their present lives are void.
+
+        With `job`, all components are. Raises if no coordinator hears it.
+        """
+        launched = [name for name, spec in self.run.components.items() if job and spec.command]
+        word = m.Relaunch(1, self.ranks(tasks), self._id, next(self._numbers), launched)
+        admin.tell(self.folder, word, timeout, self._via)
+
+    def announce_exits(self, tasks: Iterable[Task], timeout: float) -> None:
+        """These have ended well. Raises `RunStopped` if the run was stopped first."""
+        word = m.Exited(1, self.ranks(tasks), self._id, next(self._numbers))
+        admin.tell(self.folder, word, timeout, self._via)
+
+    def ranks(self, tasks: Iterable[Task]) -> dict[str, list[int]]:
         ranks: dict[str, list[int]] = {}
         for task in tasks:
             every = range(self.run.components[task.component].ranks)
             ranks.setdefault(task.component, []).extend(every if task.rank is None else [task.rank])
-        if ranks:
-            admin.relaunch(self.folder, ranks)
+        return ranks
+
+    @property
+    def _via(self) -> BrokerInfo | None:
+        """The broker that its words must go through, if any."""
+        return None
+
+    def closed_before_stop(self, tasks: Iterable[Task]) -> bool:
+        """Whether all their ranks had closed when someone else began to stop the run."""
+        with suppress(ConfigError):
+            ranks = admin.last_status(self.folder).ranks
+            closed = {(rank.component, rank.rank) for rank in ranks if rank.state == "closed"}
+            return all((c, r) in closed for c, some in self.ranks(tasks).items() for r in some)
+        return False
+
+    def look_for_losses(self) -> None:  # noqa: B027
+        """Find out whether a task that has just ended did so with its node. Raises if it cannot."""
+
+    def ask_to_end(self, tasks: Collection[Task]) -> list[Task]:
+        """Send SIGTERM to the ranks that a signal to their task would not reach. Gives those."""
+        return []
 
     def restarted_elsewhere(self) -> list[str]:
         """The components whose tasks here must start again, since others have."""
@@ -80,13 +120,23 @@ class Launcher(ABC):
         """Whether another launcher has done so since the tasks here were started."""
         return False
 
-    def why_leave(self) -> str:
-        """Why the rest of the run must be left to the next job, if it must."""
+    def why_leave(self, failing: bool = False) -> str:
+        """Why the rest of the run must be left to the next job, if it must.
+
+        If the run is `failing`, a node that is missing gets no more time to return.
+        """
         return ""
 
     def is_over(self) -> bool:
-        """Whether the brokers can stop, now that all the tasks here have finished."""
+        """Whether the brokers can stop, now that all the tasks here have finished.
+
+        Raises if the run has ended before its other tasks did.
+        """
         return True
+
+    def has_finished(self) -> bool:
+        """Whether another launcher has stopped the run because all its ranks had finished."""
+        return False
 
     def await_stop(self) -> None:  # noqa: B027
         """Someone else is stopping the run, and the brokers here must see that through."""
@@ -111,6 +161,7 @@ class LocalLauncher(Launcher):
 
     def start(self) -> None:
         local.up(self.run, self.folder, *self._options)
+        admin.forget_status(self.folder)
         self._deaths = [RestartLimiter(self.folder, name) for name in self.folder.manifest().local]
         self._brokers = locks.processes(self.folder)
 
@@ -120,15 +171,24 @@ class LocalLauncher(Launcher):
             deaths
             for deaths in self._deaths
             if locks.crashed(self.folder, deaths.broker)
-            and not (
-                deaths.broker in self._brokers and local.is_alive(self._brokers[deaths.broker])
-            )
+            and not (deaths.broker in self._brokers and is_alive(self._brokers[deaths.broker]))
         ]
         if crashed and not self.folder.stopped_file.exists():
             for deaths in crashed:
-                deaths.add()
-            local.revive(self.folder)
+                self._count(deaths)
+            local.revive(self.folder, [deaths.broker for deaths in self._deaths])
             self._brokers |= locks.processes(self.folder)
+
+    def _count(self, deaths: "RestartLimiter") -> None:
+        """A broker that cannot live is one more lost machine, while two others are left."""
+        try:
+            deaths.add()
+        except RunFailed as error:
+            self._deaths.remove(deaths)
+            seeds = self.folder.manifest().local[:3]
+            if len(self._deaths) < 2 or not any(each.broker in seeds for each in self._deaths):
+                raise
+            log.warning("%s\nThe run goes on without it.", error)
 
     def stop(self, failed: bool) -> None:
         try:

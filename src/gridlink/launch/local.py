@@ -1,8 +1,11 @@
 """Starts and stops a run's brokers on this machine."""
 
+import errno
+import fcntl
 import logging
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -10,14 +13,17 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 
 import psutil
+from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, Timeout
-from gridlink.launch import locks
+from gridlink.launch import locks, saved_copies, stop_note
+from gridlink.launch.broker_config import split_address
 from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
-from gridlink.util.durable import write_whole
+from gridlink.launch.strays import is_alive
+from gridlink.util.durable import sync_folder
 from gridlink.util.logs import tail
 from gridlink.util.threads import ONE_THREAD
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
@@ -27,6 +33,10 @@ log = logging.getLogger(__name__)
 START_TIMEOUT = 120.0
 """Beyond `timeouts.lost`, which a cold start may spend waiting for a holder."""
 STOP_TIMEOUT = 60.0
+"""How long a broker that is to end may write nothing."""
+_SILENCE = 45.0
+"""How long `down` waits for a coordinator that does nothing, as when its disk is full."""
+_KNOCK_SECONDS = 2.0
 _SEEING_OFF = 15.0
 """A seed stays until the other machines' brokers have left, and SIGTERM would cut that short."""
 
@@ -43,6 +53,7 @@ def up(
     `brokers` is 3 by default, or as many as the folder had.
     """
     with locks.turn(folder) as turn:
+        _local_brokers(run, folder, brokers, simulate_machines)  # An edit cannot be undone.
         carry_over(run, folder, redecompose)
         manifest = local_manifest(run, folder, brokers, simulate_machines)
         begin_job(folder, manifest)
@@ -59,62 +70,118 @@ def up(
         try:
             _fork(folder, missing, turn)
             await_brokers(folder, manifest.local, stale, check)
-        except BaseException:
+        except BaseException as error:
             if not running:
-                started = locks.processes(folder).values()
-                _end(started, _relatives(started))
+                _abandon_start(folder, isinstance(error, KeyboardInterrupt))
             raise
 
 
-def revive(folder: RunFolder) -> None:
-    """Start the brokers that crashed, unless the run was stopped. Does not wait for them."""
+def revive(folder: RunFolder, names: Collection[str]) -> None:
+    """Start those of them that crashed, unless the run was stopped. Does not wait for them."""
     with locks.turn(folder) as turn:
         if not folder.stopped_file.exists():
-            _fork(folder, [b for b in folder.manifest().local if locks.crashed(folder, b)], turn)
+            _fork(folder, [name for name in names if locks.crashed(folder, name)], turn)
 
 
-def down(folder: RunFolder) -> bool:
+def down(folder: RunFolder) -> None:
     """Have the brokers write what they hold to disk, and leave none of them running here.
 
-    False if those of other machines could not be told.
+    Raises `NotSaved` unless the coordinator, or else the disks, show two copies of every shard.
     """
-    manifest = folder.manifest()
+    folder.manifest()
     with locks.turn(folder):
-        processes = locks.processes(folder)
-        relatives = _relatives(processes.values())
-        _signal(processes.values(), signal.SIGCONT)
-        unsaved, told = None, False
-        was_stopped = folder.stopped_file.exists()
-        may_lead = manifest.seeds or set(manifest.local[:3]) & set(processes)
-        if may_lead and (processes or not was_stopped):
-            try:
-                admin.stop(folder, timeout=STOP_TIMEOUT)
-                told = True
-            except NotSaved as error:
-                unsaved, told = error, True
-            except PeerLost as error:
-                unsaved = NotSaved(f"Only this machine's brokers have stopped. {error}")
-            except GridlinkError as error:
-                log.warning("%s Stopping this machine's brokers one by one.", error)
-        write_whole(folder.stopped_file, b"")
-        if told and manifest.seeds:
-            _outliving(processes.values(), _SEEING_OFF)
-        _end(processes.values(), relatives)
-        has_store = manifest.outer_seed or not manifest.seeds
-        if processes and has_store and not (folder.store_file.exists() or folder.removed):
-            raise NotSaved(
-                f"The brokers have stopped, but {folder.store_file} is gone, and without the "
-                "coordinator's records the run cannot resume. If it was moved, put it back."
-            )
-        drop_taken(folder)
-    if unsaved:
-        raise unsaved
-    return told or was_stopped or not manifest.seeds
+        _down(folder)
+
+
+def _abandon_start(folder: RunFolder, sound: bool) -> None:
+    """The coordinator may have opened the shards already, and only `down` closes them.
+
+    Brokers that could not all start may have the wrong records or disks, and do nothing more.
+    """
+    if sound:
+        with suppress(GridlinkError, OSError):
+            return _down(folder)
+    started = locks.processes(folder).values()
+    _end(folder, started, _relatives(started))
+
+
+def _down(folder: RunFolder) -> None:
+    manifest, processes = folder.manifest(), locks.processes(folder)
+    relatives = _relatives(processes.values())
+    _signal(processes.values(), signal.SIGCONT)
+    apart = bool(manifest.seeds and not manifest.outer_seed)
+    if manifest.seeds:  # Apart, a `stopped` file tells only of this machine's last job.
+        may_lead = apart or bool(locks.running(folder))
+    else:
+        may_lead = any(name in processes for name in manifest.local[:3])
+    refusal: GridlinkError | None = None
+    if may_lead:
+        try:
+            admin.stop(folder, timeout=_SILENCE)
+        except GridlinkError as error:
+            refusal = error
+    answered = may_lead and (refusal is None or isinstance(refusal, NotSaved))
+    with suppress(OSError):  # So that no supervisor starts a broker again. The disk may be full.
+        folder.stopped_file.touch(0o600)
+        sync_folder(folder.path)
+    if answered and manifest.seeds:
+        _outliving(processes.values(), _SEEING_OFF)
+    _end(folder, processes.values(), relatives)
+    if apart:
+        return _settle_apart(folder, refusal, was_idle=not processes)
+    if folder.removed:
+        raise NotSaved(f"The brokers have stopped, but {folder.displacement()}.")
+    if processes and not folder.store_file.exists():
+        raise NotSaved(
+            f"The brokers have stopped, but {folder.store_file} is gone, and without the "
+            "coordinator's records the run cannot resume. If it was moved, put it back."
+        )
+    if isinstance(refusal, NotSaved):
+        raise refusal
+    if isinstance(refusal, PeerLost) or (not answered and locks.running(folder)):
+        raise NotSaved(f"Only this machine's brokers have stopped. {refusal or ''}")
+    if not answered:
+        saved_copies.require_two(folder)
+    drop_taken(folder)
+
+
+def _settle_apart(folder: RunFolder, refusal: GridlinkError | None, was_idle: bool) -> None:
+    """Where machines share no folder, an earlier stop counts only if no seed has started again."""
+    note = stop_note.read(folder)
+    unanswered = isinstance(refusal, Timeout)
+    if unanswered and note.saved and (not was_idle or all(map(_refuses, folder.manifest().seeds))):
+        return
+    with suppress(OSError):
+        stop_note.write(folder, replace(note, saved=refusal is None))
+    if isinstance(refusal, NotSaved):
+        raise refusal
+    if refusal:
+        raise NotSaved(
+            "No broker runs on this machine now, but others may, and the run's steps are not known "
+            f"to be on two disks. {refusal}"
+        )
+
+
+def _refuses(seed: str) -> bool:
+    """Whether its machine says that nothing listens there. Silence proves nothing."""
+    try:
+        socket.create_connection(split_address(seed), _KNOCK_SECONDS).close()
+    except OSError as error:
+        return error.errno == errno.ECONNREFUSED
+    return False
 
 
 def local_manifest(
     run: RunSpec, folder: RunFolder, brokers: int | None, simulate_machines: bool
 ) -> RunManifest:
+    names, simulated = _local_brokers(run, folder, brokers, simulate_machines)
+    return RunManifest(run=resumed(run, folder), local=names, simulated=simulated)
+
+
+def _local_brokers(
+    run: RunSpec, folder: RunFolder, brokers: int | None, simulate_machines: bool
+) -> tuple[list[str], bool]:
+    """Their names, and whether each is a machine of its own. It changes nothing."""
     before = folder.manifest() if folder.manifest_file.exists() else None
     if before and before.seeds and locks.running(folder):
         raise ConfigError(f"The run in {folder.path} is live, and its brokers were given seeds.")
@@ -132,7 +199,7 @@ def local_manifest(
     simulated = simulate_machines or bool(before and before.simulated)
     if not simulated:
         refuse_memory_only(run)
-    return RunManifest(run=resumed(run, folder), local=broker_names(count), simulated=simulated)
+    return broker_names(count), simulated
 
 
 def broker_names(count: int) -> list[str]:
@@ -184,16 +251,20 @@ def _fork(folder: RunFolder, names: list[str], turn: int) -> None:
     """The fork server shares our turn, so that nobody looks for its brokers before they exist."""
     if not names:
         return
-    with subprocess.Popen(
-        [sys.executable, "-P", "-m", "gridlink.launch.fork_server", folder.path, str(turn)],
-        text=True,
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        env=os.environ | ONE_THREAD,
-        pass_fds=[turn],
-        start_new_session=True,
-    ) as fork_server:
+    turn = fcntl.fcntl(turn, fcntl.F_DUPFD_CLOEXEC, 3)  # It may have a closed stream's number.
+    with (
+        open(turn, "ab"),
+        subprocess.Popen(
+            [sys.executable, "-P", "-m", "gridlink.launch.fork_server", folder.path, str(turn)],
+            text=True,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env=os.environ | ONE_THREAD,
+            pass_fds=[turn],
+            start_new_session=True,
+        ) as fork_server,
+    ):
         assert fork_server.stdin and fork_server.stdout
         try:
             with fork_server.stdin:
@@ -220,10 +291,35 @@ def _relatives(brokers: Collection[psutil.Process]) -> list[psutil.Process]:
     ]
 
 
-def _end(brokers: Collection[psutil.Process], relatives: list[psutil.Process]) -> None:
+def await_writers(folder: RunFolder, running: Callable[[], bool]) -> bool:
+    """Wait for brokers to end, for as long as their disks take more. False if they have not."""
+    most, deadline, next_look = -1, time.monotonic() + STOP_TIMEOUT, time.monotonic() + 1
+    while running():
+        if (now := time.monotonic()) > next_look:
+            next_look = now + 1
+            if (size := _stored_bytes(folder)) > most:
+                most, deadline = size, time.monotonic() + STOP_TIMEOUT
+            elif now > deadline:
+                return False
+        time.sleep(0.02)
+    return True
+
+
+def _stored_bytes(folder: RunFolder) -> int:
+    size = 0
+    for file in folder.data_dir("").glob("*/*.shard"):
+        with suppress(OSError):
+            size += file.stat().st_size
+    return size
+
+
+def _end(
+    folder: RunFolder, brokers: Collection[psutil.Process], relatives: list[psutil.Process]
+) -> None:
     _signal(brokers, signal.SIGTERM)
-    for broker in _outliving(brokers, STOP_TIMEOUT):
-        log.warning("Killing process %d, which did not stop in %.0f s.", broker.pid, STOP_TIMEOUT)
+    await_writers(folder, lambda: any(map(is_alive, brokers)))
+    for broker in filter(is_alive, brokers):
+        log.warning("Killing process %d, which wrote nothing for %.0f s.", broker.pid, STOP_TIMEOUT)
     _signal(brokers, signal.SIGKILL)
     _signal(_outliving(relatives, 5), signal.SIGKILL)
     if stuck := _outliving([*brokers, *relatives], STOP_TIMEOUT):
@@ -241,13 +337,3 @@ def _outliving(processes: Collection[psutil.Process], timeout: float) -> list[ps
     while (alive := list(filter(is_alive, processes))) and time.monotonic() < deadline:
         time.sleep(0.02)
     return alive
-
-
-def is_alive(process: psutil.Process) -> bool:
-    """A main thread is a zombie while the other threads, and so the files and locks, remain."""
-    try:
-        return process.is_running() and (
-            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
-        )
-    except psutil.NoSuchProcess:
-        return False

@@ -41,7 +41,7 @@ _REMEDY = (
 def turn(folder: RunFolder) -> Iterator[int]:
     """Keep every other `up` and `down` of this folder waiting. Gives the lock's descriptor."""
     folder.path.mkdir(parents=True, exist_ok=True)
-    with open(folder.path / "launch.lock", "ab") as file:
+    with open(folder.path / "launch.lock", "ab", opener=_private) as file:
         _lock(file, fcntl.F_OFD_SETLKW)
         yield file.fileno()
 
@@ -49,7 +49,7 @@ def turn(folder: RunFolder) -> Iterator[int]:
 @contextmanager
 def sole_supervisor(folder: RunFolder) -> Iterator[None]:
     folder.path.mkdir(parents=True, exist_ok=True)
-    with open(folder.path / "run.lock", "ab") as file:
+    with open(folder.path / "run.lock", "ab", opener=_private) as file:
         try:
             _lock(file, fcntl.F_OFD_SETLK)
         except (BlockingIOError, PermissionError):
@@ -62,7 +62,7 @@ def claim(folder: RunFolder, broker: str) -> Iterator[None]:
     """Be this broker. The file is left empty only by an orderly end."""
     path = _file(folder, broker)
     path.parent.mkdir(parents=True, exist_ok=True)
-    with open(path, "ab", buffering=0) as file:
+    with open(path, "ab", buffering=0, opener=_private) as file:
         try:
             _lock(file, fcntl.F_SETLK)
         except (BlockingIOError, PermissionError):
@@ -136,6 +136,14 @@ def processes(folder: RunFolder) -> dict[str, psutil.Process]:
                 if holder(folder, name) == pid:
                     found[name] = process
     return found
+
+
+def _private(path: str, flags: int) -> int:
+    """Whoever may read a file may lock it."""
+    descriptor = os.open(path, flags, 0o600)
+    with suppress(OSError):  # An earlier release made it. Some file systems have no modes.
+        os.fchmod(descriptor, 0o600)
+    return descriptor
 
 
 def _lock(file: IO[bytes], command: int) -> bytes:

@@ -14,15 +14,17 @@ from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
+from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, RunStopped, Timeout
+from gridlink.launch import stop_note
 from gridlink.launch.broker_config import BrokerConfig, split_address
 from gridlink.launch.broker_process import BrokerProcess
 from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.launcher import Launcher
-from gridlink.launch.local import START_TIMEOUT
+from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.records import REWINDS
+from gridlink.wire.status import Status
 
 log = logging.getLogger(__name__)
 
@@ -82,14 +84,10 @@ class PerMachineLauncher(Launcher):
     def __init__(self, run: RunSpec, folder: RunFolder, config: BrokerConfig, heir: bool) -> None:
         """An heir has taken the share over from a lost machine."""
         super().__init__(run, folder)
-        self._config, self._heir = config, heir
+        self._config, self.heir = config, heir
         self._index, self._count = parse_share(config.share)
         self._restarts: dict[str, int] = {}
-        self._checkpointing = {
-            task.component
-            for task in self.tasks()
-            if run.components[task.component].checkpoint_every
-        }
+        self._components = {task.component for task in self.tasks()}
         self._heard_restarts: dict[str, int] = {}
         self._ended = threading.Event()
         self._next_look = 0.0
@@ -121,32 +119,41 @@ class PerMachineLauncher(Launcher):
 
     def start(self) -> None:
         self._broker_process = BrokerProcess(self._config, self.folder)
-        if self._heir:
+        if self.heir:
             try:
                 self._recall_others()
             except BaseException:
                 self._broker_process.stop()
                 raise
-        if self._checkpointing or any(c.replay == "rewind" for c in self.run.components.values()):
+        if any(c.checkpoint_every or c.replay == "rewind" for c in self.run.components.values()):
             threading.Thread(target=self._follow_restarts, name="restarts", daemon=True).start()
 
     def watch(self) -> None:
         self._broker_process.watch()
 
-    def announce_restart(self, component: str) -> None:
-        seen = self._restarts.get(component, 0)
-        count = admin.restart(self.folder, self._card, component, seen, self.run.lost)
-        self._restarts[component] = count
+    def announce_restart(self, component: str, whole: bool = False) -> None:
+        """A count that another machine has raised is left for `restarted_elsewhere` to find."""
+        if not (whole or self.run.components[component].checkpoint_every):
+            return
+        seen = self._restarts.get(component, self._heard_restarts.get(component, 0))
+        count = admin.restart(self.folder, self._card, component, seen, self.run.lost, whole)
+        if component in self._components:
+            self._restarts[component] = count
 
-    def announce_relaunch(self, tasks: Iterable[Task]) -> None:
-        """A restart of a whole component has said as much."""
-        super().announce_relaunch(t for t in tasks if t.component not in self._checkpointing)
+    @property
+    def _via(self) -> BrokerInfo | None:
+        """So a machine whose broker is refused says nothing, and starts no rank."""
+        return None if self._broker_process.has_left else self._card
+
+    def closed_before_stop(self, tasks: Iterable[Task]) -> bool:
+        """Only `has_finished` speaks for the other machines too."""
+        return False
 
     def restarted_elsewhere(self) -> list[str]:
         risen = {
             name: count
             for name, count in self._heard_restarts.items()
-            if name in self._checkpointing and count > self._restarts.setdefault(name, count)
+            if name in self._components and count > self._restarts.setdefault(name, count)
         }
         self._restarts |= risen
         return list(risen)
@@ -172,32 +179,46 @@ class PerMachineLauncher(Launcher):
         if looks and time.monotonic() > self._next_look:
             self._next_look = time.monotonic() + _LOOK_SECONDS
             with suppress(Timeout, RunStopped):
-                if self._all_finished():
-                    admin.stop(self.folder, via=self._card, keep_status=False)
-                    self.await_stop()
-        return not self._broker_process.watch() or self._is_left_behind()
+                self._stop_if_idle()
+        if self._broker_process.watch():
+            self._refuse_to_stay_behind()
+            return False
+        if self.has_finished():
+            return True
+        if not self.folder.stopped_file.exists() and self._told:
+            log.warning("Leaving: the ranks here have finished, and the broker has left the run.")
+            return True
+        how = "" if stop_note.read(self.folder).failed else " from outside"
+        raise RunStopped(f"The run was stopped{how}, before all its ranks had finished.")
+
+    def has_finished(self) -> bool:
+        return stop_note.read(self.folder).finished
 
     def await_stop(self) -> None:
-        self._broker_process.wait()
+        """This broker may be a seed, which another machine's slow disk still needs."""
+        while not self._broker_process.wait():
+            if not admin.is_stopping(self.folder, STOP_TIMEOUT, self._card):
+                return
 
     def stop(self, failed: bool) -> None:
         machine = self._config.machine
         self._ended.set()
         try:
             if failed and self._broker_process.watch():
-                witness = self._index < _WITNESSES
-                admin.stop(self.folder, via=self._card, keep_status=witness, failed=machine)
-                self.await_stop()
+                self._stop_run(keep_status=self._index < _WITNESSES, failed=machine)
         except RunFailed:
             pass  # The broker cannot run, which is the failure or comes second to it.
         except GridlinkError as error:
             if self._broker_process.running or isinstance(error, NotSaved):
                 log.warning("The run has not stopped in good order: %s", error)
         finally:
-            self._broker_process.stop()
-        with suppress(FileNotFoundError):
-            if (culprit := self.folder.stopped_file.read_text()) not in ("", machine):
-                log.warning("The run failed on machine %s, whose command says why.", culprit)
+            whole = self._broker_process.stop()
+        if (culprit := stop_note.read(self.folder).failed) not in ("", machine):
+            log.warning(
+                "The run failed on machine %s, whose command says why, or is lost.", culprit
+            )
+        if not whole:
+            raise NotSaved(f"Broker {self._config.name} could not write what it held to its disk.")
 
     @property
     def _card(self) -> BrokerInfo:
@@ -217,7 +238,7 @@ class PerMachineLauncher(Launcher):
     def _tell_finished(self) -> None:
         """A rank may still crash after its close, so the seeds wait for its exit."""
         card = self._card
-        followed = {*self._checkpointing, REWINDS}
+        followed = {*self._components, REWINDS}
         restarts = {name: n for name, n in self._restarts.items() if name in followed}
         if self._told != (card.life, restarts) and not self.folder.stopped_file.exists():
             with suppress(Timeout, RunStopped):
@@ -232,12 +253,10 @@ class PerMachineLauncher(Launcher):
                 raise Timeout("This spare's broker has not reached the coordinator.")
             time.sleep(0.05)
         self._restarts = counts
-        for component in sorted(self._checkpointing):
+        for component in sorted(self._components):
             self.announce_restart(component)
-        with suppress(Timeout):
-            self.announce_relaunch(self.tasks())
 
-    def _is_left_behind(self) -> bool:
+    def _refuse_to_stay_behind(self) -> None:
         """A broker that was cut off or starved while the run stopped will never be told."""
         knocks = self._unanswered_knocks
         if (now := time.monotonic()) > self._next_knock:
@@ -246,36 +265,61 @@ class PerMachineLauncher(Launcher):
             knocks.append(now)
             if any(_listens(seed) for at, seed in seeds if at != self._config.seed):
                 knocks.clear()
-        if left := len(knocks) >= _LEAST_KNOCKS and knocks[-1] - knocks[0] >= self.run.lost:
-            log.warning("Leaving: the ranks here have finished, and the seeds are gone.")
-        return left
+        if len(knocks) >= _LEAST_KNOCKS and knocks[-1] - knocks[0] >= self.run.lost:
+            raise PeerLost(
+                "The ranks here have finished, but the seeds are gone, and have not said whether "
+                "the run did. The other machines' commands tell."
+            )
 
-    def _all_finished(self) -> bool:
+    def _stop_if_idle(self) -> None:
         """A status keeps a large run's coordinator busy for seconds, so it only has to confirm."""
         running = admin.progress(self.folder, via=self._card).running
         self._unanswered_knocks.clear()  # There is a coordinator, perhaps this very seed.
-        states = {"running"} if self.run.components.keys() & running else self._states()
+        states, lost = ({"running"}, "") if self.run.components.keys() & running else self._states()
         if states - {"closed", "lost"}:
             self._idle_since = inf
-            return False
+            return
         self._idle_since = min(self._idle_since, now := time.monotonic())
-        return "lost" not in states or now - self._idle_since > self.run.lost
+        if "lost" not in states or now - self._idle_since > self.run.lost:
+            self._stop_run(keep_status=False, failed=lost, finished=not lost)
 
-    def _states(self) -> set[str]:
-        """Of the run file's ranks, and of unfinished machines. A detached rank need not join."""
+    def _stop_run(self, keep_status: bool, failed: str, finished: bool = False) -> None:
+        card = self._card
+        admin.stop(self.folder, via=card, keep_status=keep_status, failed=failed, finished=finished)
+        self.await_stop()
+
+    def _states(self) -> tuple[set[str], str]:
+        """Of the run file's ranks and of unfinished machines; and one such machine that is lost.
+
+        A detached rank need not join. One that exited without a close looks lost too.
+        """
         asked = time.monotonic()
         admin.keep(self.folder, status := admin.status(self.folder, via=self._card))
         self._next_look += min(10 * (time.monotonic() - asked), _LONGEST_REST)
         detached = {component.name for component in status.components if component.detached}
-        machines = {
-            "lost" if b.state == "down" else "running" for b in status.brokers if b.unfinished
-        }
-        return machines | {
+        unfinished = [broker for broker in status.brokers if broker.unfinished]
+        states = {"lost" if broker.state == "down" else "running" for broker in unfinished}
+        states |= {
             rank.state
             for rank in status.ranks
             if rank.component in self.run.components
-            and not (rank.state == "absent" and rank.component in detached)
+            and not (rank.state in ("absent", "lost") and rank.component in detached)
         }
+        lost = next((b.machine for b in unfinished if b.state == "down"), "")
+        return states, lost or ("" if states - {"closed", "lost"} else self._given_up(status))
+
+    def _given_up(self, status: Status) -> str:
+        """A machine that `drain --lost` has written off, if some rank's exit was never reported."""
+        if not (down := [broker.machine for broker in status.brokers if broker.state == "down"]):
+            return ""
+        view = admin.browse(self.folder, self.run.lost)
+        for rank in status.ranks:
+            record, spec = view.components[rank.component], self.run.components.get(rank.component)
+            if spec and spec.command and not record.detached:
+                said = record.supervised(view.run)
+                if not (said and said.has_exited(rank.rank, rank.life, view.run)):
+                    return next((m for m in down if m == rank.host), down[0])
+        return ""
 
 
 def _listens(seed: str) -> bool:

@@ -3,22 +3,30 @@
 import logging
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import Future, wait
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from queue import Empty
-from threading import current_thread, main_thread
+from threading import Thread, current_thread, main_thread
+from typing import TypeVar
 
+from gridlink.client import admin
 from gridlink.cluster.rewinding import time_text
-from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
+from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
 from gridlink.launch import locks, staying
 from gridlink.launch.crash_report import Crash, RunFailed, failure, root_cause
+from gridlink.launch.false_ends import FalseEnds, Misled
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.restart_policy import RestartPolicy
 from gridlink.launch.tasks import Task, TaskProcess, end
-from gridlink.wire.records import RESTARTING, REWOUND
+from gridlink.wire.records import RESTARTING, REWOUND, STOPPED
+from gridlink.wire.status import Status
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 OUT_OF_TIME = 75
 """The exit status of a run that stopped for the next job: EX_TEMPFAIL."""
@@ -26,6 +34,10 @@ RESTARTS = 5
 TICK = 0.1
 CAUSE_PATIENCE = 3.0
 """Seconds to wait, after an error about a peer, for that peer's own exit."""
+_LEAST_PATIENCE = 20.0
+"""For a coordinator, as a rank that joins has."""
+_PARTING_PATIENCE = 3.0
+"""For a coordinator to hear that the tasks are being ended for good."""
 
 
 def run(
@@ -74,6 +86,27 @@ def on_stop_signals(handler: Callable[[int], None]) -> Iterator[None]:
         yield
 
 
+def _in_background(job: Callable[[], T]) -> Future[T]:
+    """Unlike an executor's thread, this one does not keep the process from ending."""
+    future: Future[T] = Future()
+
+    def work() -> None:
+        try:
+            future.set_result(job())
+        except Exception as error:
+            future.set_exception(error)
+
+    Thread(target=work, daemon=True).start()
+    return future
+
+
+class _Leaving(Exception):
+    """The run is to stop in good order, before its end."""
+
+    def __init__(self, status: int) -> None:
+        self.status = status
+
+
 class _Supervisor:
     def __init__(
         self,
@@ -87,7 +120,10 @@ class _Supervisor:
         self._lives: dict[Task, TaskProcess] = {}
         self._crashes: list[Crash] = []
         self._tries = RestartPolicy(launcher.folder, restarts)
-        self._unannounced: set[Task] = set()
+        self._exited: list[Task] = []
+        """Those that gave 0. They have finished once the coordinator has heard so."""
+        self._false_ends = FalseEnds(launcher.run)
+        self._patience = max(launcher.run.lost, _LEAST_PATIENCE)
         self._signal = 0
         self._starting = True
 
@@ -104,11 +140,14 @@ class _Supervisor:
             self._starting = False
         except KeyboardInterrupt:
             return 128 + self._signal
-        failed, kept = True, {}
+        failed, kept, reported = True, {}, False
         try:
-            status = self._supervise()
+            self._supervise()
             failed = False
-            return status
+            return 0
+        except _Leaving as leaving:
+            failed = False
+            return leaving.status
         except Exception as error:
             if reason := self._launcher.folder.displacement():
                 failed, self._echo = False, None  # The logs' names may be another run's by now.
@@ -116,20 +155,37 @@ class _Supervisor:
             if isinstance(error, RunStopped):
                 failed = False  # A request to stop it again could reach the next job.
                 self._launcher.await_stop()
+                if self._launcher.has_finished() and not self._tasks:
+                    return 0
+            elif isinstance(error, GridlinkError) and self._must_leave(failing=True):
+                failed = False
+                return OUT_OF_TIME
             elif isinstance(error, RunFailed) and (kept := self._take_staying()):
                 log.error("%s", error)
+            reported = True
             raise
         finally:
             try:
+                if self._lives and not self._launcher.folder.stopped_file.exists():
+                    with suppress(GridlinkError, OSError):
+                        self._launcher.announce_relaunch(self._lives, _PARTING_PATIENCE)
                 self._end(list(self._lives))
                 staying.await_last_reads(self._launcher.folder, [task.component for task in kept])
             finally:
                 with ExitStack() as last:
                     last.callback(self._outwait, kept)
-                    with suppress(
-                        *(GridlinkError, OSError) if self._launcher.folder.removed else ()
-                    ):
-                        self._launcher.stop(failed)
+                    self._stop(failed, reported)
+
+    def _stop(self, failed: bool, reported: bool) -> None:
+        """An error that is being `reported` is the cause, and this one must not take its place."""
+        try:
+            self._launcher.stop(failed)
+        except (GridlinkError, OSError) as error:
+            if self._launcher.folder.removed:
+                return
+            if not reported:
+                raise
+            log.error("%s", error)
 
     def _take_staying(self) -> dict[Task, TaskProcess]:
         folder = self._launcher.folder
@@ -145,25 +201,82 @@ class _Supervisor:
             self._collect()
         self._end(list(self._lives))
 
-    def _supervise(self) -> int:
-        self._start(self._tasks)
-        while self._lives or not self._launcher.is_over():
+    def _supervise(self) -> None:
+        launcher = self._launcher
+        if launcher.heir:
+            self._restart(self._tasks)
+        else:
+            self._relaunch(self._tasks, job=True)
+            self._start(self._tasks)
+        while self._lives or not launcher.is_over():
             self._sleep()
-            if reason := self._launcher.folder.displacement():
+            if reason := launcher.folder.displacement():
                 raise RunStopped(reason)
             crashes = self._collect()
-            if self._signal:
-                log.warning("Stopping on %s.", signal.Signals(self._signal).name)
-                return 128 + self._signal
-            if reason := self._launcher.why_leave():
-                log.warning("Stopping %s. The next job can resume.", reason)
-                return OUT_OF_TIME
+            self._heed()
             self._recover(crashes)
-            self._launcher.watch()
-            self._announce()
-        if reason := self._launcher.folder.displacement():
+            self._confirm_exits()
+            launcher.watch()
+        if reason := launcher.folder.displacement():
             raise RunStopped(reason)
-        return 0
+
+    def _heed(self) -> None:
+        if self._signal:
+            log.warning("Stopping on %s.", signal.Signals(self._signal).name)
+            raise _Leaving(128 + self._signal)
+        if self._must_leave():
+            raise _Leaving(OUT_OF_TIME)
+
+    def _must_leave(self, failing: bool = False) -> bool:
+        if reason := self._launcher.why_leave(failing):
+            log.warning("Stopping %s. The next job can resume.", reason)
+        return bool(reason)
+
+    def _ask(self, question: Callable[[], T]) -> T:
+        """Until it is answered, for as long as a rank with all its restarts would try to join.
+
+        The coordinator may have died with the ranks, so its brokers are looked after meanwhile.
+        """
+        folder = self._launcher.folder
+        give_up = time.monotonic() + (1 + self._restarts) * self._patience
+        while True:
+            answer, asked_at = _in_background(question), time.monotonic()
+            while not wait([answer], TICK).done:
+                self._heed()
+                self._launcher.watch()
+                if folder.displacement() or folder.stopped_file.exists():
+                    raise STOPPED.error()
+            try:
+                return answer.result()
+            except (Timeout, PeerLost) as error:
+                if time.monotonic() > give_up:
+                    raise
+                if time.monotonic() - asked_at > self._launcher.run.lost / 2:
+                    log.warning("%s", error)
+            time.sleep(TICK)
+            self._heed()
+            self._launcher.watch()
+            if folder.stopped_file.exists():
+                raise STOPPED.error()
+
+    def _relaunch(self, tasks: Collection[Task], job: bool = False) -> None:
+        """It comes before every signal and every start, so that no close meanwhile ends a read."""
+        if tasks or job:
+            self._exited = [task for task in self._exited if task not in tasks]
+            self._ask(partial(self._launcher.announce_relaunch, tasks, self._patience, job))
+
+    def _confirm_exits(self) -> None:
+        """A task also gives 0 if its node is lost under srun, or if it swallows `RunStopped`."""
+        if not self._exited:
+            return
+        try:
+            self._ask(partial(self._launcher.announce_exits, self._exited, self._patience))
+        except RunStopped:
+            if not self._launcher.closed_before_stop(self._exited):
+                raise self._stopped(self._exited[0]) from None
+        for task in self._exited:
+            task.finished = True
+        self._exited = []
 
     def _sleep(self) -> None:
         """Ranks that end together are seen together, so that the cause is among them."""
@@ -185,7 +298,7 @@ class _Supervisor:
 
     def _end(self, tasks: list[Task]) -> None:
         lives = [self._lives.pop(task) for task in tasks if task in self._lives]
-        end(lives)
+        end(lives, self._launcher.ask_to_end([life.task for life in lives]))
         for life in lives:
             self._show(life)
 
@@ -196,6 +309,8 @@ class _Supervisor:
                 self._lives.pop(task).kill()
             if status:
                 crashes.append(Crash(task, status, life.last_words(), life.log))
+            elif status == 0:
+                self._exited.append(task)
             self._show(life)
         self._crashes += crashes
         return crashes
@@ -206,6 +321,9 @@ class _Supervisor:
                 self._echo(f"[{life.task}] {line}")
 
     def _recover(self, crashes: list[Crash]) -> None:
+        if self._exited:
+            self._ask(self._launcher.look_for_losses)
+            self._heed()
         if self._follow_rewind(crashes):
             return
         restarting: dict[Task, None] = {}
@@ -215,9 +333,13 @@ class _Supervisor:
             if self._launcher.folder.stopped_file.exists() or crash.complaint.startswith(
                 "RunStopped"
             ):
-                raise self._stopped(crash)
+                raise self._stopped(crash.task)
             if RESTARTING.text in crash.complaint:  # Another machine has called for it.
-                restarting |= dict.fromkeys(self._restart_group(crash.task))
+                restarting |= dict.fromkeys(self._tasks_of(crash.task.component))
+                continue
+            if self._is_detached(crash.task):
+                log.warning("%s. It was detached, so the run goes on without it.", crash)
+                self._exited.append(crash.task)
                 continue
             if not self._tries.counts[crash.task]:
                 self._launcher.check_first_start(crash)
@@ -229,13 +351,73 @@ class _Supervisor:
             tries = self._tries.counts[crash.task]
             log.warning("%s. Restarting %s (%d of %d).", crash, what, tries, self._restarts)
         for component in {task.component for task in restarting}:
-            self._launcher.announce_restart(component)
+            self._ask(partial(self._launcher.announce_restart, component))
         for component in self._launcher.restarted_elsewhere():
             log.warning("Restarting %s, whose ranks on another machine start again.", component)
-            restarting |= {task: None for task in self._tasks if task.component == component}
-        self._end(list(restarting))
-        self._start(list(restarting))
-        self._unannounced.update(restarting)
+            restarting |= dict.fromkeys(self._tasks_of(component))
+        self._restart(list(restarting))
+
+    def _is_detached(self, task: Task) -> bool:
+        if not self._launcher.run.components[task.component].outputs:
+            with suppress(GridlinkError):
+                view = admin.browse(self._launcher.folder, CAUSE_PATIENCE)
+                return view.components[task.component].detached
+        return False
+
+    def _restart(self, tasks: list[Task]) -> None:
+        """With the readers that they have misled, and those readers' own.
+
+        A doomed process may join before it is ended, hence the second announcement.
+        """
+        added, tasks = tasks, []
+        misled: list[Misled] = []
+        while added:
+            self._relaunch(added)
+            tasks = tasks + added
+            misled += (found := self._misled_by(added))
+            added = [task for task in self._recall(found, tasks) if task not in tasks]
+        if misled:
+            status = self._status()  # Only now can no more of their steps be dropped.
+            if loser := next((each for each in misled if each.has_lost_steps(status)), None):
+                raise self._ended_falsely(loser, "may have lost steps since")
+        if doomed := [task for task in tasks if task in self._lives]:
+            self._end(doomed)
+            self._relaunch(doomed)
+        self._start(tasks)
+
+    def _status(self) -> Status:
+        return self._ask(partial(admin.status, self._launcher.folder, self._patience))
+
+    def _misled_by(self, tasks: list[Task]) -> list[Misled]:
+        specs = self._launcher.run.components
+        ranks = self._launcher.ranks(task for task in tasks if specs[task.component].outputs)
+        if not ranks:
+            return []
+        status = self._status()
+        return [
+            each for name in ranks for each in self._false_ends.misled(status, name, ranks[name])
+        ]
+
+    def _recall(self, misled: list[Misled], restarting: list[Task]) -> list[Task]:
+        """Have these readers restarted on every machine. Gives their tasks here."""
+        readers = {each.coupling.consumer: each for each in misled}
+        for reader, each in readers.items():
+            spec, producer = self._launcher.run.components[reader], each.coupling.producer
+            if not spec.command or (spec.outputs and not spec.checkpoint_every):
+                raise self._ended_falsely(each, "cannot start again in this job")
+            if not (spec.checkpoint_every and reader in self._launcher.ranks(restarting)):
+                log.warning("Restarting %s, which may have seen %s close.", reader, producer)
+                self._ask(partial(self._launcher.announce_restart, reader, whole=True))
+        return [task for reader in readers for task in self._tasks_of(reader)]
+
+    def _ended_falsely(self, misled: Misled, trouble: str) -> RunFailed:
+        producer, reader = misled.coupling.producer, misled.coupling.consumer
+        reason = (
+            f"It had closed its link, which {reader} may have taken for the end, and {reader} "
+            f"{trouble}."
+        )
+        own = [crash for crash in self._crashes if crash.task.component == producer]
+        return failure(own[-1], reason) if own else RunFailed(f"{producer} must restart. {reason}")
 
     def _follow_rewind(self, crashes: list[Crash]) -> bool:
         """If the run goes back, all its tasks start again, even those that had finished."""
@@ -247,30 +429,26 @@ class _Supervisor:
             return False
         cut = self._launcher.rewind(needed=not elsewhere)
         why = "The run was rewound" if elsewhere else f"{inexact} did not restart exactly. Rewound"
+        self._relaunch(self._lives)
         self._end(list(self._lives))
         log.warning("%s to %s. Every component starts again.", why, time_text(cut))
+        self._relaunch(self._tasks, job=True)
         self._start(self._tasks)
         return True
 
-    def _announce(self) -> None:
-        """The coordinator may have died with the ranks, so it is told until it has heard."""
-        if self._unannounced:
-            with suppress(Timeout, RunStopped):
-                self._launcher.announce_relaunch(self._unannounced)
-                self._unannounced.clear()
-
-    def _stopped(self, crash: Crash) -> RunStopped:
+    def _stopped(self, task: Task) -> RunStopped:
         """Seeds end a run whose ranks have all closed, even if one then crashes."""
         own = [each for each in self._crashes if not each.complaint]
         earlier = f" The last crash here: {own[-1]}." if own else ""
-        return RunStopped(
-            f"The run was stopped from outside, before {crash.task} finished.{earlier}"
-        )
+        return RunStopped(f"The run was stopped from outside, before {task} finished.{earlier}")
+
+    def _tasks_of(self, component: str) -> list[Task]:
+        return [task for task in self._tasks if task.component == component]
 
     def _restart_group(self, task: Task) -> list[Task]:
         spec = self._launcher.run.components[task.component]
         if spec.checkpoint_every:
-            return [other for other in self._tasks if other.component == task.component]
+            return self._tasks_of(task.component)
         return [] if spec.outputs else [task]
 
     def _find_cause(self, fatal: Crash, reason: str) -> Exception:

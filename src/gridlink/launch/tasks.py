@@ -1,5 +1,6 @@
 """The processes of components: their environment, and how they start and end."""
 
+import locale
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from gridlink.client.net.discovery import ONE_RANK, RANK_VARIABLES, STARTED_BY, 
 from gridlink.config.spec import ComponentSpec
 from gridlink.grids import earlier_release
 from gridlink.launch.commands import starts
+from gridlink.launch.strays import Strays
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import RunFolder
 
@@ -118,8 +120,11 @@ class TaskProcess:
         self._gone = False
 
     def status(self) -> int | None:
-        self.task.finished = self._process.poll() == 0
-        return self._process.returncode
+        return self._process.poll()
+
+    @property
+    def group(self) -> int:
+        return self._process.pid
 
     def signal(self, number: int) -> bool:
         """False once the group is empty. Its id may then be reused, so it is never tried again."""
@@ -148,16 +153,23 @@ class TaskProcess:
         if not self._gone:
             text = text[: max(text.rfind(b"\n"), text.rfind(b"\r")) + 1]
         self._echoed += len(text)
-        return text.decode(errors="replace").splitlines()
+        return text.decode(locale.getpreferredencoding(False), "replace").splitlines()
 
 
-def end(lives: Collection[TaskProcess]) -> None:
+def end(lives: Collection[TaskProcess], told: Collection[Task] = ()) -> None:
+    """The ranks of the tasks that are `told` have had their SIGTERM in another way."""
+    strays = Strays({life.group: life.task.rank is None for life in lives if life.signal(0)})
     for life in lives:
-        life.signal(signal.SIGTERM)
+        if life.task not in told:
+            life.signal(signal.SIGTERM)
         life.signal(signal.SIGCONT)
     deadline = time.monotonic() + GRACE
     awaited = [life for life in lives if not life.task.doomed]
-    while [life for life in awaited if life.signal(0)] and time.monotonic() < deadline:
+    while time.monotonic() < deadline:
+        strays_left = strays.terminate({life.group for life in awaited})
+        if not ([life for life in awaited if life.signal(0)] or strays_left):
+            break
         time.sleep(0.02)
+    strays.kill()
     for life in lives:
         life.kill()

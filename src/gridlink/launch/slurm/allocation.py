@@ -12,7 +12,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from math import inf
 from queue import SimpleQueue
@@ -21,9 +21,10 @@ import msgspec
 
 from gridlink.client import admin
 from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError, GridlinkError, Timeout
+from gridlink.errors import ConfigError, GridlinkError, NotSaved, Timeout
 from gridlink.launch import local, locks
 from gridlink.launch.broker_config import LOOPBACK
+from gridlink.launch.commands import calls_srun, starts
 from gridlink.launch.crash_report import Crash, RunFailed
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.per_machine import parse_share
@@ -35,7 +36,7 @@ from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.steps import ComponentSteps, refuse_known_causes
 from gridlink.launch.tasks import Task
 from gridlink.util.logs import open_log, tail
-from gridlink.wire.folder import RunFolder, RunManifest
+from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 
 log = logging.getLogger(__name__)
 
@@ -65,9 +66,14 @@ class Allocation(Launcher):
         self._silent: SimpleQueue[str] = SimpleQueue()
         self._unreplaced: dict[str, float] = {}
         """The lost nodes that no spare could replace, and when each is given up."""
+        self._idle: set[str] = set()
+        """The lost nodes that ran no ranks. One that is back can be a spare."""
+        self._leaving = False
+        """Whether the job ends early for a lost node."""
         self._struck: set[str] = set()
         self._sruns: list[subprocess.Popen[bytes]] = []
         self._stopping = threading.Event()
+        self._ending: list[BrokerInfo] = []
         seconds = self._ask_what_is_left()
         self._stop_before = min(STOP_BEFORE, seconds / 2) if stop_before is None else stop_before
         if self._stop_before >= seconds:
@@ -87,7 +93,7 @@ class Allocation(Launcher):
         if threading.current_thread() is threading.main_thread():
             for number in (signal.SIGUSR1, signal.SIGUSR2):  # `scancel --full` sends them here too.
                 signal.signal(number, lambda *_: None)
-        nodes = self._job.nodes
+        nodes, interrupted = self._job.nodes, False
         with locks.turn(self.folder):
             names = self._prepare_folder()
             self._homes = {index: nodes[index % len(nodes)] for index in range(len(names))}
@@ -96,9 +102,16 @@ class Allocation(Launcher):
             self._start_brokers(nodes, len(names), self._orders)
             try:
                 local.await_brokers(self.folder, names, stale, self._check)
+            except KeyboardInterrupt:
+                interrupted = True
             except BaseException:
                 self._end_steps()
                 raise
+        if interrupted:  # The coordinator may have opened the shards, and only `down` closes them.
+            with suppress(GridlinkError, OSError):
+                self.stop(failed=False)
+            raise KeyboardInterrupt
+        admin.forget_status(self.folder)
         log.info("%d brokers serve on %s.", len(names), os.environ["SLURM_JOB_NODELIST"])
         threading.Thread(target=self._listen_for_losses, name="losses", daemon=True).start()
 
@@ -107,49 +120,80 @@ class Allocation(Launcher):
         if self._sruns[0].poll():
             self._check()
 
-    def announce_restart(self, component: str) -> None:
+    def announce_restart(self, component: str, whole: bool = False) -> None:
         """It may have died with a node, and must not start there again."""
         with suppress(GridlinkError):
             self._ask_what_is_left()
+
+    @property
+    def _via(self) -> BrokerInfo | None:
+        """The only seed. When the job is cancelled, its end shows at once that nobody listens."""
+        return self.folder.card("b0")
+
+    def look_for_losses(self) -> None:
+        """srun gives 0 for a step whose tasks were all on a node that failed."""
+        try:
+            self._ask_what_is_left()
+        except GridlinkError as error:
+            raise Timeout(str(error)) from None
+
+    def ask_to_end(self, tasks: Collection[Task]) -> list[Task]:
+        """srun answers a SIGTERM of its own by killing its step."""
+        told = []
+        for task in tasks:
+            spec = self.run.components[task.component]
+            if not task.doomed and (starts(spec) == "one rank" or calls_srun(spec.command)):
+                with suppress(GridlinkError):
+                    if self._job.signal_steps(task.component, "TERM"):
+                        told.append(task)
+        return told
 
     def restarted_elsewhere(self) -> list[str]:
         self._replace_lost_nodes()
         struck, self._struck = sorted(self._struck), set()
         return struck
 
-    def why_leave(self) -> str:
-        if time.monotonic() - self._asked_at > ASK_EVERY:  # operators can move the limit
+    def why_leave(self, failing: bool = False) -> str:
+        if failing or time.monotonic() - self._asked_at > ASK_EVERY:  # The limit can be moved.
             with suppress(GridlinkError):
                 self._ask_what_is_left()
         self._replace_lost_nodes()
         for node, deadline in list(self._unreplaced.items()):
-            if node in self._removed or (time.monotonic() > deadline and not self._is_back(node)):
+            due = failing or time.monotonic() > deadline
+            if node in self._removed or (due and not self._is_back(node)):
+                self._leaving = True
                 return f"since the job has lost a node, {node}, that no spare can replace"
+        if failing:
+            return ""
         late = time.monotonic() > self._end - self._stop_before
         return "near the wall-time limit" if late else ""
 
     def stop(self, failed: bool) -> None:
         self._stopping.set()
         try:
-            local.down(self.folder)
-            self._await_brokers_end()
+            try:
+                local.down(self.folder)
+            finally:
+                if not local.await_writers(self.folder, self._any_broker_runs):
+                    log.warning("Cancelling the brokers' step, which did not end by itself.")
             with locks.turn(self.folder):
                 drop_taken(self.folder)
-        except Timeout:
-            log.warning("Cancelling the brokers' step, which did not end by itself.")
+        except NotSaved as error:
+            if not self._leaving:
+                raise
+            log.warning("%s", error)  # The lost node's disk is in the folder, for the next job.
         finally:
             self._end_steps()
 
-    def _await_brokers_end(self) -> None:
+    def _any_broker_runs(self) -> bool:
         """srun would wait for a lost node until Slurm has noticed."""
-        deadline = time.monotonic() + local.STOP_TIMEOUT
-        for card in self.folder.cards():
-            while self._node_of(card.share) not in self._lost:
-                if locks.holder(self.folder, card.name) is None:
-                    break
-                if time.monotonic() > deadline:
-                    raise Timeout(f"Broker {card.name} has not ended.")
-                time.sleep(0.05)
+        self._ending = [
+            card
+            for card in self._ending or self.folder.cards()
+            if self._node_of(card.share) not in self._lost
+            and locks.holder(self.folder, card.name) is not None
+        ]
+        return bool(self._ending)
 
     def _end_steps(self) -> None:
         for blow in (subprocess.Popen.terminate, subprocess.Popen.kill):
@@ -187,12 +231,15 @@ class Allocation(Launcher):
                 b.name in names and b.state != "down" for b in admin.status(self.folder).brokers
             ):
                 self._lost.remove(node)
-                del self._unreplaced[node]
+                self._unreplaced.pop(node, None)
+                self._idle.discard(node)
                 return True
         return False
 
     def _replace_lost_nodes(self) -> None:
         found = self._removed | {self._silent.get() for _ in range(self._silent.qsize())}
+        for node in sorted(self._idle - found) if found - self._lost else ():
+            self._is_back(node)
         new, self._lost = sorted(found - self._lost), self._lost | found
         for node in new:
             struck = self._steps.running_on(node)
@@ -200,6 +247,7 @@ class Allocation(Launcher):
                 self._unreplaced[node] = -inf
             elif not struck:
                 log.warning("%s is lost. It ran no ranks.", node)
+                self._idle.add(node)
             elif spare := self._steps.spare_for(node, struck, self._lost):
                 log.warning("%s is lost. %s takes its place.", node, spare)
                 self._move(node, spare, struck)
@@ -226,7 +274,7 @@ class Allocation(Launcher):
                 seen = admin.restarts(self.folder, seed).get(component, 0)
                 admin.restart(self.folder, seed, component, seen, self.run.lost)
         with suppress(GridlinkError):
-            self._job.cancel_steps(component)
+            self._job.signal_steps(component, "KILL")
 
     def _prepare_folder(self) -> list[str]:
         """Brokers are named by number, not by node, so the next job finds their data anywhere."""
@@ -238,8 +286,6 @@ class Allocation(Launcher):
                     f"Broker {running[0]} still runs in {folder.path}. Stop it first."
                 )
             time.sleep(1)
-        carry_over(self.run, folder, self._redecompose)
-        had = local.brokers_before(folder)
         if len(nodes) == 1:
             refuse_memory_only(self.run)
             alone = os.environ.get("SLURMD_NODENAME") == nodes[0]
@@ -248,6 +294,8 @@ class Allocation(Launcher):
             network = networks.choose(networks.survey(self._job), self._network)
             log.info("The nodes talk over %s.", network.interface)
             outer, address = self._job.first_address(), network.address
+        carry_over(self.run, folder, self._redecompose)  # After the refusals: it cannot be undone.
+        had = local.brokers_before(folder)
         self._orders = slurm_node.Orders(nodes=len(nodes))
         # Heartbeats share the fields' network, so that a node which loses it counts as lost.
         seed, outer = f"{address}:{self._port}", f"{outer}:{self._port}"

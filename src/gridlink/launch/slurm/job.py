@@ -66,9 +66,11 @@ class Job:
         self._id = os.environ["SLURM_JOB_ID"]
         self.nodes = _hostnames(os.environ["SLURM_JOB_NODELIST"])
         self.port = 20000 + int(self._id) % 10000  # below the kernel's ephemeral ports
-        if array := os.environ.get("SLURM_ARRAY_JOB_ID"):  # One task's own id names them all.
-            self._id = f"{array}_{os.environ['SLURM_ARRAY_TASK_ID']}"
-        self._squeue = ("squeue", "--noheader", f"--jobs={self._id}")
+        # One task's own id names the whole array. Any other job may have inherited these two.
+        if os.environ.get("SLURM_ARRAY_JOB_ID") == self._id:
+            self._id += f"_{os.environ['SLURM_ARRAY_TASK_ID']}"
+        self._squeue = ("squeue", "--noheader", "--sort=i", f"--jobs={self._id}")
+        """A heterogeneous job gets a line for each component. By id, its own comes first."""
         self.threads = int(os.environ.get("SLURM_CPUS_PER_TASK", "1"))
         self.cpus = self._by_node(os.environ["SLURM_JOB_CPUS_PER_NODE"])
         self.tasks = self._by_node(os.environ.get("SLURM_TASKS_PER_NODE", ""))
@@ -77,9 +79,9 @@ class Job:
         return dict(zip(self.nodes, node_counts(text), strict=False))
 
     def what_is_left(self) -> tuple[float, list[str]]:
-        """Seconds, and nodes."""
-        left, count, nodes, *_ = _ask(*self._squeue, "--format=%L %D %N")
-        whole = int(count) == len(self.nodes)
+        """Seconds, and nodes. A job that is being ended gives its nodes back, and loses none."""
+        state, left, count, nodes, *_ = *_ask(*self._squeue, "--format=%T %L %D %N"), ""
+        whole = int(count) == len(self.nodes) or state not in ("RUNNING", "RESIZING")
         return seconds_left(left), self.nodes if whole else _hostnames(nodes)
 
     def requeue_if_headless(self) -> None:
@@ -88,7 +90,7 @@ class Job:
         A task that was cut off may get here after the job has started again, hence the count.
         """
         fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5"
-        *facts, may_requeue = _ask(*self._squeue, fields)
+        *facts, may_requeue = _ask(*self._squeue, fields)[:4]
         if facts != ["RUNNING", "1", os.environ.get("SLURM_RESTART_COUNT", "0")]:
             return
         if self.nodes[0] not in self.what_is_left()[1]:
@@ -96,14 +98,14 @@ class Job:
             _ask(*command, self._id, answers=False)
 
     def has_gpus(self, field: str) -> bool:
-        return "gpu" in " ".join(_ask(*self._squeue, f"--Format=jobid,tres-per-{field}:200"))
+        return "gpu" in " ".join(_ask(*self._squeue, f"--Format=jobid,tres-per-{field}:200")[:2])
 
     def first_address(self) -> str:
         """By which Slurm reaches the first node, and so can a login node."""
         return _ask("sinfo", "--all", "--noheader", f"--nodes={self.nodes[0]}", "--format=%o")[0]
 
-    def cancel_steps(self, name: str) -> None:
-        """A launcher that is killed leaves its ranks behind. It does not wait for them."""
+    def signal_steps(self, name: str, signal: str) -> bool:
+        """Reach the ranks themselves, and do not wait for them. False if there is no such step."""
         words = _ask(*self._squeue, "--steps", "--format=%i %j")
         steps = [
             step
@@ -111,7 +113,8 @@ class Job:
             if its_name == name and step.rpartition(".")[2].isdecimal()
         ]
         if steps:
-            _ask("scancel", "--ctld", "--signal=KILL", *steps, answers=False)
+            _ask("scancel", "--ctld", f"--signal={signal}", *steps, answers=False)
+        return bool(steps)
 
     @cached_property
     def _settings(self) -> str:
@@ -180,10 +183,12 @@ class Job:
         return task
 
     def _ranks(self, component: str, command: str, ranks: int) -> list[str]:
-        """The shell outlives a request for a checkpoint, which Slurm sends to every process."""
+        """Slurm signals every process. The shell outlives a request for a checkpoint, and on
+        SIGTERM it waits for the rank, since its exit would end the step."""
         # Slurm 24.11 refuses this option beside a job's --cpus-per-gpu.
         cpus = [f"--cpus-per-task={self.threads}"] if "SLURM_CPUS_PER_TASK" in os.environ else []
-        start = f"trap : USR1 USR2; export GRIDLINK_RANK=$SLURM_PROCID {ONE_RANK}=''"
+        traps = "trap : USR1 USR2; trap 'exit 143' TERM"
+        start = f"{traps}; export GRIDLINK_RANK=$SLURM_PROCID {ONE_RANK}=''"
         return [
             *("--kill-on-bad-exit=1", "--wait=0", "--label"),
             *(f"--job-name={component}", f"--ntasks={ranks}", *cpus),

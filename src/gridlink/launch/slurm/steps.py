@@ -98,7 +98,9 @@ class ComponentSteps:
     def _task(self, name: str) -> Task:
         spec, how = self._specs[name], starts(self._specs[name])
         if how == "and places its ranks":
-            return launcher_task(name, spec.command)
+            task = launcher_task(name, spec.command)
+            task.variables = {**task.variables, "SLURM_JOB_NAME": name}  # It names the steps.
+            return task
         if how == "one rank" and not self._placed:
             patience = max(LEAST_PATIENCE, round(self._run.lost))
             return self._job.counted_step(name, spec.command, spec.ranks, patience)

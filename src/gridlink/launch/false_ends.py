@@ -1,0 +1,52 @@
+"""The readers of a rank that closed and then crashed, which may have taken that for the end."""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.config.coupling import Coupling
+from gridlink.config.spec import RunSpec
+from gridlink.wire.status import RankStatus, Status
+
+
+@dataclass(frozen=True)
+class Misled:
+    """A reader's rank that had caught up with the close."""
+
+    coupling: Coupling
+    unread: int
+    closed: bool
+
+    def has_lost_steps(self, status: Status) -> bool:
+        """The puts of the producer's other ranks can end a closed reader's subscription."""
+        output = self.coupling.input.output
+        puts = (rank.outputs.get(output, 0) for rank in _ranks_of(self.coupling.producer, status))
+        return self.closed and max(puts, default=0) > self.coupling.held_from(self.unread)
+
+
+class FalseEnds:
+    def __init__(self, run: RunSpec) -> None:
+        self._couplings = ClusterMetadata(run).couplings.values()
+        self._seen: set[tuple[str, int, int]] = set()
+        """Each closed life counts once, or two machines could restart each other in turn."""
+
+    def misled(self, status: Status, producer: str, ranks: Collection[int]) -> Iterator[Misled]:
+        """By these ranks, which are to restart. A reader that closed further back chose to."""
+        own = (rank for rank in _ranks_of(producer, status) if rank.rank in ranks)
+        ended = [r for r in own if r.ended and (producer, r.rank, r.life) not in self._seen]
+        self._seen.update((producer, rank.rank, rank.life) for rank in ended)
+        detached = {component.name for component in status.components if component.detached}
+        for coupling in self._couplings if ended else ():
+            if coupling.producer != producer or coupling.consumer in detached:
+                continue
+            unput = min(rank.outputs.get(coupling.input.output, 0) for rank in ended)
+            for reader in _ranks_of(coupling.consumer, status):
+                if reader.ended and reader.state != "closed":  # It is being restarted already.
+                    continue
+                unread = reader.inputs.get(coupling.name, coupling.first)
+                if coupling.exists(unread) and coupling.window(unread)[1] >= unput:
+                    yield Misled(coupling, unread, reader.state == "closed")
+
+
+def _ranks_of(component: str, status: Status) -> list[RankStatus]:
+    return [rank for rank in status.ranks if rank.component == component and rank.state != "absent"]

@@ -1,0 +1,36 @@
+"""How the last job on this machine ended, as its folder's `stopped` file has it."""
+
+from contextlib import suppress
+
+import msgspec
+from msgspec import Struct
+
+from gridlink.util.durable import write_whole
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.records import RunRecord
+
+
+class StopNote(Struct, frozen=True, kw_only=True):
+    """A file that is missing or empty vouches for nothing."""
+
+    saved: bool = False
+    """The coordinator saw every shard on two disks."""
+    finished: bool = False
+    """The run was stopped because all its ranks had finished."""
+    failed: str = ""
+    """The machine whose failure or loss stopped the run, if that did."""
+
+
+def of(run: RunRecord) -> StopNote:
+    saved = run.saved_in == run.generation
+    return StopNote(saved=saved, finished=run.finished, failed=run.failed)
+
+
+def read(folder: RunFolder) -> StopNote:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        return msgspec.json.decode(folder.stopped_file.read_bytes(), type=StopNote)
+    return StopNote()
+
+
+def write(folder: RunFolder, note: StopNote) -> None:
+    write_whole(folder.stopped_file, msgspec.json.encode(note))

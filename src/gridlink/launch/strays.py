@@ -1,0 +1,72 @@
+"""A task's descendants that have left its process group, as `timeout` and MPI's ranks do."""
+
+import os
+import signal
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+
+import psutil
+
+
+@dataclass
+class _Stray:
+    process: psutil.Process
+    group: int
+    """Its task's."""
+    relay: psutil.Process | None
+    """The parent that is to pass SIGTERM on. A second one could break off a model's handler."""
+    told: bool = False
+
+
+class Strays:
+    def __init__(self, groups: Mapping[int, bool]) -> None:
+        """`groups` says of each task's group whether it runs a launcher.
+
+        They must be found before any signal, since an orphan is nobody's descendant.
+        """
+        children: dict[int, list[psutil.Process]] = defaultdict(list)
+        homes: dict[int, int] = {}
+        for process in psutil.process_iter() if groups else ():
+            with suppress(psutil.Error, OSError):
+                homes[process.pid] = os.getpgid(process.pid)
+                children[process.ppid()].append(process)
+        everyone = (process for some in list(children.values()) for process in some)
+        family = [(p, homes[p.pid]) for p in everyone if homes[p.pid] in groups]
+        self._strays: list[_Stray] = []
+        for parent, group in family:
+            relays = groups[group] or homes[parent.pid] != group
+            for child in children[parent.pid]:
+                if homes[child.pid] not in groups:
+                    family.append((child, group))
+                    self._strays.append(_Stray(child, group, parent if relays else None))
+
+    def terminate(self, awaited: Collection[int]) -> bool:
+        """Tell those that no parent will. True while any of the `awaited` groups' is left."""
+        self._strays = [stray for stray in self._strays if is_alive(stray.process)]
+        for stray in self._strays:
+            if not (stray.told or (stray.relay and is_alive(stray.relay))):
+                stray.told = True
+                _signal(stray.process, signal.SIGTERM)
+                _signal(stray.process, signal.SIGCONT)
+        return any(stray.group in awaited for stray in self._strays)
+
+    def kill(self) -> None:
+        for stray in self._strays:
+            _signal(stray.process, signal.SIGKILL)
+
+
+def _signal(process: psutil.Process, number: int) -> None:
+    with suppress(psutil.NoSuchProcess, psutil.AccessDenied):
+        process.send_signal(number)
+
+
+def is_alive(process: psutil.Process) -> bool:
+    """A main thread is a zombie while the other threads, and so the files and locks, remain."""
+    try:
+        return process.is_running() and (
+            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+        )
+    except psutil.NoSuchProcess:
+        return False
