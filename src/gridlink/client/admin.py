@@ -202,8 +202,15 @@ def rewind(
     for shard in [shard for shard, p in before.placements.items() if p.complete and not p.lost]:
         if answer := _ask_shard(folder, before.placements, m.GetLackingCuts(shard, 0), timeout):
             lacking |= msgspec.msgpack.decode(answer.data.data, type=set[int])
-    _ask(folder, m.Rewind(1, choose_cut(before, wanted, lacking), before.run.history), timeout)
-    return browse(folder, timeout).run.rewinds[-1], before
+    cut = choose_cut(before, wanted, lacking)
+    _ask(folder, m.Rewind(1, cut, before.run.history), timeout)
+    made = browse(folder, timeout).run.rewinds[before.run.history :]
+    if not made or (history is None and made != (cut,)):  # A late request is answered too.
+        raise GridlinkError(
+            f"The rewind to t={cut} is not on record: another came first, or the coordinator has "
+            "changed. Give the command again."
+        )
+    return made[-1], before
 
 
 def declare_role(folder: RunFolder, component: str, role: Literal["stand-in", "archive"]) -> None:

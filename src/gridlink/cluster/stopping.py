@@ -135,12 +135,13 @@ class Stopping:
         return [b.holder.name for b in live if b.holder.life not in self._voters]
 
     def _patience(self, placement: Placement) -> float:
-        """In ticks."""
+        """In ticks. A broker that an earlier coordinator has halted copies nothing."""
         brokers, source = self._brokers, None if placement.active else placement.source
         joiners = (holder for holder in placement.holders if holder != source)
         if source and brokers.alive(source) and any(map(brokers.fit, joiners)):
-            health = brokers.by_name[source.name].health
-            return _MOVE_TICKS + max(health.memory_bytes, health.disk_bytes) / _SLOWEST_COPY / TICK
+            donor = brokers.by_name[source.name]
+            size = 0 if donor.stored else max(donor.health.memory_bytes, donor.health.disk_bytes)
+            return _MOVE_TICKS + size / _SLOWEST_COPY / TICK
         can_move = sum(brokers.fit(broker.holder) for broker in brokers.live()) >= 2
         return _MOVE_TICKS if can_move else _LAST_CHANCE_TICKS
 

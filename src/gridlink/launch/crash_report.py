@@ -3,15 +3,18 @@
 import re
 import signal
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from gridlink.errors import GridlinkError
 from gridlink.launch.tasks import Task
+from gridlink.wire.status import Status
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
-_OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): ")
-"""Not as a waiting rank logs it of another."""
+_OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
+"""Not as a waiting rank logs it of another. The time is that of the call."""
+_INCURABLE = ("Deadlock", "OutOfRange", "ReplayMismatch")
+_TRACEBACK = "Traceback (most recent call last):"
 
 
 class RunFailed(GridlinkError):
@@ -25,17 +28,13 @@ class Crash:
     words: str
     """The end of its output."""
     log: Path
+    error: str = ""
+    """The name of the error that it died of, if no restart can cure that. See `diagnosed`."""
 
     @property
     def complaint(self) -> str:
         """The error about another process that it died of, if it did."""
         found = _SECONDARY.findall(self.words)
-        return str(found[-1]) if found else ""
-
-    @property
-    def error(self) -> str:
-        """The name of the error that it died of, if no restart can cure that."""
-        found = _OWN.findall(_SECONDARY.sub("", self.words))
         return str(found[-1]) if found else ""
 
     @property
@@ -48,6 +47,28 @@ class Crash:
         if self.killer:
             return f"{self.task} was killed by {self.killer.name}"
         return f"{self.task} exited with status {self.status}"
+
+
+def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
+    """By what its ranks told their brokers as they left, or else by its `output`.
+
+    A model may log an error, go on, and die of something else. A launcher's status may be that of
+    the other ranks, which it killed, and their tracebacks follow that of the cause.
+    """
+    task, checkpoint, partings = crash.task, 0, set[str]()
+    if status:
+        ranks = (rank for rank in status.ranks if rank.component == task.component)
+        partings = {r.parting for r in ranks if task.rank in (None, r.rank) and r.state != "absent"}
+        checkpoint = next(c.restart_time for c in status.components if c.name == task.component)
+    if told := partings.intersection(_INCURABLE):
+        return replace(crash, error=max(told))
+    if task.rank is not None:
+        if any(partings) or crash.killer not in (None, signal.SIGABRT):
+            return crash
+        output = output.rpartition(_TRACEBACK)[2]
+    found = _OWN.findall(_SECONDARY.sub("", output))
+    ahead = [name for name, time in found if not time or int(time) >= checkpoint]
+    return replace(crash, error=ahead[-1]) if ahead else crash
 
 
 def root_cause(fatal: Crash, crashes: Sequence[Crash]) -> Crash:

@@ -16,7 +16,7 @@ from gridlink.client import admin
 from gridlink.cluster.rewinding import time_text
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
 from gridlink.launch import locks, staying
-from gridlink.launch.crash_report import Crash, RunFailed, failure, root_cause
+from gridlink.launch.crash_report import Crash, RunFailed, diagnosed, failure, root_cause
 from gridlink.launch.false_ends import FalseEnds, Misled
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.restart_policy import RestartPolicy
@@ -303,15 +303,20 @@ class _Supervisor:
             self._show(life)
 
     def _collect(self) -> list[Crash]:
-        crashes = []
+        crashed = []
         for task, life in list(self._lives.items()):
             if (status := life.status()) is not None:
                 self._lives.pop(task).kill()
             if status:
-                crashes.append(Crash(task, status, life.last_words(), life.log))
+                crashed.append((Crash(task, status, life.last_words(), life.log), life))
             elif status == 0:
                 self._exited.append(task)
             self._show(life)
+        known = None
+        if not (self._signal or all(crash.complaint for crash, _ in crashed)):
+            with suppress(GridlinkError):
+                known = admin.status(self._launcher.folder, CAUSE_PATIENCE)
+        crashes = [diagnosed(crash, life.output(), known) for crash, life in crashed]
         self._crashes += crashes
         return crashes
 

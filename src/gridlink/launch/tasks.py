@@ -21,6 +21,7 @@ from gridlink.wire.folder import RunFolder
 
 GRACE = 10.0
 """Seconds from SIGTERM to SIGKILL."""
+_MOST_OUTPUT = 4 << 20
 _MPI_FOLDERS = ("OMPI_MCA_orte_tmpdir_base", "PRTE_MCA_prte_tmpdir_base")
 
 
@@ -143,6 +144,10 @@ class TaskProcess:
 
     def last_words(self) -> str:
         return tail(self.log, self._start, lines=200)
+
+    def output(self) -> str:
+        """Enough of its end to hold an error, and all that its ranks wrote as they left."""
+        return tail(self.log, self._start, lines=_MOST_OUTPUT, size=_MOST_OUTPUT)
 
     def new_lines(self) -> list[str]:
         """The whole lines that it has written since the last call."""

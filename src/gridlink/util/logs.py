@@ -27,11 +27,11 @@ def open_log(path: Path) -> int:
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
 
-def tail(path: Path, start: int = 0, lines: int = 25) -> str:
+def tail(path: Path, start: int = 0, lines: int = 25, size: int = 16384) -> str:
     """The last lines written after the offset `start`, indented."""
     try:
         with open(path, "rb") as file:
-            file.seek(max(start, file.seek(0, os.SEEK_END) - 16384))
+            file.seek(max(start, file.seek(0, os.SEEK_END) - size))
             text = file.read().decode(errors="replace")
     except FileNotFoundError:
         return ""

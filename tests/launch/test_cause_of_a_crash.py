@@ -1,0 +1,85 @@
+"""Whether to restart goes by the error that a rank died of, and not by whatever it has printed."""
+
+import pytest
+
+from gridlink.client import admin
+from gridlink.errors import GridlinkError
+from tests.launch.test_run import supervise
+from tests.runs.stories import GRID, pair, put
+
+RUN = """
+[components.ocean]
+ranks = 1
+command = "python ocean.py"
+checkpoint_every = 4
+outputs.surface = { every = 1, scalars = true, fields = ["co2"] }
+"""
+OCEAN = """
+import atexit, logging, os, pathlib, numpy as np, gridlink
+
+def once(name):
+    return not pathlib.Path(name).exists() and not pathlib.Path(name).touch()
+
+def steps(link):
+    for t in range(link.restart_time, 12):
+        if t % 4 == 0:
+            link.checkpoint(t)
+        try:
+            link.put("surface", t, {{"co2": np.array(t + 1e-9 * os.getpid())}})
+        except gridlink.ReplayMismatch:
+            {on_mismatch}
+        if t == 5 and once("first"):
+            os.kill(os.getpid(), 9)
+        if t == {second} and once("second"):
+            {death}
+
+{main}
+"""
+WITH = 'with gridlink.join("ocean") as link: steps(link)'
+BARE = 'steps(gridlink.join("ocean"))'
+
+
+def outcome(start_run, **parts):
+    run = start_run(RUN, up=False)
+    (run.path / "ocean.py").write_text(OCEAN.format(**parts))
+    supervisor = supervise(run)
+    return supervisor.wait(), supervisor.output
+
+
+@pytest.mark.parametrize(
+    ("second", "death", "main"),
+    [
+        (6, "os.kill(os.getpid(), 9)", WITH),
+        (6, "raise SystemExit(3)", WITH),
+        (6, "1 / 0", BARE),
+        (9, "os._exit(3)", BARE),
+    ],
+)
+def test_an_error_that_was_logged_and_survived_is_not_the_cause(start_run, second, death, main):
+    survive = 'logging.exception("going on")'
+    status, output = outcome(start_run, on_mismatch=survive, second=second, death=death, main=main)
+    assert "ReplayMismatch: " in output and status == 0, output
+
+
+@pytest.mark.parametrize("main", [WITH, BARE])
+def test_the_cause_is_found_behind_much_other_output(start_run, main):
+    main = f'atexit.register(lambda: print("timer: 0.0 s\\n" * 3000))\n{main}'
+    status, output = outcome(start_run, on_mismatch="raise", second=-1, death="pass", main=main)
+    assert status == 1 and "A restart would meet the same ReplayMismatch" in output
+
+
+def test_a_rewind_that_another_has_overtaken_does_not_succeed(start_run, monkeypatch):
+    run = start_run(pair(ocean={"checkpoint_every": 10}))
+    with run.join("ocean", grid=GRID) as ocean:
+        put(ocean, 0)
+        ocean.checkpoint(10)
+    real = admin.choose_cut
+
+    def overtaken(*arguments):
+        monkeypatch.setattr(admin, "choose_cut", real)
+        admin.rewind(run.folder, 10)
+        return real(*arguments)
+
+    monkeypatch.setattr(admin, "choose_cut", overtaken)
+    with pytest.raises(GridlinkError, match="t=0 is not on record"):
+        admin.rewind(run.folder, 0)
