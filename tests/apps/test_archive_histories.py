@@ -14,8 +14,11 @@ import xarray
 import gridlink
 from gridlink import DataLost, RunHandle
 from gridlink.apps.archive.archiver import archive
+from gridlink.apps.archive.months import Month
 from gridlink.apps.archive.series import Series
 from gridlink.apps.consumer import Consumer
+from gridlink.config.coupling import couplings
+from gridlink.config.runfile import parse
 from tests.apps import ocean
 from tests.apps.ocean import DAY, OCEAN
 from tests.apps.test_archive import assert_daily_means, dataset, start_archiver, with_archiver
@@ -234,3 +237,43 @@ def test_a_merges_days_have_24_hours_whichever_part_is_listed_first(start_run):
         "2030-01-30 00",
         "2030-01-31 00",
     ]
+
+
+def test_a_guests_rank_over_land_holds_up_no_other_input_while_it_waits(start_run):
+    run = start_run("""
+        components.ocean = { ranks = 1, outputs.surface = { every = "1d", fields = ["x"] } }
+        components.air = { ranks = 1, outputs.surface = { every = "1h", fields = ["x"] } }
+    """)
+    sea, air = run.join("ocean", grid=NORTHERN), run.join("air", grid=ocean.grid())
+
+    def go_on(hours):
+        for t in (3600 * hour for hour in hours):
+            for link in (sea, air):
+                if link.due("surface", t):
+                    link.put("surface", t, {"x": np.zeros((6, 12))})
+
+    go_on(range(241))
+    inputs = {"sea": {"from": "ocean.surface"}, "air": {"from": "air.surface", "grid": "air"}}
+
+    def guest(rank):
+        handle = RunHandle(os.environ["GRIDLINK_RUN"])
+        archive(Consumer(handle, "guest", rank, inputs=inputs, ranks=2), handle.path / "archive")
+
+    ranks = [run.spawn(guest, rank) for rank in range(2)]
+    wait_until(lambda: any(c.guest and c.joined == 2 for c in run.status().components))
+    go_on(range(241, 13 * 24))
+    sea.close(), air.close()
+    results(ranks)
+    assert len(list(run.dir.glob("archive/sea_*.nc"))) == 2
+
+
+def test_copies_of_totals_outlast_a_lead_over_the_latest_cut(tmp_path):
+    run = parse(with_archiver(1, "max_behind = 40").replace("2030-01-30", "2030-01-01"))
+    month = Month(run, couplings(run.components)["archiver.sea"], tmp_path, range(72), 0)
+    fields = {n: f.reshape(*f.shape[:-2], 72) for n, f in ocean.fields(0).items()}
+    for day in range(1, 31):
+        frame = gridlink.Frame(day * DAY, (0, 0), fields, lambda name: 1.0 * ~fields[name].mask)
+        month.add((day - 1) * DAY, day * DAY, frame)
+        month.copy_for_cut(day * DAY, lambda: [0, 3 * DAY, 4 * DAY])
+    kept = sorted(int(file.name.split(".")[1]) // DAY for file in tmp_path.glob("*.cut"))
+    assert kept == list(range(3, 31))

@@ -42,15 +42,20 @@ class Siblings:
             time.sleep(pause := min(2 * pause, _LONGEST_PAUSE))
             if time.monotonic() - looked > self._rest:
                 with suppress(Timeout):
-                    self._look(read.link.couplings[read.name], read.time)
+                    self._look(read.link.component, read.link.couplings[read.name], read.time)
                 looked = time.monotonic()
 
     @cached_property
     def _rest(self) -> float:
         return max(1, self._handle.spec().ranks / IN_BACKGROUND)
 
-    def _look(self, coupling: Coupling, t: int) -> None:
-        status = self._handle.status()
+    def _look(self, consumer: str, coupling: Coupling, t: int) -> None:
+        """The archive does not tell of a rank that still awaits its first read, but this does."""
+        status, spec = self._handle.status(), coupling.input
+        own = [rank for rank in status.ranks if rank.component == consumer]
+        cursors = (rank.inputs.get(part.name, 0) for rank in own for part in coupling.each_part())
+        unread = min(cursors, default=t + spec.every)  # A guest that was dropped has none.
+        self._free_to[coupling.name] = unread + (spec.max_behind - 1) * spec.every
         for part in coupling.each_part():
             ranks = [rank for rank in status.ranks if rank.component == part.producer]
             unput = [rank.outputs.get(part.input.output, 0) for rank in ranks]
