@@ -1,0 +1,28 @@
+# A restored backup went on into the archive or recording of its abandoned future
+
+`experiments/06`, `connectors/24`, `clients1/27`
+
+**Found by** an independent tester (a model) of experiments: edits, copies and rewinds, and two others.
+
+**How it showed.** After a backup was put in the run's place, an archive outside it kept the abandoned days and threw
+the new ones away. If the abandoned run had been rewound, the archiver quit at its first read, with status 0. A
+recording replayed new frames and then abandoned ones.
+
+**Cause.** The backup has the run's identity. `Series._contribute` skipped a file that existed, and `archive` swallowed
+the `RunStopped` that it raised on seeing a later rewind.
+
+**Fix.** A read that is new to the run is compared with any file or draft that has it already. Equal values go on, as
+after a power cut or with a deterministic model. Other values refuse the folder for good, since the next life would take
+the read for one that it had written. Files that have heeded more rewinds than the run has had are refused at the join.
+A run folder that is moved or removed with the archive in it is now an error, not a clean end. The recorder, whose ranks
+share no file, moves the frames from the first different one on to `rewound/`.
+
+**Cost.** A repeated read is read back from its file. A power cut followed by an edit that changes values also refuses
+the folder.
+
+**Test.** `tests/apps/test_archive_histories.py`, `test_a_restored_backup_goes_on_only_with_the_same_values`;
+`tests/runs/test_recording_is_faithful.py`, `test_a_restored_backup_sets_aside_the_frames_that_followed_it`.
+
+**Left.** A rank whose own cells are equal in both histories may make up to `max_behind` reads before another rank
+refuses, so a new `--out` can lack those days, and says so. Telling a restored folder by a mark in it was rejected: it
+would refuse the ordinary recovery in which the values are the same, and machines need not share a folder.
