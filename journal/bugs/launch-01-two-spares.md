@@ -15,3 +15,7 @@ machine but the spare to copy to. A broker that wakes after a spare was sent for
 **Cost.** A spare waits for the failover. If both holders really are lost, one must be given up with `drain --lost`.
 
 **Test.** `tests/simulator/test_spares.py`.
+
+The first version left a broker unfit for good if its spare never came, as under Slurm with none left. The promise to the
+spare now lapses 10 s after the broker is back, and another spare may have it as soon as it is lost again. That is also
+the coordinator's half of `launch/14`.

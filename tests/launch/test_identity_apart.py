@@ -12,12 +12,12 @@ from tests.runs.stories import GRID, pair, read, values
 from tests.runs.test_identity import contents
 
 
-def start(run, seeds, index):
+def start(run, seeds, index, *options):
     return run.start(
         gridlink_command(
             *("broker", run.file, "--dir", run.path / f"disk{index}", "--name", f"m{index}"),
             *("--seeds", seeds, "--token-file", token_file(run), "--listen", HOSTS[index]),
-            *("--machine", f"m{index}"),
+            *("--machine", f"m{index}", *options),
         )
     )
 

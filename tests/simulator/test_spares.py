@@ -85,6 +85,20 @@ def test_the_last_machine_gets_a_spare_to_copy_to():
     assert not play(replace(one_way(brokers=2), homes=homes), story).beyond
 
 
+@pytest.mark.parametrize("back_for", [2, 20])
+def test_a_machine_that_came_back_before_its_spare_can_be_replaced_again(back_for):
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        faults.pause(world, world.brokers[HOME], 10)
+        expect(lambda: admin.standby(world.folder, 7, 20), 10)
+        expect(lambda: world.brokers[HOME].running)
+        sleep(back_for)
+        faults.destroy_broker(world, HOME)
+        assert stand_by(world, 1, 10) == [HOME]
+
+    assert not play(one_way(), story).beyond
+
+
 def test_a_broker_that_wakes_while_its_spare_starts_is_given_no_copies():
     def story(world):
         after(world, OCEAN, "put", 2)
@@ -92,5 +106,6 @@ def test_a_broker_that_wakes_while_its_spare_starts_is_given_no_copies():
         expect(lambda: admin.standby(world.folder, 1, 20), 11)
         sleep(12)
         assert all(h.name != HOME for p in world.placements().values() for h in p.holders)
+        expect(lambda: world.placements()[HOME].near.name == HOME)  # The spare has not come.
 
     play(one_way(), story)

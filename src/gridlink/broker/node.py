@@ -1,8 +1,10 @@
 """One broker, without its sockets, threads and clock: messages in, messages out."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any
+
+from msgspec.structs import replace
 
 from gridlink.broker.context import Context
 from gridlink.broker.disk import Disk
@@ -16,6 +18,7 @@ from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.cluster import membership
+from gridlink.cluster.admission import witness
 from gridlink.cluster.election import Candidate
 from gridlink.cluster.metadata import ClusterMetadata, unpack
 from gridlink.cluster.store.interface import Store
@@ -47,9 +50,13 @@ class Node:
         disk: Disk,
         store: Store | None,
         carried: Callable[[], int] = int,
+        terms: Mapping[str, str] | None = None,
     ) -> None:
-        """Only a seed has a store. `carried` counts the bytes that the machine's network moves."""
-        self._env, self._card, self._disk = env, card, disk
+        """Only a seed has a store. `carried` counts the bytes that the machine's network moves.
+
+        Only a machine with a folder of its own has `terms`, which the others must share.
+        """
+        self._env, self._card, self._disk, self._terms = env, card, disk, dict(terms or {})
         self.view = ClusterMetadata(spec)
         self._context = Context(env, self.view, card.holder, card.cores)
         self._pipes = self._context.tunnels.pipes
@@ -66,11 +73,9 @@ class Node:
         self._speed = SpeedTester(self._context, carried)
         self.refusal = ""
         """Why the coordinator has sent this broker away, if it has."""
-        run = fingerprint(spec)
-        self._coordinator = CoordinatorClient(
-            self._context, card, lambda: m.RegisterBroker(card, self._disks(), self._health(), run)
-        )
-        self.candidate = Candidate(env, spec, card, store) if store else None
+        self._fingerprint = fingerprint(spec)
+        self._coordinator = CoordinatorClient(self._context, card, self._enlistment)
+        self.candidate = Candidate(env, spec, card, store, self._terms) if store else None
         self._ticks = self._unsurveyed_ticks = 0
         self._lively, self._ticked_at, self._most_ticks = _LIVELY_TICKS, env.now(), 1
         self._glances: dict[Peer, m.GetRestartCounts] = {}
@@ -153,7 +158,9 @@ class Node:
             self._glances[peer] = glance
 
     def _replica(self, shard: str, files: dict[int, int]) -> Replica:
-        storage = ShardStore(self._env, self._disk, self._context.memory, shard, files)
+        storage = ShardStore(
+            self._env, self._disk, self._context.memory, shard, files, partial(witness, self.view)
+        )
         replica = self.replicas[shard] = Replica(self._context, storage)
         storage.read_again(self._enlist_again)
         self._subscriptions.follow(shard)
@@ -162,6 +169,14 @@ class Node:
         elif placement := self.view.placements.get(shard):
             replica.place(placement)
         return replica
+
+    def _enlistment(self) -> m.RegisterBroker:
+        """A broker that has served a run is of that run, whatever its disk said at the start."""
+        card, served = self._card, self.view.run.identity
+        card = replace(card, identity=served) if served.run else card
+        heard = [r.placement for r in self.replicas.values() if r.placement and self._terms]
+        disks, health = self._disks(), self._health()
+        return m.RegisterBroker(card, disks, health, self._fingerprint, self._terms, heard)
 
     def _enlist_again(self) -> None:
         """So that the coordinator learns what the disk has."""
@@ -270,6 +285,9 @@ class Node:
             if replica.role and replica.state:
                 replica.state.forget_digests(component, time)
                 replica.state.keep_only(self.view.cuts())
+                if self._terms and component in replica.state.members and replica.state.stored:
+                    # The seeds may forget that it was complete, and the disk then tells them.
+                    replica.store.append(replica.state, awaited=False)
         for session in self._sessions():
             if session.component == component:
                 session.peer.send(m.Checkpointed(time))

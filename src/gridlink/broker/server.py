@@ -9,7 +9,7 @@ import secrets
 import signal
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -57,6 +57,7 @@ def serve(
     advertise: str = "",
     store: Store | None = None,
     share: str = "",
+    terms: Mapping[str, str] | None = None,
 ) -> RunRecord:
     """Be a broker until the run stops or SIGTERM comes, and give what it last knew of the run.
 
@@ -88,7 +89,7 @@ def serve(
         # messages, than wake to cold caches for each one.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     with listener, sockets.listen(local_address(card.life)) as local:
-        server = Server(folder, card, store, ended)
+        server = Server(folder, card, store, ended, terms)
         for sock in (listener, local):
             server.listen(sock)
         for number in (signal.SIGTERM, signal.SIGINT):
@@ -130,6 +131,7 @@ class Server:
         card: BrokerInfo,
         store: Store | None,
         ended: Ended,
+        terms: Mapping[str, str] | None = None,
     ) -> None:
         self._folder, self.now, self._ended = folder, time.monotonic, ended
         self._manifest = folder.manifest()
@@ -142,7 +144,7 @@ class Server:
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
-        self.node = Node(self, self._manifest.run, card, self._disk, store, _carried)
+        self.node = Node(self, self._manifest.run, card, self._disk, store, _carried, terms)
 
     @property
     def _hello(self) -> Hello:

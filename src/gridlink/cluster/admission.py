@@ -4,9 +4,10 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.identity import UNNAMED, Identity
-from gridlink.wire.records import DiskState, Placement
+from gridlink.wire.identity import Identity
+from gridlink.wire.records import ComponentRecord, DiskState, Placement, Witnessed
 from gridlink.wire.status import SEEDS
 
 PATIENCE = 10.0
@@ -58,6 +59,19 @@ def caught_up(old: Placement, disk: DiskState) -> Placement | None:
     return replace(idle, epoch=epoch, unheld=epoch - held, complete=past, floor=(held, 0))
 
 
+def remembered(old: Placement, heard: Placement) -> Placement | None:
+    """The shard's next epoch, if a broker that kept running knows of a later active one."""
+    if heard.generation != old.generation or _last_active(heard) <= _last_active(old):
+        return None
+    idle = replace(heard, far=None, near=None, source=None, active=False, awaits=(), lost="")
+    epoch = max(old.epoch, heard.epoch) + 1
+    return replace(idle, epoch=epoch, unheld=epoch - _last_held(heard))
+
+
+def _last_active(placement: Placement) -> int:
+    return placement.complete_epoch if placement.complete else 0
+
+
 def _last_held(placement: Placement) -> int:
     return placement.epoch - placement.unheld
 
@@ -66,19 +80,61 @@ def why_later(epochs: Mapping[str, int], placements: Mapping[str, Placement], di
     """Why a disk with these epochs of its shards must be refused: the records are an old copy."""
     for shard, epoch in epochs.items():
         if epoch > (_last_held(placements[shard]) if shard in placements else 0):
-            return (
-                f"the coordinator's records are older than the steps in {disk}, as when a backup "
-                "is copied over a run that has gone on. Put the latest records back, or restore "
-                "the whole backup into empty folders."
-            )
+            return records_older_than(disk)
     return ""
+
+
+def records_older_than(disk: object) -> str:
+    return (
+        f"the coordinator's records are older than the steps in {disk}, as when a backup is copied "
+        "over a run that has gone on. Put the latest records back, or restore the whole backup "
+        "into empty folders."
+    )
+
+
+def witness(view: ClusterMetadata) -> Witnessed:
+    """For a broker to store with each shard."""
+    records = ((name, view.components[name]) for name in view.spec.components)
+    taken = {name: (r.checkpoint, r.cuts) for name, r in records if r.checkpoint > r.inherited}
+    return Witnessed(view.run.generation, view.run.history, view.run.stopping, taken)
+
+
+def lacks_stop(view: ClusterMetadata, disks: Mapping[str, DiskState]) -> bool:
+    """Whether a disk was written by a `down` that the records know nothing of."""
+    heard = (disk.witnessed for disk in disks.values() if disk.witnessed)
+    stopped = any(each.stopping and each.generation == view.run.generation for each in heard)
+    return stopped and not view.run.stopping
+
+
+def why_old(view: ClusterMetadata, disks: Mapping[str, DiskState], place: object) -> str:
+    """Why a folder that all the brokers share must be refused: its records are an old copy."""
+    if lacks_stop(view, disks) or lacked_checkpoints(view, disks):
+        return records_older_than(place)
+    epochs = {shard: disk.stamp[0] for shard, disk in disks.items()}
+    return why_later(epochs, view.placements, place)
+
+
+def lacked_checkpoints(
+    view: ClusterMetadata, disks: Mapping[str, DiskState]
+) -> dict[str, ComponentRecord]:
+    """The mended records of the components whose last complete checkpoints only the disks know."""
+    mended: dict[str, ComponentRecord] = {}
+    for shard, disk in disks.items():
+        heard, placement = disk.witnessed, view.placements.get(shard)
+        if not (heard and placement and heard.history == view.run.history):
+            continue
+        if heard.generation in (view.run.generation, placement.complete_in):
+            for name, (time, cuts) in heard.checkpoints.items():
+                record = mended.get(name) or view.components.get(name)
+                if record and time > record.checkpoint:
+                    mended[name] = replace(record, checkpoint=time, checkpoints=cuts)
+    return mended
 
 
 def why_foreign(card: BrokerInfo, run: Identity) -> str:
     """Why the broker must be refused, if it must. An unused disk belongs to any run."""
     disk = card.identity
-    named = {parent for parent in disk.copy_of if not parent.startswith(UNNAMED)}
-    if disk.run == run.run or (not disk.run and named <= {run.run, *run.copy_of}):
+    if disk.run == run.run or (not disk.run and {*disk.lineage} <= {run.run, *run.copy_of}):
         return ""
     return (
         f"{card.data_dir} belongs to another run than the coordinator's records do. It was left "

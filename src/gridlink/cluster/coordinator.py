@@ -1,6 +1,7 @@
 """The coordinator: membership, placement, and the run's start and stop. No step goes through it."""
 
 import logging
+from collections.abc import Mapping
 from functools import partial
 from typing import Any
 
@@ -10,10 +11,15 @@ from gridlink.cluster.admission import (
     PATIENCE,
     caught_up,
     identity_by_seeds,
+    lacked_checkpoints,
+    lacks_stop,
+    records_older_than,
+    remembered,
     run_identity,
     why_foreign,
     why_later,
 )
+from gridlink.cluster.agreement import Agreement, differs
 from gridlink.cluster.backlogs import Backlogs
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
@@ -26,6 +32,7 @@ from gridlink.cluster.placement import Placer, can_replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.cluster.stopping import Stopping
+from gridlink.cluster.store.interface import RECOVERED
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.fingerprint import fingerprint
 from gridlink.config.spec import RunSpec
@@ -45,13 +52,18 @@ _REST_A_BROKER = 0.0003
 
 
 class Coordinator:
-    def __init__(self, env: Env, spec: RunSpec, card: BrokerInfo, records: WriteBatcher) -> None:
-        self._records, self._card = records, card
+    def __init__(
+        self,
+        env: Env,
+        spec: RunSpec,
+        card: BrokerInfo,
+        records: WriteBatcher,
+        terms: Mapping[str, str],
+    ) -> None:
+        """Only machines that share no folder have `terms`."""
+        self._records, self._card, self._apart = records, card, bool(terms)
         self._fingerprint = fingerprint(spec)
-        self._other_run = (
-            f"this machine's run file differs from that of the coordinator, {card.name}. "
-            "Compare them with `gridlink check`, and start the wrong one in a new folder."
-        )
+        self._other_run = differs("run file", f"the coordinator, {card.name}")
         self.view = ClusterMetadata(spec)
         self.view.apply(records.committed)
         self._brokers = Membership(records)
@@ -78,7 +90,9 @@ class Coordinator:
         self._review_alarm = Timer(env, self._review)
         self._tick_alarm = Timer(env, self._tick)
         self._held: list[tuple[Peer, Any]] | None = []
-        """What has come while it is open whether these records are a copy, and so another run's."""
+        """What has come while it is open whether these records are a copy, and so another run's,
+        and whether this seed has the run file that the others have."""
+        self._identity_known = False
         self._seeds = {card.name: card}
         self._identity_alarm = Timer(env, partial(self._settle_identity, last_call=True))
         self._identity_alarm.set(min(PATIENCE, spec.lost / 2))
@@ -86,7 +100,10 @@ class Coordinator:
         if not self.view.run.waking:
             self._brokers.stay_in(self.view.run.generation)
         own = self._brokers.known.get(card.name)
-        if self._brokers.known and (own is None or own.card.life != card.life):
+        admitted = own is not None and own.card.life == card.life
+        sure = admitted or not terms or len(env.seeds()) < 2
+        self._agreement = Agreement(card, self._fingerprint, terms, sure)
+        if self._brokers.known and not admitted:
             self._publish("run", replace(self.view.run, waking=True))
             if self.view.run.stopping:
                 self._generations.begin()
@@ -102,8 +119,11 @@ class Coordinator:
     def receive(self, peer: Peer, message: Any) -> None:
         if self._held is not None:
             self._held.append((peer, message))
-            if isinstance(message, m.RegisterBroker) and message.run == self._fingerprint:
-                self._settle_identity(message.card)
+            if isinstance(message, m.RegisterBroker):
+                self._agreement.hear(message)
+                if not self._agreement.why_refused(message):
+                    self._settle_identity(message.card)
+                self._leave_if_outvoted()
             return
         if self._namesakes.holds(peer, message):
             return
@@ -172,8 +192,10 @@ class Coordinator:
             self._seeds[card.name] = card
         identity = identity_by_seeds(recorded, self._card, self._seeds, last_call)
         if card and (known := self._brokers.known.get(card.name)) and known.card.life == card.life:
+            self._identity_known = True
+        if self._identity_known:
             identity = recorded
-        if identity is None:
+        if identity is None or not (self._agreement.confirmed or last_call):
             return
         if identity != recorded:
             self._publish("run", replace(self.view.run, identity=identity))
@@ -183,11 +205,47 @@ class Coordinator:
         for peer, message in held:
             self.receive(peer, message)
 
+    def _leave_if_outvoted(self) -> None:
+        if refusal := self._agreement.why_outvoted():
+            self._identity_alarm.cancel()
+            for peer, message in self._held or ():
+                if isinstance(message, m.RegisterBroker) and message.card.life == self._card.life:
+                    peer.send(m.Shutdown(refusal=refusal))
+
+    def _catch_up(self, enlist: m.RegisterBroker) -> str:
+        """Mend records that the broker's disk shows to be old, or say why it must be refused.
+
+        Only seeds with disks of their own can forget by a fault. Otherwise it takes a backup.
+        """
+        view, disks = self.view, enlist.disks
+        checkpoints = lacked_checkpoints(view, disks)
+        recovered = RECOVERED in self._records.committed
+        if (checkpoints and not self._apart) or (lacks_stop(view, disks) and not recovered):
+            return records_older_than(enlist.card.data_dir)
+        for heard in enlist.placements:
+            old = None if heard.shard in self._served else view.placements.get(heard.shard)
+            known = all(holder.name in self._brokers.known for holder in heard.complete)
+            if old and known and (new := remembered(old, heard)):
+                log.warning("the records lack a move of shard %s; going by a holder", heard.shard)
+                self._place(new)
+        for shard, disk in disks.items():
+            old = None if shard in self._served else view.placements.get(shard)
+            if old and (new := caught_up(old, disk)):
+                log.warning("the records lack a move of shard %s; going by its disks", shard)
+                self._place(new)
+        epochs = {shard: state.stamp[0] for shard, state in disks.items()}
+        if later := why_later(epochs, view.placements, enlist.card.data_dir):
+            return later
+        for name, record in checkpoints.items():
+            log.warning("the records lack %s's checkpoint at t=%d", name, record.checkpoint)
+            self._publish(f"component/{name}", record)
+        return ""
+
     def _enlist(self, peer: Peer, enlist: m.RegisterBroker) -> None:
         """The commit of its record proves that this coordinator's records are the latest."""
-        if enlist.run != self._fingerprint:
-            log.warning("broker %s is refused: its run file differs", enlist.card.name)
-            return peer.send(m.Shutdown(refusal=self._other_run))
+        if other := self._agreement.why_refused(enlist):
+            log.warning("broker %s is refused: its run file or a map differs", enlist.card.name)
+            return peer.send(m.Shutdown(refusal=other))
         recorded = self.view.run.identity
         identity = run_identity(recorded, self._card, enlist.card, first=not self._brokers.known)
         if identity != recorded:
@@ -195,13 +253,7 @@ class Coordinator:
         if foreign := why_foreign(enlist.card, identity):
             log.warning("broker %s is refused: its disk is another run's", enlist.card.name)
             return peer.send(m.Shutdown(refusal=foreign))
-        for shard, disk in enlist.disks.items():
-            old = None if shard in self._served else self.view.placements.get(shard)
-            if old and (new := caught_up(old, disk)):
-                log.warning("the records lack a move of shard %s; going by its disks", shard)
-                self._place(new)
-        epochs = {shard: state.stamp[0] for shard, state in enlist.disks.items()}
-        if later := why_later(epochs, self.view.placements, enlist.card.data_dir):
+        if later := self._catch_up(enlist):
             self._publish("run", self.view.run)  # It fails if this coordinator was replaced.
             return self._records.after(partial(peer.send, m.Shutdown(refusal=later)))
         if self._brokers.overtaken(enlist.card):
@@ -275,7 +327,7 @@ class Coordinator:
                 return self._deferred.append((broker, request))
             if (why_not := self._brokers.drain(request.broker, request.command)) is None:
                 return self._deferred.append((broker, request))
-            reply = refusal(request, why_not)
+            reply = refusal(request, why_not) if why_not else m.Okay(request.ticket)
         else:
             reply = m.GetMetadataReply(request.ticket, public(self._records.committed))
         self._records.after(partial(broker.peer.send, reply))
@@ -430,6 +482,7 @@ class Coordinator:
             elif self._holds_any(request.broker):
                 self._deferred.append((broker, request))
             else:
+                self._brokers.drained(request.command)
                 self._records.after(partial(broker.peer.send, m.Okay(request.ticket)))
         for broker in self._brokers.live():
             name = broker.holder.name

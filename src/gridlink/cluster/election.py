@@ -10,6 +10,7 @@ coordinator alone still sees it, and a coordinator that has lost the store is re
 """
 
 import logging
+from collections.abc import Mapping
 from itertools import count
 from math import inf
 from typing import Any
@@ -39,8 +40,11 @@ _PULSE_KEY = "pulse"
 
 
 class Candidate:
-    def __init__(self, env: Env, spec: RunSpec, card: BrokerInfo, store: Store) -> None:
+    def __init__(
+        self, env: Env, spec: RunSpec, card: BrokerInfo, store: Store, terms: Mapping[str, str]
+    ) -> None:
         self._env, self._spec, self._card, self._store = env, spec, card, store
+        self._terms = terms
         self.coordinator: Coordinator | None = None
         self._records: WriteBatcher | None = None
         self._seekers: dict[Peer, bool] = {}
@@ -58,6 +62,8 @@ class Candidate:
         self._seen_since = env.now()
         self._seen_term, self._term_since = 0, env.now()
         self._ended_term = -1
+        self._followed_term = 0
+        """The highest that a broker has named, which is past the store's after `recover`."""
         self._busy = False
         self._complaint = ""
         self._alarm = Timer(env, self._poll)
@@ -69,6 +75,11 @@ class Candidate:
             self._hear(peer, message)
         elif isinstance(message, m.PulseReply) and peer in self._followers:
             self._followers[peer] = True
+        elif isinstance(message, m.TermTooLow):
+            self._followed_term = max(self._followed_term, message.term)
+            if self.coordinator and message.term > self._term:
+                self._ended_term = self._term
+                self._abdicate()
         elif isinstance(message, m.FindLeader):
             self._seekers[peer] = message.seed
             if message.alone:
@@ -182,6 +193,7 @@ class Candidate:
         ended = standing is None or term == self._ended_term or self._is_past_life(standing)
         if not ended and now - self._seen_since < self._patience(now):
             return self._idle()
+        term = max(term, self._followed_term)
         ballot = msgspec.msgpack.encode((term + 1, self._card.name, self._card.life))
         store, writes = self._store, {LEADER: ballot, _PULSE_KEY: self._pulse(term + 1, ballot)}
 
@@ -214,7 +226,7 @@ class Candidate:
         self._records = records = WriteBatcher(
             self._env, self._store, ballot, values, self._abdicate
         )
-        self.coordinator = Coordinator(self._env, self._spec, self._card, records)
+        self.coordinator = Coordinator(self._env, self._spec, self._card, records, self._terms)
         for peer in self._seekers:
             peer.send(m.LeaderInfo(term))
 

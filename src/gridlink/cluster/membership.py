@@ -37,6 +37,8 @@ FEW = 16
 _ARRIVAL_TICKS = 5
 _MACHINES_A_TICK = 10
 """A run of 1,000 waits 10 s for a machine that it knows to be missing, and nobody suspects."""
+_HEIR_TICKS = 100
+"""For a spare to come in, though the broker that it was to replace is back. Later it is refused."""
 _REFUSALS = 32
 """How many answers to drains are remembered."""
 
@@ -99,6 +101,8 @@ class Membership:
         self._unreachable: set[int] = set()
         """The lives whose machines' kernels have stopped answering a partner's."""
         self._vacant_since: dict[str, int] = {}
+        self._replaced: dict[str, int | None] = {n: None for n, r in self.known.items() if r.heir}
+        """The brokers that have heirs, and the tick at which each came back, if it has."""
         self._expected = 0
         """How many machines the run's ranks are shared among, if that is known."""
         self._quarrels: dict[frozenset[int], tuple[int, int]] = {}
@@ -198,7 +202,10 @@ class Membership:
         self.changed = True
 
     def drain(self, name: str, command: int) -> str | None:
-        """Begin a drain, or say why not. Every copy of one command gets the same answer."""
+        """Begin a drain, or say why not, which is empty if the command has been carried out.
+
+        Every copy of one command gets the same answer.
+        """
         if command and command in self._refused:
             return self._refused[command]
         if name in self.known and self.known[name].draining:
@@ -208,6 +215,10 @@ class Membership:
         self.known[name].draining = self.changed = True
         self._records.write(f"broker/{name}", self.known[name])
         return None
+
+    def drained(self, command: int) -> None:
+        """A copy of the command that comes late must not drain the broker's next life."""
+        self._answer(command, "")
 
     def give_up(self, name: str, command: int) -> str:
         """Take a broker for lost, with its memory and its disk, or say why not."""
@@ -257,10 +268,13 @@ class Membership:
         left = [self.known[holder.name].card for holder in others if self.fit(holder)]
         if len(left) < 2:
             return f"Without {name}, fewer than two brokers would be left. Add one first."
-        if self.known[name].card.seed and sum(card.seed for card in left) < 2:
+        # A seed whose etcd member has no vote cannot keep the quorum.
+        seeds = [c for c in left if c.seed and self.by_name[c.name].health.votes is not False]
+        if self.known[name].card.seed and len(seeds) < 2:
             return (
                 f"{name} is a seed, and without it fewer than two brokers could be the "
-                "coordinator. Start the other seeds first."
+                "coordinator. Start the other seeds first, and wait until `gridlink status` shows "
+                "that they vote."
             )
         return None
 
@@ -281,8 +295,9 @@ class Membership:
             record = self.known[name]
             known = record.card.life in self._unreachable or self.gone(record.card.holder)
             due = known or (self.ticks - since) * TICK >= patience
-            if due and record.heir in (0, spare) and replaceable(name):
-                record.heir = spare
+            free = record.heir in (0, spare) or self._replaced.get(name) is not None
+            if due and free and replaceable(name):
+                record.heir, self._replaced[name] = spare, None
                 self._records.write(f"broker/{name}", record)
                 return record.card
         return None
@@ -303,12 +318,23 @@ class Membership:
             if not broker.silent and (unanswered or unheard):
                 log.warning("broker %s has gone silent", broker.holder.name)
                 broker.silent = self.changed = True
+        self._review_heirs()
         if self._quarrels:
             self._quarrels = {
                 pair: span
                 for pair, span in self._quarrels.items()
                 if ticks - span[1] < _ESTRANGED_TICKS
             }
+
+    def _review_heirs(self) -> None:
+        for name, back in list(self._replaced.items()):
+            record = self.known[name]
+            if back is None and self.named(name):
+                self._replaced[name] = self.ticks
+            elif back is not None and self.ticks - back >= _HEIR_TICKS:
+                del self._replaced[name]
+                record.heir, self.changed = 0, True
+                self._records.write(f"broker/{name}", record)
 
     @property
     def growing(self) -> bool:

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import locks, stop_note
+from gridlink.launch import locks, map_digests, stop_note
 from gridlink.launch.liveness import ended
 from gridlink.util.durable import sync_folder
 from gridlink.util.logs import log_as_broker
@@ -71,6 +71,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 advertise=self.advertise,
                 store=store,
                 share=self.share,
+                terms=_terms(folder),
                 ended=ended,
             )
             if run.stopping and not self.shared_host:  # `down` may have been given another folder.
@@ -111,11 +112,21 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 return found.identity.run if found else ""
 
             shared = EtcdStore(self.etcd, run_prefix(folder.token()), Login.from_environment())
-            return Tenancy(shared, own_run)
+            seeds = folder.manifest().seeds
+            local = all(is_loopback(split_address(seed)[0]) for seed in seeds)
+            return Tenancy(shared, own_run, [*seeds, socket.gethostname()] if local else seeds)
         from gridlink.cluster.store.embedded_etcd.member import EtcdMember
 
         seeds, data = folder.manifest().seeds, folder.data_dir(self.name)
         return EtcdMember(seeds, self.seed, data, folder.token(), listen=self.listen)
+
+
+def _terms(folder: RunFolder) -> dict[str, str]:
+    """What machines with folders of their own must agree on, beside the run file's fingerprint."""
+    if not folder.own_stamp().seal:
+        return {}
+    maps = {f"map file of {key}": digest for key, digest in map_digests.digests(folder).items()}
+    return maps | {"storage.keep_checkpoints": str(folder.manifest().run.keep_checkpoints)}
 
 
 def local_config(name: str, manifest: RunManifest) -> BrokerConfig:

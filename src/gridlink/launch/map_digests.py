@@ -49,6 +49,11 @@ def record(run: RunSpec, folder: RunFolder) -> None:
         write_whole(folder.path / _FILE, msgspec.json.encode(new))
 
 
+def digests(folder: RunFolder) -> dict[str, str]:
+    """By input, as they were when the job began."""
+    return {key: each.digest for key, each in _recorded(folder).items()}
+
+
 def _recorded(folder: RunFolder) -> dict[str, _Map]:
     """A run of an earlier release has none, and takes its maps as it finds them."""
     try:

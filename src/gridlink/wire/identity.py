@@ -22,6 +22,12 @@ class Identity(Struct, frozen=True):
     copy_of: tuple[str, ...] = ()
     """The runs that this one branched from."""
 
+    @property
+    def lineage(self) -> tuple[str, ...]:
+        """The run, or for a copy that has yet to be given one, those that it is known to be of."""
+        named = (parent for parent in self.copy_of if not parent.startswith(UNNAMED))
+        return (self.run,) if self.run else tuple(named)
+
 
 class Home(Struct, frozen=True):
     """Where a folder was when it last started brokers."""

@@ -220,6 +220,16 @@ ERASED = b"\xc0"
 """In place of such a guest's footprints, since no key is ever removed."""
 
 
+class Witnessed(Struct, frozen=True, array_like=True):
+    """What a broker had heard from the coordinator. Records that lack it are an old copy."""
+
+    generation: int
+    history: int
+    stopping: bool
+    checkpoints: dict[str, tuple[int, tuple[int, ...]]]
+    """Each component's last complete checkpoint, and its cuts."""
+
+
 class DiskState(Struct, frozen=True):
     """What a broker's disk has of one shard."""
 
@@ -228,6 +238,7 @@ class DiskState(Struct, frozen=True):
     """For each component, the last checkpoint that all its ranks in the shard had taken."""
     generation: int = 0
     """An earlier release did not say."""
+    witnessed: Witnessed | None = None
 
 
 UNREAD = DiskState((-1, 0), {})

@@ -94,7 +94,9 @@ class CoordinatorClient:
             self._seek(address)
 
     def follow(self, peer: Peer, lead: m.LeaderInfo) -> None:
-        if lead.term >= self.term and peer in self._seeds.values():
+        if lead.term < self.term:
+            peer.send(m.TermTooLow(self.term))
+        elif peer in self._seeds.values():
             self.term, self._context.coordinator = lead.term, peer
             self._claims, self._alone = [], 0
             peer.send(self._enlistment())

@@ -8,6 +8,8 @@ Requests that come during a write share the next one. A snapshot begins a new lo
 import logging
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.blob import Blob, MemoryBudget, Place
 from gridlink.broker.state.shard_state import ShardState, freeze
@@ -17,7 +19,7 @@ from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.plan import disk_use
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Env, Timer
-from gridlink.wire.records import DiskState
+from gridlink.wire.records import DiskState, Witnessed
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +62,9 @@ class ShardStore:
         memory: MemoryBudget,
         shard: str,
         files: dict[int, int],
+        witness: Callable[[], Witnessed | None] = lambda: None,
     ) -> None:
+        self._witness = witness
         self._env, self._disk, self._memory, self._shard = env, disk, memory, shard
         self._files = files
         self._number = max(files, default=0)
@@ -323,6 +327,9 @@ class ShardStore:
         self._busy, self._began = True, (self._env.now(), batch.size)
         self._env.work("disk", batch.write, written, failed)
 
+    def _stamp(self, state: ShardState) -> DiskState:
+        return replace(state.disk_state(), witnessed=self._witness())
+
     def _add_changes(self, batch: Batch, state: ShardState) -> list[Blob] | None:
         """Gives the blobs that the record names, or None if a snapshot is due."""
         changes = self.changes.take(state)
@@ -333,7 +340,7 @@ class ShardStore:
         if self._end.offset + sum(blob.size for blob in fresh) > self._full_at:
             return None
         places = {b.digest: b.place for b in blobs if b.place and b.digest not in self._places}
-        self._end = batch.add_record(self._end, state.disk_state(), frozen, places, fresh)
+        self._end = batch.add_record(self._end, self._stamp(state), frozen, places, fresh)
         return blobs
 
     def _add_snapshot(self, batch: Batch, state: ShardState) -> list[Blob]:
@@ -374,7 +381,7 @@ class ShardStore:
         if size > FILE_OF_BLOBS:
             batch.add_blobs(fresh)
             fresh = []
-        stamp = state.disk_state()
+        stamp = self._stamp(state)
         places |= batch.places
         end = batch.add_record(batch.new_file(), stamp, frozen, places, fresh)
         # Were it the last record, a blob that rots in it would make it look torn.

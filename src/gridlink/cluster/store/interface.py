@@ -26,5 +26,7 @@ class Store(Protocol):
     def close(self) -> None: ...
 
 
+RECOVERED = "recovered"
+"""`read_all` has this key if the store went on from one disk while this broker ran."""
 MAX_WRITES = 100
 """The most keys in one swap: etcd refuses more than 128 operations by default."""

@@ -4,7 +4,7 @@ from msgspec import Struct, field
 
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.messages.base import Message
-from gridlink.wire.records import DiskState, Holder, Stamp
+from gridlink.wire.records import DiskState, Holder, Placement, Stamp
 from gridlink.wire.report import Failure, Health, Pace, ProgressSummary, RankReport, WaitEdge
 
 
@@ -27,6 +27,12 @@ class LeaderHint(Message):
 
 class LeaderInfo(Message):
     """The sender is the coordinator of this term."""
+
+    term: int
+
+
+class TermTooLow(Message):
+    """From a broker that has followed a later term, which `recover` may have forgotten."""
 
     term: int
 
@@ -56,6 +62,10 @@ class RegisterBroker(Message):
     health: Health
     run: str
     """The fingerprint of its run file."""
+    terms: dict[str, str] = {}
+    """What else must be the same on machines that share no folder, in a user's words."""
+    placements: list[Placement] = []
+    """Of its shards, as it last heard them. Seeds with folders of their own may have forgotten."""
 
 
 class Update(Message):

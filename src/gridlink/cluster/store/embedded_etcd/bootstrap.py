@@ -34,12 +34,22 @@ class Answer(Struct, frozen=True):
     """It runs, and either began empty or has been seen to hold the same as another member."""
     founding: bool = False
     """The others are to start from its disk, since the quorum is lost for good."""
+    runs: tuple[str, ...] = ()
+    """The run that its disk is stamped with, or those that it is a copy of. None if it is new."""
 
 
 class Move(Enum):
     WAIT = "wait"
     FORM = "form"
     RESUME = "resume"
+
+
+def is_stranger(me: Answer, other: Answer) -> bool:
+    """Whether its disk is another run's. A copy of a run has the same history, and other records.
+
+    Such a seed counts as absent, until it is refused or admitted.
+    """
+    return bool(me.runs and other.runs and not {*me.runs} & {*other.runs})
 
 
 def partners(me: Answer, others: Sequence[Answer]) -> list[Answer]:
@@ -104,7 +114,7 @@ def explain(me: Answer, others: Sequence[Answer], seeds: Sequence[str]) -> str:
     if absent := set(range(SEEDS)) - {seed.index for seed in present}:
         return (
             f"waiting for {' and '.join(seeds[index] for index in sorted(absent))}: every seed "
-            "needs the same token and the same list of seeds"
+            "needs the same token and the same list of seeds, and a folder of the same run"
         )
     if any(partners(seed, [s for s in present if s is not seed]) for seed in present):
         return "waiting for the members with the newest disks to elect a leader, and to agree"

@@ -19,7 +19,7 @@ from gridlink.cluster.store.embedded_etcd.credentials import seed_login, write_c
 from gridlink.cluster.store.embedded_etcd.proxy import Address
 from gridlink.cluster.store.embedded_etcd.supervisor import Orders, Report
 from gridlink.cluster.store.etcd_store import EtcdStore
-from gridlink.cluster.store.interface import StoreUnavailable
+from gridlink.cluster.store.interface import RECOVERED, StoreUnavailable
 from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
 
@@ -91,7 +91,7 @@ class EtcdMember:
         self._store = EtcdStore(urls[index:] + urls[:index], "gridlink", seed_login(self._folder))
         self.state = "starting"
         """What the member is doing, in words for an operator."""
-        self._established = False
+        self._established = self._recovered = False
         self._closing = threading.Event()
         self._starting = threading.Lock()
         self._supervisor: subprocess.Popen[bytes] | None = None
@@ -106,7 +106,7 @@ class EtcdMember:
         return self._call(lambda: self._store.get(key))
 
     def read_all(self) -> dict[str, bytes]:
-        return self._call(self._store.read_all)
+        return self._call(self._store.read_all) | ({RECOVERED: b""} if self._recovered else {})
 
     def swap(self, guard: str, expected: bytes | None, writes: Mapping[str, bytes]) -> bool:
         return self._call(lambda: self._store.swap(guard, expected, writes))
@@ -169,6 +169,7 @@ class EtcdMember:
                 self._hear(msgspec.json.decode(line, type=Report))
 
     def _hear(self, report: Report) -> None:
+        self._recovered |= report.recovered
         self._established |= report.established
         if report.text != self.state:
             self.state = report.text

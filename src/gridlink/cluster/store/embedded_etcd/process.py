@@ -14,6 +14,7 @@ from gridlink.cluster.store.embedded_etcd.bootstrap import Answer, Mark
 from gridlink.cluster.store.embedded_etcd.proxy import CLIENT_SOCKET, peer_socket
 from gridlink.util.durable import write_whole
 from gridlink.util.orphans import die_with
+from gridlink.wire import stamp
 
 SETTINGS = {
     # A lost leader is replaced within the 1.4 s that it takes to find a machine silent, and a
@@ -67,7 +68,12 @@ class EtcdProcess:
             mark = Mark(history="damaged", revision=0)
         founding = (self._folder / FOUNDING).exists()
         running = self._process is not None
-        return Answer(self._index, running, has_log, mark if has_log else None, founding=founding)
+        mark, runs = mark if has_log else None, self._runs()
+        return Answer(self._index, running, has_log, mark, founding=founding, runs=runs)
+
+    def _runs(self) -> tuple[str, ...]:
+        found = stamp.read(self._folder.parent)
+        return found.identity.lineage if found else ()
 
     def end_founding(self, refusal: str = "") -> None:
         if refusal:

@@ -16,7 +16,7 @@ from http.client import HTTPConnection, HTTPException
 
 import msgspec
 
-from gridlink.cluster.store.embedded_etcd.bootstrap import Answer
+from gridlink.cluster.store.embedded_etcd.bootstrap import Answer, is_stranger
 from gridlink.cluster.store.etcd_http import Json, Login
 
 Address = tuple[str, int]
@@ -60,7 +60,7 @@ class TlsProxy:
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
 
     def call_roll(self) -> list[Answer]:
-        """The answers of the other seeds that can be reached."""
+        """The answers of this run's other seeds that can be reached."""
 
         async def ask_all() -> list[Answer | None]:
             return await asyncio.gather(*map(self._ask, self._others))
@@ -107,7 +107,8 @@ class TlsProxy:
         self, index: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
-            await _splice((reader, writer), await self._dial(index, PEER))
+            if await self._ask(index):  # etcd itself cannot tell a copy's members from its own.
+                await _splice((reader, writer), await self._dial(index, PEER))
 
     async def _ask(self, index: int) -> Answer | None:
         try:
@@ -117,7 +118,7 @@ class TlsProxy:
             answer = msgspec.json.decode(line, type=Answer)
         except (OSError, msgspec.DecodeError):
             return None
-        return answer if answer.index == index else None
+        return answer if answer.index == index and not is_stranger(self._answer(), answer) else None
 
     async def _dial(self, index: int, service: str) -> Stream:
         async with asyncio.timeout(DIAL_TIMEOUT):

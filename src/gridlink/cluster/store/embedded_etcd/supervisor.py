@@ -67,6 +67,8 @@ class Report(Struct):
     serious: bool = False
     established: bool = False
     """Whether the store may be used."""
+    recovered: bool = False
+    """Whether the store has gone on from one seed's disk."""
 
 
 class EtcdSupervisor:
@@ -81,7 +83,7 @@ class EtcdSupervisor:
         self._others = Gateway(urls[: orders.index] + urls[orders.index + 1 :], login)
         self._established = False
         self._trusted = self._disputed = False
-        self._has_written = self._founds = self._rejoined = False
+        self._has_written = self._founds = self._rejoined = self._recovered = False
 
     def run(self) -> None:
         self._proxy.start(self._orders.listen)
@@ -96,6 +98,7 @@ class EtcdSupervisor:
         while True:
             me, others = self._answer(), self._call_roll()
             led = any(other.founding and other.running for other in others)
+            self._recovered |= led
             if is_dispensable(others) or led:
                 with contextlib.suppress(StoreUnavailable):
                     return self._rejoin(me)
@@ -140,8 +143,8 @@ class EtcdSupervisor:
         if refusal := why_not_found(me, others, self._orders.seeds):
             self._etcd.end_founding(refusal)
         else:
+            self._trusted = self._founds = self._recovered = True
             self._tell("the quorum is lost; going on from this seed's disk", serious=True)
-            self._trusted = self._founds = True
         return not refusal
 
     def _follow(self, me: Answer, founder: Answer) -> bool:
@@ -294,7 +297,7 @@ class EtcdSupervisor:
         return answer if self._founds else msgspec.structs.replace(answer, founding=False)
 
     def _tell(self, text: str, serious: bool = False) -> None:
-        tell(Report(text, serious, self._established))
+        tell(Report(text, serious, self._established, self._recovered))
 
 
 def _read_mark(gateway: Gateway, timeout: float = 1.0) -> Mark:

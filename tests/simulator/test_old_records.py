@@ -1,0 +1,66 @@
+"""The coordinator's records go back within a job, and the disks show it."""
+
+from functools import partial
+
+import pytest
+
+from gridlink.broker.node import Node
+from gridlink.client import admin
+from tests.simulator import broker
+from tests.simulator.clock import sleep
+from tests.simulator.scripting import AIR, HOME, OCEAN, after_each, expect, one_way
+from tests.simulator.world import World
+
+EVERY = {"checkpoint_every": 4}
+
+
+def checkpoints(world):
+    components = world.records("component/").components
+    return components["ocean"].checkpoint, components["air"].checkpoint
+
+
+def go_back(world, stop, until):
+    """The records are copied at t=4, and put back once the run has gone on and ended."""
+    world.start()
+    expect(lambda: checkpoints(world) == (4, 4))
+    backup = dict(world.keys)
+    after_each(world, (OCEAN, "put", until), (AIR, "get", until), pause=True)
+    sleep(1)
+    world.fenced, reached = 1, checkpoints(world)
+    if stop:
+        admin.stop(world.folder, timeout=40)
+    for process in (*world.brokers.values(), *world.ranks.values()):
+        process.kill()
+    world.keys.clear()
+    world.keys.update(backup)
+    for name in world.names:
+        world.start_broker(name)
+    sleep(8)
+    return reached
+
+
+@pytest.fixture
+def _apart(monkeypatch):
+    monkeypatch.setattr(broker, "Node", partial(Node, terms={"folders": "their own"}))
+
+
+@pytest.mark.usefixtures("_apart")
+@pytest.mark.parametrize("durability", ["auto", "disk"])
+def test_seeds_that_have_forgotten_checkpoints_are_told_by_the_disks(durability):
+    def script(world):
+        reached = go_back(world, stop=False, until=13)
+        assert checkpoints(world) == reached == (12, 12)
+        for key in list(world.ranks):
+            world.start_rank(key)
+
+    World(one_way(EVERY, EVERY, run={"durability": durability}, steps=20), seed=0).play(script)
+
+
+@pytest.mark.parametrize(("stop", "until"), [(True, 7), (False, 13)], ids=["down", "checkpoint"])
+def test_a_backup_over_a_run_that_has_gone_on_is_refused(stop, until):
+    def script(world):
+        go_back(world, stop, until)
+        assert "records are older than" in world.brokers[HOME].node.refusal
+        assert world.disks[HOME].content
+
+    World(one_way(EVERY, EVERY, run={"durability": "disk"}, steps=20), seed=0).play(script)
