@@ -56,6 +56,13 @@ class Disk:
             raise FileNotFoundError(errno.ENOENT, "No such file")
         return np.frombuffer(self.content[shard, number][offset : offset + size], np.uint8)
 
+    def uncache(self, shard, number):
+        pass
+
+    def steps(self):
+        """Its calls take no time: a stuck disk's jobs are not begun."""
+        return []
+
     def remove(self, shard, numbers):
         for name in ((shard, number) for number in numbers):
             if name in self.content:

@@ -5,11 +5,13 @@ import fcntl
 import mmap
 import os
 import shutil
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+import threading
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -22,6 +24,13 @@ _STAGE = 4 << 20
 _LONG_COPY = 256 << 10
 """From this size, a copy is worth letting go of the interpreter for."""
 _ZEROS = bytes(PREALLOCATED)
+
+
+class Step(NamedTuple):
+    """A part of a call that is under way. However large the call, each part is small."""
+
+    began: float
+    size: int
 
 
 class Disk(Protocol):
@@ -44,7 +53,13 @@ class Disk(Protocol):
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None: ...
 
+    def uncache(self, shard: str, number: int) -> None:
+        """So that the next read of the file comes from the disk itself."""
+
     def free(self) -> int: ...
+
+    def steps(self) -> list[Step]:
+        """One for each call that has yet to return. This does not block."""
 
 
 @dataclass
@@ -54,6 +69,8 @@ class _OpenFile:
     """The same file, opened so that each write is durable by itself."""
     status: os.stat_result
     path: str
+    direct: bool
+    """Whether writes go past the page cache."""
     size: int = 0
 
     def is_in_place(self) -> bool:
@@ -73,6 +90,8 @@ class FolderDisk:
         self._open: dict[tuple[str, int], _OpenFile] = {}
         """The file that each shard wrote last."""
         self._stages: list[mmap.mmap] = []
+        self._steps: dict[int, Step] = {}
+        """By thread."""
 
     @property
     def _path(self) -> Path:
@@ -93,6 +112,10 @@ class FolderDisk:
         return found
 
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
+        with self._watched():
+            self._write(shard, number, offset, chunks)
+
+    def _write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
         log = self._open.get((shard, number)) if offset else self._create(shard, number)
         if log is None:
             raise FileNotFoundError(errno.ENOENT, "the shard's log has been removed")
@@ -101,7 +124,8 @@ class FolderDisk:
             # A sync that changes neither the file's size nor its extents needs no journal commit.
             chunks = [*chunks, _ZEROS[:offset]]
         # One call is quicker than two, and some disks then need not flush their whole cache.
-        file = log.synced if size <= _STAGE else log.file
+        # One sync of all that the page cache has taken would show no progress.
+        file = log.synced if size <= _STAGE or not log.direct else log.file
         log.size = max(log.size, self._stream(file.descriptor, offset, chunks))
         if file is log.file:
             os.fdatasync(file.descriptor)
@@ -113,20 +137,45 @@ class FolderDisk:
                 raise FileNotFoundError(errno.ENOENT, "the log is gone from its place", log.path)
 
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
-        data = np.empty(size, np.uint8)
-        with self._file(shard, number).open("rb") as file:  # `np.fromfile` hides read errors.
+        """Not by `np.fromfile`, which hides read errors."""
+        data, filled = np.empty(size, np.uint8), 0
+        with self._watched(), self._file(shard, number).open("rb", buffering=0) as file:
             file.seek(offset)
-            return data[: file.readinto(data.data)]
+            while filled < size:
+                self._step(len(part := data[filled : filled + _STAGE]))
+                if not (count := file.readinto(part.data)):
+                    break
+                filled += count
+        return data[:filled]
+
+    def uncache(self, shard: str, number: int) -> None:
+        with self._watched(), self._file(shard, number).open("rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
         for number in numbers:
             self._open.pop((shard, number), None)
-            self._file(shard, number).unlink(missing_ok=True)
+            with self._watched():
+                self._file(shard, number).unlink(missing_ok=True)
 
     def free(self) -> int:
         """Heartbeats carry this, and must go on if the folder is deleted: they tell of that."""
         path = self._path
         return shutil.disk_usage(next(filter(Path.exists, (path, *path.parents)))).free
+
+    def steps(self) -> list[Step]:
+        return list(self._steps.values())
+
+    @contextmanager
+    def _watched(self) -> Iterator[None]:
+        self._step(0)
+        try:
+            yield
+        finally:
+            del self._steps[threading.get_ident()]
+
+    def _step(self, size: int) -> None:
+        self._steps[threading.get_ident()] = Step(time.monotonic(), size)
 
     def _create(self, shard: str, number: int) -> _OpenFile:
         path = str(self._file(shard, number))
@@ -135,10 +184,12 @@ class FolderDisk:
         with suppress(OSError):  # Some file systems have only the cache.
             for each in (file, synced):
                 fcntl.fcntl(each, fcntl.F_SETFL, os.O_DIRECT)
+        direct = bool(fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DIRECT)
         for name in list(self._open):
             if name[0] == shard:
                 self._open.pop(name, None)
-        log = self._open[shard, number] = _OpenFile(file, synced, os.fstat(file.descriptor), path)
+        status = os.fstat(file.descriptor)
+        log = self._open[shard, number] = _OpenFile(file, synced, status, path, direct)
         return log
 
     def _stream(self, descriptor: int, offset: int, chunks: Sequence[Chunk]) -> int:
@@ -158,7 +209,9 @@ class FolderDisk:
                     np.frombuffer(stage, np.uint8, len(part), filled)[:] = part
                 filled += len(part)
                 if filled == _STAGE:
+                    self._step(filled)
                     offset, filled = _write_all(descriptor, stage, offset), 0
+        self._step(filled)
         offset = _write_all(descriptor, stage[:filled], offset)
         self._stages.append(memory)
         return offset

@@ -10,6 +10,7 @@ from gridlink.broker.context import Context
 from gridlink.broker.sessions import Sessions
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze
+from gridlink.broker.storage.scrubber import Scrubber
 from gridlink.broker.storage.shard_store import RETRY, ReadFailed, ShardStore, Unreadable
 from gridlink.broker.storage.write_ahead import WriteAhead
 from gridlink.wire import messages as m
@@ -52,15 +53,21 @@ class ShardEpoch:
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None
         self._write_ahead = WriteAhead(state, store)
+        self._scrubber = Scrubber(self.env, state, store, self._read)
 
     def scrub(self) -> None:
         """Read all that is only on disk, so that what has rotted is repaired while it can be."""
         for blob in freeze(self.state)[1]:
             if blob.data is None:
-                self.compute("disk", [blob], lambda _: None, lambda _: None, lambda _: None)
+                self._read(blob)
+
+    def _read(self, blob: Blob) -> None:
+        if blob.digest not in self._repairs:
+            self.compute("disk", [blob], lambda _: None, lambda _: None, lambda _: None)
 
     def seal(self) -> None:
         self.sealed = True
+        self._scrubber.seal()
         for timer in self._timers:
             timer.cancel()
         self._repairs.clear()
@@ -140,6 +147,7 @@ class ShardEpoch:
     def tick(self) -> None:
         if not self.sealed:
             self._write_ahead.tick(self.view.specs)
+            self._scrubber.tick()
         if self._repairs and self._repair_peer and self._repair_peer.closed:
             self._ask_for(list(self._repairs))
 

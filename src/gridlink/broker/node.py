@@ -69,7 +69,7 @@ class Node:
             self._replica(shard, files)
         self._watchers: dict[Peer, str] = {}
         self._detector = FailureDetector(self._context)
-        self._store, self._disk_watch = store, DiskWatch(self._context)
+        self._store, self._disk_watch = store, DiskWatch(self._context, disk)
         self._speed = SpeedTester(self._context, carried)
         self.refusal = ""
         """Why the coordinator has sent this broker away, if it has."""
@@ -341,6 +341,7 @@ class Node:
         now = self._env.now()
         pause, self._awake_at = now - self._awake_at, now
         if pause > _PAUSE:
+            self._disk_watch.wake()
             for replica in self.replicas.values():
                 replica.since = min(now, replica.since + pause)
                 replica.sessions.discount(pause)
@@ -398,6 +399,9 @@ class Node:
             if context.me in holders:
                 partners += [holder for holder in holders if holder != context.me]
         self._disk_watch.look(replica.store for replica in self.replicas.values())
+        for replica in self.replicas.values():
+            if replica.store.error or self._disk_watch.error:
+                replica.cannot_write()
         overdue = self._detector.tick(partners, ticks)
         self._beat(self._mind_waits(ticks), ticks)
         return overdue or context.coordinator is None or context.tunnels.in_doubt

@@ -19,6 +19,7 @@ import psutil
 
 from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.connection import Connection
+from gridlink.broker.net.failed_dial import FailedDial
 from gridlink.broker.net.poller import Poller
 from gridlink.broker.node import Node
 from gridlink.broker.storage.own_disk import OwnDisk
@@ -26,7 +27,7 @@ from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
 from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body
-from gridlink.wire.env import Pool
+from gridlink.wire.env import Peer, Pool
 from gridlink.wire.folder import BrokerInfo, RunFolder, local_address, slurm_job
 from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
@@ -219,11 +220,12 @@ class Server:
             log.exception("closed a connection after its %s", type(message).__name__)
             peer.close()
 
-    def dial(self, address: str) -> Connection:
+    def dial(self, address: str) -> Peer:
         try:
             connection = Connection(self, sockets.dial(address), None)
         except OSError:
-            return Connection(self, None, None)
+            self.poller.soon(partial(self.closed, failed := FailedDial()))
+            return failed
         connection.send(self._hello)
         return connection
 
@@ -238,7 +240,7 @@ class Server:
     def exit(self) -> None:
         self.poller.stop()
 
-    def closed(self, connection: Connection) -> None:
+    def closed(self, connection: Peer) -> None:
         self.node.closed(connection)
 
     def close(self) -> None:

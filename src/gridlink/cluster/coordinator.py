@@ -25,7 +25,7 @@ from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.generations import Generations, awaited
-from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds
+from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds, is_full
 from gridlink.cluster.metadata import ClusterMetadata, public
 from gridlink.cluster.namesakes import Namesakes
 from gridlink.cluster.placement import Placer, can_replace
@@ -135,6 +135,7 @@ class Coordinator:
         self._brokers.hear(broker)
         if isinstance(message, m.Heartbeat):
             self._brokers.changed |= message.health.disk_error != broker.health.disk_error
+            self._brokers.changed |= is_full(message.health) != is_full(broker.health)
             if broker.waiting != message.waiting:
                 self._collector.stir()
             broker.health, broker.waiting = message.health, message.waiting
@@ -359,10 +360,19 @@ class Coordinator:
         placement = self.view.placements.get(ready.shard)
         if placement is None or placement.active or placement.epoch != ready.epoch:
             return
-        reports = self._ready.setdefault(ready.shard, {})
-        reports[broker.holder.life] = ready
+        self._ready.setdefault(ready.shard, {})[broker.holder.life] = ready
+        self._activate(placement)
+
+    def _activate(self, placement: Placement) -> None:
+        """A source that cannot write counts only if the shard can leave it straight away."""
+        reports = self._ready[placement.shard]
         if self.view.run.stopping or not all(h.life in reports for h in placement.holders):
             return
+        if not all(each.written for each in reports.values()):
+            placer = Placer(self.view, self._brokers, False)
+            if not placer.can_leave_source(placement):
+                return
+        stored = any(each.stored for each in reports.values())
         active = replace(
             placement,
             active=True,
@@ -370,12 +380,12 @@ class Coordinator:
             complete_epoch=placement.epoch,
             complete_in=placement.generation,
             synced=placement.durable,
-            floor=(placement.epoch, 0) if ready.stored else (0, 0),
+            floor=(placement.epoch, 0) if stored else (0, 0),
             closed_at=NEVER,
             damaged=() if all(each.whole for each in reports.values()) else placement.damaged,
         )
         self._place(active)
-        self._served.add(ready.shard)
+        self._served.add(placement.shard)
         self._brokers.changed = True
 
     def _place(self, placement: Placement) -> None:
@@ -448,6 +458,8 @@ class Coordinator:
 
     def _review_shards(self, waited: bool) -> None:
         view, brokers = self.view, self._brokers
+        for shard in list(self._ready):
+            self._activate(view.placements[shard])
         placer = Placer(view, brokers, waited)
         for shard, old in list(view.placements.items()):
             if not old.holders and not old.complete and brokers.growing:

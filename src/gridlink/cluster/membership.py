@@ -39,6 +39,7 @@ _MACHINES_A_TICK = 10
 """A run of 1,000 waits 10 s for a machine that it knows to be missing, and nobody suspects."""
 _HEIR_TICKS = 100
 """For a spare to come in, though the broker that it was to replace is back. Later it is refused."""
+_LEAST_ROOM = 1 << 20
 _REFUSALS = 32
 """How many answers to drains are remembered."""
 
@@ -395,6 +396,11 @@ class Membership:
         """Whether these two have been unable to reach each other, though both are alive."""
         first, last = self._quarrels.get(frozenset((one.life, other.life)), (0, 0))
         return last - first >= _QUARREL_TICKS
+
+
+def is_full(health: Health) -> bool:
+    """Such a broker can still hold steps in memory, but only for want of another."""
+    return health.disk_free < _LEAST_ROOM
 
 
 def beat_seconds(shards: int) -> int:

@@ -14,7 +14,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from gridlink.cluster.membership import Membership, natural_order
+from gridlink.cluster.membership import Membership, is_full, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement
 
@@ -63,7 +63,7 @@ class Placer:
             return self._next(old, kept[0], other, start)
         # A drain that was safe when it began gives way, if a failure has left no other partner.
         # So does the shunning of a slow machine, which comes first.
-        slow = [b.holder for name in brokers.slow if (b := brokers.named(name))]
+        slow = [b.holder for name in self._avoided if (b := brokers.named(name))]
         draining = [b.holder for b in brokers.live() if brokers.known[b.holder.name].draining]
         unfit = not all(map(brokers.fit, old.holders))
         reserve = [*filter(brokers.fit, slow)] if unfit or not working else []
@@ -75,6 +75,12 @@ class Placer:
             if source.machine != partner.machine:
                 return self._next(old, source, partner, start)
         return None
+
+    def can_leave_source(self, placement: Placement) -> bool:
+        """Whether its other holder is fit, and has a fit partner to go on with."""
+        (other,) = (holder for holder in placement.holders if holder != placement.source)
+        partners = (holder for holder in self._fit if holder != placement.source)
+        return self._brokers.fit(other) and any(self._suit(other, holder) for holder in partners)
 
     def _gains(self, old: Placement, source: Holder, partner: Holder) -> bool:
         """Whether a shard that works is any better off with this pair.
@@ -140,8 +146,8 @@ class Placer:
                 return f"{holder.name} is being drained, or its disk fails"
         if not placement.active:
             return ""
-        if slow := [holder for holder in _guests(placement) if holder.name in self._brokers.slow]:
-            return f"{slow[0].name} is slow"
+        if avoided := [h.name for h in _guests(placement) if h.name in self._avoided]:
+            return f"{avoided[0]} {self._avoided[avoided[0]]}"
         if not self._suit(*placement.holders):
             return "its holders share a machine"
         if (home := self._home(placement)) is None:
@@ -184,10 +190,17 @@ class Placer:
         return found
 
     @cached_property
+    def _avoided(self) -> dict[str, str]:
+        """The brokers that hold other machines' copies only for want of others, and why."""
+        brokers = self._brokers
+        full = (broker.holder.name for broker in brokers.live() if is_full(broker.health))
+        return dict.fromkeys(full, "has a full disk") | dict.fromkeys(brokers.slow, "is slow")
+
+    @cached_property
     def _fit(self) -> list[Holder]:
         """The brokers to give other machines' copies to."""
         brokers = self._brokers
-        swift = (b.holder for b in brokers.live() if b.holder.name not in brokers.slow)
+        swift = (b.holder for b in brokers.live() if b.holder.name not in self._avoided)
         fit = filter(brokers.fit, swift)
         return sorted(fit, key=lambda holder: natural_order(holder.name))
 
@@ -279,7 +292,7 @@ class Placer:
                 holder.life in old.damaged,
                 unfit,
                 away,
-                holder.name in self._brokers.slow,
+                holder.name in self._avoided,
                 holder != old.near,
                 self._load[holder.name],
             )

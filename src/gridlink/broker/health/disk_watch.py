@@ -1,8 +1,13 @@
-"""Notices a write that takes far longer than its size explains, as when `fsync` never returns."""
+"""Notices a disk that is slow or stuck, as when `fsync` never returns.
+
+It times each write as a whole, and each small step of every read and write. So a large write may
+take long, but may not stand still.
+"""
 
 from collections.abc import Iterable
 
 from gridlink.broker.context import Context
+from gridlink.broker.disk import Disk
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.wire import messages as m
 
@@ -13,20 +18,26 @@ _STUCK = 10.0
 
 
 class DiskWatch:
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        self._told_at = context.env.now()
+    def __init__(self, context: Context, disk: Disk) -> None:
+        self._context, self._disk = context, disk
+        self._told_at = self._woke_at = context.env.now()
         self.error = ""
+
+    def wake(self) -> None:
+        """The broker has been frozen until now, which was no fault of the disk."""
+        self._woke_at = self._context.env.now()
 
     def look(self, stores: Iterable[ShardStore]) -> None:
         context, self.error = self._context, ""
-        if not (writes := [store.writing for store in stores if store.writing]):
+        spans = [store.writing for store in stores if store.writing]
+        spans += [(max(began, self._woke_at), size) for began, size in self._disk.steps()]
+        if not spans:
             return
         now = context.env.now()
-        lag = max(now - began - size / _SLOW for began, size in writes)
+        lag = max(now - began - size / _SLOW for began, size in spans)
         if lag > _TELL_EVERY and now - self._told_at >= _TELL_EVERY:
             self._told_at = now
             context.tell(m.DiskLagging(lag))
         limit = min(_STUCK, context.view.spec.lost / 2)
-        if any(now - began - size / _FAILED > limit for began, size in writes):
-            self.error = f"a write has not finished in {limit:g} s"
+        if any(now - began - size / _FAILED > limit for began, size in spans):
+            self.error = f"a read or write has not finished in {limit:g} s"

@@ -5,10 +5,12 @@ Since an acknowledgement needs both holders, the sealed source then has all that
 been acknowledged, whatever the other holder believes.
 """
 
+import logging
 from collections.abc import Callable
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from gridlink.broker.context import Context
 from gridlink.broker.epoch import Handlers, ShardEpoch, send_blobs
@@ -24,9 +26,13 @@ from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
 from gridlink.wire.records import FENCED, Placement
 
+log = logging.getLogger(__name__)
+
 MAX_EARLY = 100_000
 """The most messages kept for an epoch that this broker has not reached."""
 _SWEEP_AFTER = 0.5
+_BACK_OFF = 1.0
+"""Before an epoch that could not begin is given up, since the next may fail in the same way."""
 
 
 class Replica:
@@ -40,6 +46,8 @@ class Replica:
         self.since = context.env.now()
         self._transfer: Donor | Joiner | None = None
         self._ahead: CopyAhead | None = None
+        self._unwritten: m.Ready | None = None
+        """What a source will say once its disk has the shard."""
         self._handlers: Handlers = {}
         self._epoch = 0
         self._early: list[tuple[Peer, m.ForShard, Body | None]] = []
@@ -69,14 +77,14 @@ class Replica:
             self._epoch = placement.epoch
             self._seal()
             if holds:
-                self._transfer_state(placement)
+                self._begin(self._transfer_state, placement)
             elif placement.spare and placement.spare.name == me.name:
                 self._handlers = {m.GetBlobs: self._lend}
         if self._ahead and placement.epoch > self._ahead.order.epoch:
             self.cancel_copy()
         if placement.active and holds and not self.role:
             if placement.generation >= self._context.view.run.fence:
-                self._serve(placement)
+                self._begin(self._serve, placement)
         elif placement.active and all(holder.name != me.name for holder in placement.holders):
             self._unswept |= self.state is not None
             self.state = None
@@ -121,6 +129,12 @@ class Replica:
         if self.role:
             self.role.tick()
 
+    def cannot_write(self) -> None:
+        """A source that waited for its disk would keep the shard from two sound ones."""
+        if ready := self._unwritten:
+            self._unwritten = None
+            self._context.tell(replace(ready, written=False), f"epoch/{ready.shard}")
+
     def relieve(self) -> None:
         """Move blobs from memory to disk, if memory is short."""
         memory = self._context.memory
@@ -144,19 +158,34 @@ class Replica:
             self._unswept = True
         if self.role:
             self.role.seal()
-        self.role, self._transfer, self._handlers = None, None, {}
+        self.role, self._transfer, self._unwritten, self._handlers = None, None, None, {}
         spec = self._context.view.spec
         self.sessions.seal(most_idle=max(0.0, spec.stalled - spec.lost))
+
+    def _begin(self, part: Callable[[Placement], None], placement: Placement) -> None:
+        """An epoch that was left half begun would neither serve nor end."""
+        try:
+            part(placement)
+        except (OSError, MemoryError) as error:
+            log.exception("cannot begin epoch %d of %s", placement.epoch, placement.shard)
+            failed = m.EpochFailed(placement.shard, placement.epoch, cause=repr(error))
+
+            def give_up() -> None:
+                if self._epoch == placement.epoch:
+                    self._context.end_epoch(failed)
+
+            self._context.env.later(_BACK_OFF, give_up)
 
     def _transfer_state(self, placement: Placement) -> None:
         context, store = self._context, self.store
 
         def finished(state: ShardState) -> None:
             whole = not isinstance(self._transfer, Joiner) or self._transfer.whole
+            message = m.Ready(placement.shard, placement.epoch, state.stored, whole)
 
             def ready() -> None:
                 if self._epoch == placement.epoch:
-                    message = m.Ready(placement.shard, placement.epoch, state.stored, whole)
+                    self._unwritten = None
                     context.tell(message, f"epoch/{placement.shard}")
 
             if self.state is None or context.me not in placement.complete:
@@ -164,6 +193,8 @@ class Replica:
                 self.sessions.forget_ended()
             self.state = state
             if state.stored or store.disk_state or store.unread or store.busy:
+                if placement.source == context.me and placement.start == "memory":
+                    self._unwritten = message
                 store.save(state, ready)
             else:
                 ready()

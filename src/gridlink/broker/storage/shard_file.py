@@ -6,7 +6,8 @@ in MessagePack, padded to a block. Other files hold only blobs. The newest log i
 
 A record is written once the one before is on disk. So only the last can be torn, and it counts only
 if its blobs are whole. A bad record that has a sound one after it has rotted. What precedes it then
-lacks writes that were acknowledged, so the disk has no state at all.
+lacks writes that were acknowledged, so the disk has no state at all. No write is acknowledged while
+its record is the last: an empty one follows, and vouches for it.
 """
 
 import logging
@@ -40,7 +41,7 @@ BLOBS_AT = _HEADER.size
 class Record(Struct):
     state: DiskState
     frozen: bytes = field(name="ledger")
-    """A snapshot, or changes. It is empty in the record that vouches for a snapshot."""
+    """A snapshot, or changes. It is empty in a record that only vouches for the one before."""
     places: dict[bytes, Place]
     """Of each blob that it names, unless an earlier record of the log has said."""
     inline: dict[bytes, int] = {}

@@ -5,8 +5,10 @@ Requests that come during a write share the next one. A snapshot begins a new lo
 `down`, and when the old one has grown long. Only then are files removed.
 """
 
+import errno
 import logging
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -28,7 +30,8 @@ SPILL_AT = 0.75
 RETRY = 0.5
 """Seconds before a read or write that has failed is tried again."""
 _FAILING = 3.0
-"""For how long a disk counts as failing after a read that something waits for."""
+"""For how long a disk counts as failing after a read or write that nothing tries again at once."""
+_LONGEST_FAILING = 24.0
 
 
 class Unreadable(Exception):
@@ -70,8 +73,12 @@ class ShardStore:
         self._number = max(files, default=0)
         self._log: list[Record] = []
         self._places: dict[bytes, Place] = {}
-        self._read_failure = 0.0, ""
-        """Until when it counts, and what it was."""
+        self._failure = 0.0, ""
+        """Until when the last one counts, and what it was."""
+        self._penalty = _FAILING
+        """Doubles each time that the shard leaves a disk that cannot write."""
+        self._room_needed = 0
+        """If the shard has left a full disk, what it would take there."""
         self.unread = False
         """Whether the files have yet to be read, so that what they hold is unknown."""
         try:
@@ -88,7 +95,7 @@ class ShardStore:
         self._state: ShardState | None = None
         self._loose: list[Blob] = []
         self._waiting: list[Callable[[], None]] = []
-        self._busy = self._erased = self._checking = False
+        self._busy = self._erased = self._checking = self._full = False
         self._began = 0.0, 0
         self._timer = Timer(env, self._write)
 
@@ -99,8 +106,10 @@ class ShardStore:
     @property
     def trouble(self) -> str:
         """Why the disk is not to be trusted with shards, if it is not."""
-        until, text = self._read_failure
-        return self.error or (text if self._env.now() < until else "")
+        until, text = self._failure
+        if self._env.now() >= until and self._room_needed and self._disk.free() > self._room_needed:
+            self._room_needed = 0
+        return self.error or (text if self._env.now() < until or self._room_needed else "")
 
     @property
     def size(self) -> int:
@@ -121,10 +130,10 @@ class ShardStore:
 
     def cannot_read(self, error: Exception) -> None:
         """Something waits for a read that has failed, and will try it again."""
-        until, text = self._read_failure[0], f"cannot read {self._shard}'s steps: {error}"
+        until, text = self._failure[0], f"cannot read {self._shard}'s steps: {error}"
         if self._env.now() >= until:
             log.error("%s", text)
-        self._read_failure = self._env.now() + _FAILING, text
+        self._failure = self._env.now() + _FAILING, text
 
     def read_again(self, then: Callable[[], None]) -> None:
         """Keep trying an unread log. Call back if it is read before it is replaced or erased."""
@@ -229,6 +238,26 @@ class ShardStore:
         data = blob.data
         return self._disk_reader(blob) if data is None else lambda: data
 
+    def read_back(self, blobs: list[Blob], log: bool) -> Callable[[], set[Place]]:
+        """A job that gives the places at which these blobs, and perhaps the log, are not sound."""
+        readers = {blob.place: self._disk_reader(blob) for blob in blobs if blob.place}
+        start, records = Place(self._end.file, 0), len(self._log)
+        size = self._files.get(start.file, 0) if log else 0
+
+        def log_is_whole() -> bool:
+            with suppress(OSError):
+                return len(read_log(self._disk, self._shard, {start.file: size})) >= records
+            return False
+
+        def rotten() -> set[Place]:
+            for number in {place.file for place in readers} | ({start.file} if size else set()):
+                with suppress(OSError):
+                    self._disk.uncache(self._shard, number)
+            places = {place for place, read in readers.items() if not succeeds(read)}
+            return places | {start} if size and not log_is_whole() else places
+
+        return rotten
+
     def _disk_reader(self, blob: Blob) -> Callable[[], Buffer]:
         place, digest, size = blob.place, blob.digest, blob.size
 
@@ -252,7 +281,11 @@ class ShardStore:
         return read
 
     def erase(self) -> None:
-        """Other brokers have the shard now."""
+        """Other brokers have the shard now. A disk that fails must not get it straight back."""
+        if self.error:
+            self._failure = self._env.now() + self._penalty, self.error
+            self._penalty = min(2 * self._penalty, _LONGEST_FAILING)
+            self._room_needed = self.size + self._began[1] if self._full else 0
         self._state, self._loose, self._waiting = None, [], []
         self._take([])
         self.changes = Changes()
@@ -268,6 +301,8 @@ class ShardStore:
         if loose:
             batch.add_blobs(_distinct(self._unwritten(loose)))
         named = self._add_changes(batch, state) if state and not loose else None
+        if named is not None and waiting:
+            self._vouch(batch, self._end)
         snapshot = False
         if state and named is None:
             named, snapshot = self._add_snapshot(batch, state), True
@@ -289,7 +324,7 @@ class ShardStore:
         def written(_: None) -> None:
             if self._erased:
                 return abandon()
-            self._busy, self.error = False, ""
+            self._busy, self.error, self._penalty, self._room_needed = False, "", _FAILING, 0
             self._files |= batch.sizes
             if snapshot:
                 self._log, self._places = batch.records, batch.records[0].places
@@ -318,6 +353,7 @@ class ShardStore:
             if not self.error:
                 log.error("cannot write %s's steps to disk: %s", self._shard, error)
             self._busy, self.error = False, str(error)
+            self._full = isinstance(error, OSError) and error.errno == errno.ENOSPC
             self.changes.forget()  # Nothing may follow a record that is torn.
             undo()
             self._state = self._state or state
@@ -384,11 +420,14 @@ class ShardStore:
         stamp = self._stamp(state)
         places |= batch.places
         end = batch.add_record(batch.new_file(), stamp, frozen, places, fresh)
-        # Were it the last record, a blob that rots in it would make it look torn.
-        self._end = batch.add_record(end, stamp, b"", {}, [])
+        self._vouch(batch, end)
         snapshot = end.offset - sum(blob.size for blob in fresh)
         self._full_at = self._end.offset + disk_use.most_appended(named, snapshot, slack)
         return moving
+
+    def _vouch(self, batch: Batch, end: Place) -> None:
+        """Follow the batch's record with an empty one. Rot in a last record would look torn."""
+        self._end = batch.add_record(end, batch.records[-1].state, b"", {}, [])
 
     def _unwritten(self, blobs: list[Blob]) -> list[Blob]:
         for blob in blobs:

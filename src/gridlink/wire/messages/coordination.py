@@ -102,6 +102,8 @@ class Ready(Message):
     stored: bool
     whole: bool = True
     """False if it has had to do without a blob, of which no sound copy was to be had."""
+    written: bool = True
+    """False from a source whose disk fails. It can still pass the shard on."""
 
 
 class EpochFailed(Message):

@@ -104,7 +104,7 @@ class EtcdSupervisor:
                     return self._rejoin(me)
             if me.founding and self._found(me, others):
                 return self._etcd.start(range(SEEDS), joining=True)
-            if led and not is_dispensable(others):
+            if led:  # Two trusted members are no quorum if one of them is a learner.
                 if self._follow(me, next(other for other in others if other.founding)):
                     return None
                 continue

@@ -1,0 +1,23 @@
+"""A connection that could not even be begun. It has no socket, since none may be left."""
+
+from gridlink.wire.body import Body
+from gridlink.wire.messages import Message
+from gridlink.wire.segment import Segment
+
+
+class FailedDial:
+    segment: Segment | None = None
+    silent_for = 0.0
+    closed = True
+
+    def send(self, message: Message, body: Body | None = None) -> None:
+        pass
+
+    def close(self) -> None:
+        pass
+
+    def probe_rarely(self, seconds: int) -> None:
+        pass
+
+    def is_stopped(self) -> bool:
+        return False
