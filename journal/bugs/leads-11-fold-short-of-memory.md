@@ -9,7 +9,7 @@ later, the mean was lost.
 
 **Cause.** `TimeReducer._fold` put an empty blob in place of the pieces after any error.
 
-**Fix.** It keeps the pieces, and tries again each second. Only pieces that are damaged on both holders give the empty blob.
+**Fix.** It keeps the pieces, and tries again twice a second. Only pieces that are damaged on both holders give the empty blob.
 
 **Cost.** None.
 

@@ -19,7 +19,7 @@ class Disk:
         """The content at some time in the past."""
         self.full = self.tearing = False
         self.slowness = 1
-        self.stuck = False
+        self.stuck = self.unreadable = False
         self.room = 1 << 40
         self._removed = {}
 
@@ -52,6 +52,8 @@ class Disk:
             raise OSError(errno.EIO, "The power is off")
 
     def read(self, shard, number, offset, size):
+        if self.unreadable:
+            raise OSError(errno.EIO, "I/O error")
         if (shard, number) not in self.content:
             raise FileNotFoundError(errno.ENOENT, "No such file")
         return np.frombuffer(self.content[shard, number][offset : offset + size], np.uint8)

@@ -69,8 +69,9 @@ def start_ranks(world):
 @contextmanager
 def failing_reads(world, name):
     over, world.rotted = world.trouble(f"read errors on {name}"), True
-    with patch.object(world.disks[name], "read", side_effect=OSError(errno.EIO, "I/O error")):
-        yield
+    world.disks[name].unreadable = True
+    yield
+    world.disks[name].unreadable = False
     over()
 
 

@@ -52,6 +52,8 @@ class ShardEpoch:
         self._timers: list[Timer] = []
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None
+        self._retries: list[Callable[[], None]] = []
+        self._retry_timer = self.timer(self._retry_all)
         self._write_ahead = WriteAhead(state, store)
         self._scrubber = Scrubber(self.env, state, store, self._read)
 
@@ -71,6 +73,7 @@ class ShardEpoch:
         for timer in self._timers:
             timer.cancel()
         self._repairs.clear()
+        self._retries.clear()
 
     def timer(self, action: Callable[[], None]) -> Timer:
         self._timers = [
@@ -78,6 +81,16 @@ class ShardEpoch:
             timer := Timer(self.env, action),
         ]
         return timer
+
+    def retry(self, action: Callable[[], None]) -> None:
+        """For work that has met an error which may pass."""
+        self._retries.append(action)
+        self._retry_timer.set(RETRY)
+
+    def _retry_all(self) -> None:
+        retries, self._retries = self._retries, []
+        for action in retries:
+            action()
 
     def broken(self, cause: str, damaged: bool = False) -> None:
         life = self.context.me.life if damaged else 0
@@ -111,9 +124,7 @@ class ShardEpoch:
             if not self.sealed:
                 done(result)
 
-        def again() -> None:
-            if not self.sealed:
-                self.compute(pool, blobs, job, done, failed)
+        again = partial(self.compute, pool, blobs, job, done, failed)
 
         def repaired(error: Unreadable | ReadFailed, data: Buffer | None) -> None:
             blamed = self.context.me.life in self.placement.damaged
@@ -132,7 +143,7 @@ class ShardEpoch:
             if self.sealed:
                 return
             if isinstance(error, ReadFailed):
-                self.env.later(RETRY, again)
+                self.retry(again)
                 if error.digest in self._repairs or self.context.me.life in self.placement.damaged:
                     self.store.cannot_read(error)
                 if error.digest not in self._repairs:
@@ -177,29 +188,27 @@ class ShardEpoch:
 def send_blobs(
     context: Context, store: ShardStore, peer: Peer, lack: m.GetBlobs, blobs: Sequence[Blob]
 ) -> None:
-    """An empty answer lets the asker give a blob up, so a read that merely fails is tried again."""
     known = {blob.digest: blob for blob in blobs if blob.data is not None or blob.place}
-
-    def failed(digest: bytes, error: Exception) -> None:
-        if isinstance(error, Unreadable):
-            peer.send(m.BlobData(lack.shard, lack.epoch, digest))
-        elif not peer.closed and context.view.placements[lack.shard].epoch == lack.epoch:
-            store.cannot_read(error)
-            context.env.later(RETRY, partial(answer, digest))
-
-    def answer(digest: bytes) -> None:
-        fill, blob = m.BlobData(lack.shard, lack.epoch, digest), known.get(digest)
-        if blob is None:
+    for digest in lack.digests:
+        fill = m.BlobData(lack.shard, lack.epoch, digest)
+        if (blob := known.get(digest)) is None:
             peer.send(fill)
         elif blob.data is not None:
             peer.send(fill, Body(blob.data, digest))
         else:
-            context.env.work(
-                "disk",
-                store.reader(blob),
-                lambda data: peer.send(fill, Body(data, digest)),
-                partial(failed, digest),
-            )
+            _send_from_disk(context, store, peer, fill, store.reader(blob))
 
-    for digest in lack.digests:
-        answer(digest)
+
+def _send_from_disk(
+    context: Context, store: ShardStore, peer: Peer, fill: m.BlobData, read: Callable[[], Buffer]
+) -> None:
+    """An empty answer lets the asker give a blob up, so a read that merely fails is tried again."""
+
+    def failed(error: Exception) -> None:
+        if isinstance(error, Unreadable):
+            peer.send(fill)
+        elif not peer.closed and context.view.placements[fill.shard].epoch == fill.epoch:
+            store.cannot_read(error)
+            context.env.later(RETRY, partial(_send_from_disk, context, store, peer, fill, read))
+
+    context.env.work("disk", read, lambda data: peer.send(fill, Body(data, fill.digest)), failed)

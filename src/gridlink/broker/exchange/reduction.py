@@ -5,6 +5,7 @@ Each holder folds at its own pace. The bits do not depend on how the pieces are 
 
 import logging
 from collections.abc import Callable
+from functools import partial
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.state.blob import Blob
@@ -18,7 +19,6 @@ log = logging.getLogger(__name__)
 
 BATCH = 8
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
-_RETRY = 1.0
 _HURRY_AT = 0.6
 """The share of the memory budget past which no piece waits for its batch: spills cost more."""
 
@@ -29,9 +29,6 @@ class TimeReducer:
         self._epoch, self._state, self._folded = epoch, epoch.state, folded
         self._memory = epoch.context.memory
         self._busy: set[tuple[str, int]] = set()
-        self._failed: list[tuple[str, int]] = []
-        """These stay busy, and keep their pieces, until they are tried again."""
-        self._retry_timer = epoch.timer(self._retry)
         for _, rank, member in self._state.everyone():
             for stream in member.streams.values():
                 for key in stream.feeds:
@@ -46,11 +43,9 @@ class TimeReducer:
                 if due or not (last + spec.lag) % spec.every or self._is_hurried():
                     self._fold(key, rank)
 
-    def _retry(self) -> None:
-        failed, self._failed = self._failed, []
-        self._busy.difference_update(failed)
-        for key, rank in failed:
-            self._fold(key, rank)
+    def _fold_again(self, key: str, rank: int) -> None:
+        self._busy.discard((key, rank))
+        self._fold(key, rank)
 
     def _is_hurried(self) -> bool:
         return self._memory.used > _HURRY_AT * self._memory.budget
@@ -84,8 +79,7 @@ class TimeReducer:
             if isinstance(error, Unreadable):  # on both holders
                 return finish(Blob(memory, bytes(16), 0))  # Nobody has this: its read is DataLost.
             log.error("cannot fold %s for rank %d, and will try again: %r", key, rank, error)
-            self._failed.append(name)
-            self._retry_timer.set(_RETRY)
+            self._epoch.retry(partial(self._fold_again, key, rank))
 
         self._busy.add(name)
         blobs = [*pieces, *grafts.values(), *([total] if total else [])]

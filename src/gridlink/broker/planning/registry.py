@@ -25,7 +25,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Ranks = dict[int, Registration]
-_RETRY = 1.0
 
 
 class Registry:
@@ -128,14 +127,14 @@ class Registry:
         epoch = self._epoch
 
         def again() -> None:
-            if not epoch.sealed and component in self._state.members:
+            if component in self._state.members:
                 self._measure(component)
 
         def failed(error: Exception) -> None:
             known = self._view.footprints.get(component, {}).get(epoch.shard)
             if isinstance(error, MemoryError):
                 log.error("no memory to check the cells of %s; trying again", component)
-                epoch.env.later(_RETRY, again)
+                epoch.retry(again)
             elif isinstance(error, Unreadable) and known:  # Only a job that needs them will fail.
                 self._footprints[component] = known
                 self._changed()

@@ -236,6 +236,6 @@ def _find_unreadable(
 
     def failed(error: Exception) -> None:
         store.cannot_read(error)
-        context.env.later(RETRY, lambda: context.env.work("disk", unreadable, then, failed))
+        context.env.later(RETRY, lambda: _find_unreadable(context, store, blobs, then))
 
     context.env.work("disk", unreadable, then, failed)
