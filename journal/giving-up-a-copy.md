@@ -43,7 +43,9 @@ let the error through, or try again.
 **For a read error.** Treating it as damage, but reversibly, was the first idea: go on without the blob, and fetch it
 later. It fails because a failing disk also makes its broker unfit, so the shard leaves it and the only copy is erased.
 So a transfer waits for the read. A sector that stays bad, with no other copy, then stops its shard, and `status` names
-the disk. The job also asks the partner at once, so one bad disk costs only a pause.
+the disk. The job also asks the partner at once, so one bad disk costs only a pause. At first a holder marked itself as
+damaged as soon as the partner had none. Random read errors in the simulator showed that a loss just then made the shard
+wait for the operator, so the mark now takes 5 s of failures.
 
 **For a log that cannot be read at the start.** Refusing to start is simple, but one bad sector would then keep a machine
 out of the run. The broker starts, reports the shard as `UNREAD`, and keeps trying.

@@ -9,6 +9,7 @@ from gridlink.client import admin
 from tests.simulator import broker
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after_each, expect, one_way
+from tests.simulator.test_last_sound_copy import BUNDLED, start, stop, unread_step
 from tests.simulator.world import World
 
 EVERY = {"checkpoint_every": 4}
@@ -19,7 +20,7 @@ def checkpoints(world):
     return components["ocean"].checkpoint, components["air"].checkpoint
 
 
-def go_back(world, stop, until):
+def go_back(world, down, until):
     """The records are copied at t=4, and put back once the run has gone on and ended."""
     world.start()
     expect(lambda: checkpoints(world) == (4, 4))
@@ -27,7 +28,7 @@ def go_back(world, stop, until):
     after_each(world, (OCEAN, "put", until), (AIR, "get", until), pause=True)
     sleep(1)
     world.fenced, reached = 1, checkpoints(world)
-    if stop:
+    if down:
         admin.stop(world.folder, timeout=40)
     for process in (*world.brokers.values(), *world.ranks.values()):
         process.kill()
@@ -48,7 +49,7 @@ def _apart(monkeypatch):
 @pytest.mark.parametrize("durability", ["auto", "disk"])
 def test_seeds_that_have_forgotten_checkpoints_are_told_by_the_disks(durability):
     def script(world):
-        reached = go_back(world, stop=False, until=13)
+        reached = go_back(world, down=False, until=13)
         assert checkpoints(world) == reached == (12, 12)
         for key in list(world.ranks):
             world.start_rank(key)
@@ -56,11 +57,38 @@ def test_seeds_that_have_forgotten_checkpoints_are_told_by_the_disks(durability)
     World(one_way(EVERY, EVERY, run={"durability": durability}, steps=20), seed=0).play(script)
 
 
-@pytest.mark.parametrize(("stop", "until"), [(True, 7), (False, 13)], ids=["down", "checkpoint"])
-def test_a_backup_over_a_run_that_has_gone_on_is_refused(stop, until):
+@pytest.mark.parametrize(("down", "until"), [(True, 7), (False, 13)], ids=["down", "checkpoint"])
+def test_a_backup_over_a_run_that_has_gone_on_is_refused(down, until):
     def script(world):
-        go_back(world, stop, until)
+        go_back(world, down, until)
         assert "records are older than" in world.brokers[HOME].node.refusal
         assert world.disks[HOME].content
 
     World(one_way(EVERY, EVERY, run={"durability": "disk"}, steps=20), seed=0).play(script)
+
+
+def test_a_disk_of_a_job_that_a_restored_backup_has_undone_is_refused():
+    def job(world):
+        start(world)
+        expect(lambda: world.placements()[HOME].complete_in == 2 and world.whole())
+        stop(world)
+
+    def script(world):
+        world.start()
+        unread_step(world)
+        stop(world)
+        keys, disks = dict(world.keys), {n: dict(d.content) for n, d in world.disks.items()}
+        job(world)
+        undone = world.disks[HOME].content
+        world.keys.clear()
+        world.keys.update(keys)
+        for name, content in disks.items():
+            world.disks[name].content = content
+        job(world)
+        world.disks[HOME].content = dict(undone)
+        start(world)
+        sleep(5)
+        assert "a job that was undone" in world.brokers[HOME].node.refusal
+        assert world.disks[HOME].content == undone
+
+    World(one_way(air=BUNDLED), seed=0).play(script)

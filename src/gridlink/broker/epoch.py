@@ -25,6 +25,8 @@ Handlers = dict[type, Callable[[Peer, Any, Any], None]]
 LOG_PATIENCE = 10
 """Seconds. An epoch ends with its log's connection, so that must outlast a congested link.
 Heartbeats watch the same two machines."""
+_READ_PATIENCE = 5.0
+"""Seconds for which a blob's reads fail before the shard is copied anew from the partner."""
 ALONE, SHARED = 16 << 20, 1 << 20
 """The most bytes that a turn computes on: where the broker has one core, and several."""
 
@@ -52,6 +54,7 @@ class ShardEpoch:
         self._timers: list[Timer] = []
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None
+        self._failing_since: dict[bytes, float] = {}
         self._retries: list[Callable[[], None]] = []
         self._retry_timer = self.timer(self._retry_all)
         self._write_ahead = WriteAhead(state, store)
@@ -128,7 +131,8 @@ class ShardEpoch:
 
         def repaired(error: Unreadable | ReadFailed, data: Buffer | None) -> None:
             blamed = self.context.me.life in self.placement.damaged
-            if data is None and not blamed and self._names(error.digest):
+            lasting = isinstance(error, Unreadable) or self._keeps_failing(error)
+            if data is None and lasting and not blamed and self._names(error.digest):
                 return self.broken("bytes on its disk cannot be read", damaged=True)
             if data is not None:
                 for blob in blobs:
@@ -144,8 +148,9 @@ class ShardEpoch:
                 return
             if isinstance(error, ReadFailed):
                 self.retry(again)
-                if error.digest in self._repairs or self.context.me.life in self.placement.damaged:
+                if error.digest in self._failing_since:
                     self.store.cannot_read(error)
+                self._failing_since.setdefault(error.digest, self.env.now())
                 if error.digest not in self._repairs:
                     self._repair(error.digest, partial(repaired, error), str(error))
             elif isinstance(error, Unreadable) and self._names(error.digest):
@@ -165,6 +170,9 @@ class ShardEpoch:
     def _names(self, digest: bytes) -> bool:
         """A blob that was released while a job waited may have lost its file, and is not missed."""
         return any(blob.digest == digest for blob in freeze(self.state)[1])
+
+    def _keeps_failing(self, error: ReadFailed) -> bool:
+        return self.env.now() - self._failing_since[error.digest] > _READ_PATIENCE
 
     def _repair(self, digest: bytes, then: Callable[[Buffer | None], None], cause: str) -> None:
         log.warning("%s: %s; asking %s", self.shard, cause, self.partner.name)

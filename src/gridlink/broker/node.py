@@ -159,7 +159,12 @@ class Node:
 
     def _replica(self, shard: str, files: dict[int, int]) -> Replica:
         storage = ShardStore(
-            self._env, self._disk, self._context.memory, shard, files, partial(witness, self.view)
+            self._env,
+            self._disk,
+            self._context.memory,
+            shard,
+            files,
+            partial(witness, self.view, shard),
         )
         replica = self.replicas[shard] = Replica(self._context, storage)
         storage.read_again(self._enlist_again)

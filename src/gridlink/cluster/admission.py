@@ -12,6 +12,7 @@ from gridlink.wire.status import SEEDS
 
 PATIENCE = 10.0
 """Seconds that a coordinator waits for the seeds which could settle the identity."""
+_JOBS = 8
 
 
 def run_identity(
@@ -92,11 +93,34 @@ def records_older_than(disk: object) -> str:
     )
 
 
-def witness(view: ClusterMetadata) -> Witnessed:
-    """For a broker to store with each shard."""
+def witness(view: ClusterMetadata, shard: str) -> Witnessed:
+    """For a broker to store with the shard."""
     records = ((name, view.components[name]) for name in view.spec.components)
     taken = {name: (r.checkpoint, r.cuts) for name, r in records if r.checkpoint > r.inherited}
-    return Witnessed(view.run.generation, view.run.history, view.run.stopping, taken)
+    run, jobs = view.run, view.placements[shard].jobs if shard in view.placements else ()
+    return Witnessed(run.generation, run.history, run.stopping, taken, jobs[-1] if jobs else None)
+
+
+def with_job(placement: Placement, life: int) -> Placement:
+    """The life of the coordinator that first gives it holders in a generation marks that job."""
+    jobs = placement.jobs
+    if not placement.holders or (jobs and jobs[-1][0] == placement.generation):
+        return placement
+    return replace(placement, jobs=(*jobs, (placement.generation, life))[-_JOBS:])
+
+
+def why_undone(view: ClusterMetadata, disks: Mapping[str, DiskState], place: object) -> str:
+    """Why a disk must be refused: it was written in a job that the records never had."""
+    for shard, disk in disks.items():
+        job = disk.witnessed and disk.witnessed.job
+        jobs = view.placements[shard].jobs if shard in view.placements else ()
+        if job and jobs and job[0] >= jobs[0][0] and job not in jobs:
+            return (
+                f"{place} has the steps of a job that was undone, as when a backup is restored. It "
+                "was left as it is. Move it away: a broker that starts with no data folder is "
+                "given the other copy of each step."
+            )
+    return ""
 
 
 def lacks_stop(view: ClusterMetadata, disks: Mapping[str, DiskState]) -> bool:
@@ -111,7 +135,7 @@ def why_old(view: ClusterMetadata, disks: Mapping[str, DiskState], place: object
     if lacks_stop(view, disks) or lacked_checkpoints(view, disks):
         return records_older_than(place)
     epochs = {shard: disk.stamp[0] for shard, disk in disks.items()}
-    return why_later(epochs, view.placements, place)
+    return why_later(epochs, view.placements, place) or why_undone(view, disks, place)
 
 
 def lacked_checkpoints(

@@ -18,6 +18,8 @@ from gridlink.cluster.admission import (
     run_identity,
     why_foreign,
     why_later,
+    why_undone,
+    with_job,
 )
 from gridlink.cluster.agreement import Agreement, differs
 from gridlink.cluster.backlogs import Backlogs
@@ -219,6 +221,9 @@ class Coordinator:
         Only seeds with disks of their own can forget by a fault. Otherwise it takes a backup.
         """
         view, disks = self.view, enlist.disks
+        epochs = {shard: state.stamp[0] for shard, state in disks.items()}
+        if undone := why_undone(view, disks, enlist.card.data_dir):
+            return why_later(epochs, view.placements, enlist.card.data_dir) or undone
         checkpoints = lacked_checkpoints(view, disks)
         recovered = RECOVERED in self._records.committed
         if (checkpoints and not self._apart) or (lacks_stop(view, disks) and not recovered):
@@ -234,7 +239,6 @@ class Coordinator:
             if old and (new := caught_up(old, disk)):
                 log.warning("the records lack a move of shard %s; going by its disks", shard)
                 self._place(new)
-        epochs = {shard: state.stamp[0] for shard, state in disks.items()}
         if later := why_later(epochs, view.placements, enlist.card.data_dir):
             return later
         for name, record in checkpoints.items():
@@ -390,7 +394,7 @@ class Coordinator:
 
     def _place(self, placement: Placement) -> None:
         self._ready.pop(placement.shard, None)
-        self._publish(f"placement/{placement.shard}", placement)
+        self._publish(f"placement/{placement.shard}", with_job(placement, self._card.life))
 
     def _tick(self) -> None:
         self._tick_alarm.set(TICK)

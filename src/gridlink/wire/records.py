@@ -81,6 +81,9 @@ class Placement(Struct, frozen=True, kw_only=True):
     """The absent brokers that may have the shard's only sound and whole copy."""
     unheld: int = 0
     """How many of the latest epochs had no holders. No disk can be of one of those."""
+    jobs: tuple[tuple[int, int], ...] = ()
+    """The last few generations in which it had holders, each with a random number. A run that is
+    restored from a backup counts the same generations and epochs again, but with other numbers."""
 
     @property
     def holders(self) -> tuple[Holder, ...]:
@@ -228,6 +231,8 @@ class Witnessed(Struct, frozen=True, array_like=True):
     stopping: bool
     checkpoints: dict[str, tuple[int, tuple[int, ...]]]
     """Each component's last complete checkpoint, and its cuts."""
+    job: tuple[int, int] | None = None
+    """The last of the shard's `Placement.jobs`."""
 
 
 class DiskState(Struct, frozen=True):

@@ -44,8 +44,8 @@ class Unreadable(Exception):
 class ReadFailed(OSError):
     """The disk or the memory would not serve a read. The bytes may well be sound."""
 
-    def __init__(self, digest: bytes, cause: Exception) -> None:
-        super().__init__(str(cause) or repr(cause))
+    def __init__(self, digest: bytes, cause: str) -> None:
+        super().__init__(cause)
         self.digest = digest
 
 
@@ -267,8 +267,10 @@ class ShardStore:
             except FileNotFoundError:
                 return None
             except (OSError, MemoryError) as error:
-                raise ReadFailed(digest, error) from None
-            return body.data if body and body.digest == digest else None
+                cause = str(error) or repr(error)
+            else:
+                return body.data if body and body.digest == digest else None
+            raise ReadFailed(digest, cause)  # Out here it keeps no frames, nor their blobs, alive.
 
         def read() -> Buffer:
             tried = place

@@ -1,0 +1,51 @@
+"""Among all the other faults, disks fail every read for a while. That may only cost time."""
+
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+
+from tests.simulator import audit, faults
+from tests.simulator.broker import Broker
+from tests.simulator.nemesis import Nemesis, scenario_of
+from tests.simulator.world import World
+
+
+def fail_reads(world, name, seconds):
+    disk, world.rotted = world.disks[name], True  # A holder may ask to be copied anew.
+    disk.unreadable = True
+    heal = partial(setattr, disk, "unreadable", False)
+    faults._lasting(world, f"read errors on {name}", seconds, heal)
+
+
+class ReadErrorNemesis(Nemesis):
+    def __init__(self, world):
+        super().__init__(world)
+        self._kinds += [self._fail_reads] * (len(self._kinds) // 2)
+
+    def _fail_reads(self, end):
+        fail_reads(self._world, self._victim(end, Broker).name, self._seconds(1))
+
+
+def past_errors(look, disk_of):
+    """The checks see what a disk holds, whether or not its broker can."""
+
+    def looking(first, shard):
+        with patch.object(disk_of(first), "unreadable", False):
+            return look(first, shard)
+
+    return looking
+
+
+def simulate(seed, trace=None):
+    with (
+        patch.object(audit, "readable", past_errors(audit.readable, lambda broker: broker.disk)),
+        patch.object(faults, "_stamp", past_errors(faults._stamp, lambda disk: disk)),
+    ):
+        world = World(scenario_of(seed, True), seed, trace)
+        return world.play(lambda world: ReadErrorNemesis(world).run(True))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_they_break_no_promise(seed):
+    assert simulate(seed).faults
