@@ -292,7 +292,7 @@ class Node:
                 replica.state.keep_only(self.view.cuts())
                 if self._terms and component in replica.state.members and replica.state.stored:
                     # The seeds may forget that it was complete, and the disk then tells them.
-                    replica.store.append(replica.state, awaited=False)
+                    replica.store.append(replica.state)
         for session in self._sessions():
             if session.component == component:
                 session.peer.send(m.Checkpointed(time))
