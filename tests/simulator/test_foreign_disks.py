@@ -40,5 +40,6 @@ def test_a_foreign_disk_is_refused_and_left_as_it_is(victim, partner_is_away):
 def test_a_foreign_disk_that_is_let_in_is_found(monkeypatch):
     monkeypatch.setattr(coordinator, "why_foreign", lambda *_: "")
     monkeypatch.setattr(coordinator, "lacks_stop", lambda *_: False)
+    monkeypatch.setattr(coordinator, "why_undone", lambda *_: "")
     with pytest.raises(Breach, match=r"^foreign"):
         return_with_a_foreign_disk(lambda _: HOME)
