@@ -19,6 +19,7 @@ from gridlink.wire.identity import (
     UNNAMED,
     Home,
     Identity,
+    has_crossed,
     home_at,
     new_id,
     original_of,
@@ -46,6 +47,9 @@ class RunManifest(Struct, kw_only=True):
     identity: Identity | None = None
     """`RunFolder.create` fills in this and the rest."""
     home: Home | None = None
+    crossing: str = ""
+    """Random, and new each time that the folder has come to another file system. It may have been
+    copied there, and its disks must then not be mixed with those of the original."""
     stamping: bool = False
     """The identity is new, and the disks may not have it yet."""
     begun_by_0_3: bool = False
@@ -188,7 +192,15 @@ class RunFolder:
 
             write_whole(self.tls_file, derive(self.token(), "wire", "run.gridlink.invalid"))
         if self.manifest_file.exists():
-            manifest = replace(manifest, begun_by_0_3=self.manifest().begun_by_0_3)
+            before = self.manifest()
+            manifest = replace(manifest, begun_by_0_3=before.begun_by_0_3, crossing=before.crossing)
+            if (
+                before.home
+                and not apart
+                and self._is_whole()
+                and has_crossed(self.path, before.home)
+            ):
+                manifest, stamping = replace(manifest, crossing=new_id()), True
         home = home_at(self.path, mark)
         manifest = replace(manifest, format=FORMAT, identity=identity, home=home, stamping=stamping)
         self.write_manifest(manifest)
@@ -220,17 +232,19 @@ class RunFolder:
             found = stamp.read(disk)
             if not (stamping and (found is None or found.identity.run in identity.copy_of)):
                 stamp.check(disk, stamp.Stamp(identity if identity.run else fresh))
+            if found and not stamping and found.crossing != before.crossing:
+                raise stamp.refusal(disk, "belongs to another run, or to a copy of this one")
         if original := original_of(self.path, before.home, search=True):
             self._refuse_sharing(RunFolder(original))
-        whole = all(disk.resolve().is_relative_to(self.path.resolve()) for disk in self._disks())
-        if original or (whole and not apart and was_rewritten(self.path, before.home)):
+        if original or (self._is_whole() and not apart and was_rewritten(self.path, before.home)):
             return Identity(fresh.run, (*identity.copy_of, identity.run)), new_id(), True
         return identity if identity.run or apart else fresh, mark, stamping
 
     def own_stamp(self) -> stamp.Stamp:
         """What an unused disk is given."""
-        identity = self.manifest().identity or Identity()
-        return stamp.Stamp(Identity(identity.run), "" if identity.run else self._seal())
+        manifest = self.manifest()
+        run = manifest.identity.run if manifest.identity else ""
+        return stamp.Stamp(Identity(run), "" if run else self._seal(), manifest.crossing)
 
     def run_id(self) -> str:
         """The run to greet, if the folder knows it. A copy's cards name its original's brokers."""
@@ -243,6 +257,9 @@ class RunFolder:
 
     def _disks(self) -> list[Path]:
         return sorted(self.data_dir("").glob("*/"))
+
+    def _is_whole(self) -> bool:
+        return all(disk.resolve().is_relative_to(self.path.resolve()) for disk in self._disks())
 
     def _restamp(self, disk: Path, copied: bool) -> None:
         own, found = self.own_stamp(), stamp.read(disk)

@@ -58,14 +58,22 @@ def was_rewritten(path: Path, home: Home) -> bool:
     return now.device == home.device and now.path != home.path and now.inode != home.inode
 
 
+def has_crossed(path: Path, home: Home) -> bool:
+    """Whether it was written anew on another file system, by `mv` or by `cp`: nothing tells."""
+    now = home_at(path, home.mark)
+    return now.device != home.device and now.path != home.path and now.inode != home.inode
+
+
 def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
-    """The folder that this one is a copy of. With `search`, also if that has been renamed."""
+    """The folder that this one is a copy of. With `search`, also if that has been renamed, or
+    put away in a folder beside it."""
     if (os.fsencode(path), path.stat().st_ino) == (home.path, home.inode):
         return None
     places = [Path(os.fsdecode(home.path))]
     for parent in {places[0].parent, path.resolve().parent} if search else ():
         with suppress(OSError):
-            places += sorted(parent.iterdir())
+            beside = sorted(parent.iterdir())
+            places += [*beside, *(folder / places[0].name for folder in beside)]
     for place in places:
         with suppress(OSError, ValueError, msgspec.DecodeError):
             theirs = msgspec.json.decode((place / "run.json").read_bytes(), type=_Located).home

@@ -5,6 +5,8 @@ import threading
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gridlink.broker.disk import Chunk, FolderDisk
 from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
@@ -18,7 +20,7 @@ class OwnDisk(FolderDisk):
         """`run_id` gives the run's identity, once the coordinator has let this broker in."""
         self._folder, self._broker, self._run_id = folder, broker, run_id
         super().__init__(self._path)
-        self._seal = folder.own_stamp().seal
+        self._unused = folder.own_stamp()
         self._admitted = stamp.read(self._path)
         self._turn = threading.Lock()
 
@@ -41,13 +43,13 @@ class OwnDisk(FolderDisk):
             run, path = self._run_id(), self._path
             if not run or not path.exists():
                 return
-            own = stamp.Stamp(Identity(run), self._seal)
+            own = replace(self._unused, identity=Identity(run))
             if (found := stamp.read(path)) not in (own, self._admitted, None):
                 raise stamp.refusal(path, "belongs to another run")
             if found != own:
                 self._folder.run_id_file(self._broker).unlink(missing_ok=True)
                 stamp.write(path, own)
-            if self._seal and not (file := self._folder.run_id_file(self._broker)).exists():
+            if own.seal and not (file := self._folder.run_id_file(self._broker)).exists():
                 write_whole(file, run.encode())
             self._admitted = own
 
