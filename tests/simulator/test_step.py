@@ -323,11 +323,11 @@ def the_power_fails_while_a_backlog_is_read_from_slow_disks(world):
     world.start()
     air = after(world, AIR, "get", 0, pause=True)
     sleep(3)
-    disks = [world.disks[holder.name] for holder in world.placements()["b4"].holders]
+    disks = world.disks.values()  # The ocean's too, or its releases would tell of the reads.
     for disk in disks:
         disk.stuck = True
     air.resume()
-    sleep(0.3)
+    sleep(1)
     for disk in disks:
         disk.full = True  # or the write that is under way might land as its broker dies
     faults.power_cut(world, 1)

@@ -45,13 +45,12 @@ class Connection:
         *("_received", "_sending", "_shared", "_watched", "closed", "segment", "silent_for"),
     )
 
-    def __init__(self, owner: Owner, sock: socket.socket | None, expect: Hello | None) -> None:
-        """Without a socket, it stands for a dial that failed at once."""
+    def __init__(self, owner: Owner, sock: socket.socket, expect: Hello | None) -> None:
         self._owner, self._poller = owner, owner.poller
         self.closed = self._queued = False
         self.segment: Segment | None = None
         self.silent_for = 0.0
-        self._channel = channel = owner.channel_of(sock or socket.socket(), expect)
+        self._channel = channel = owner.channel_of(sock, expect)
         self._descriptor, self._network = channel.number, channel.sock.family != socket.AF_UNIX
         self._shared = False
         """Whether any of several threads may read it."""
@@ -62,9 +61,7 @@ class Connection:
         channel.landing = partial(_landing, owner.inbox)
         channel.readers = owner.readers.descriptor
         self._poller.add(self._descriptor, self)
-        if sock is None:
-            self.close()
-        elif expect:
+        if expect:
             self._poller.later(_GREETING_SECONDS, self._require_greeting)
 
     def send(self, message: Message, body: Body | None = None) -> None:
