@@ -1,0 +1,109 @@
+"""Under Slurm, `run` goes by the job's nodes and the ranks themselves, and not by srun alone."""
+
+import os
+from contextlib import suppress
+
+import psutil
+import pytest
+
+from gridlink.launch.slurm.job import Job
+from tests.harness import wait_until
+from tests.launch.runs import EVERY_STEP, MODEL, STEPS, reads
+from tests.launch.test_slurm import submit  # noqa: F401
+from tests.launch.test_slurm_spares import lose
+
+ONE_WAY = f"""
+timeouts.lost = "10s"
+[components.ocean]
+ranks = 4
+command = "{MODEL} ocean {STEPS}"
+outputs.state = {{ every = 1, fields = ["x"] }}
+[components.viewer]
+ranks = 4
+command = "{MODEL} viewer {STEPS}"
+inputs.sea = "ocean.state"
+"""
+
+
+def held(run, step):
+    (run.path / f"hold-viewer-{step}").touch()
+    return """
+        until [ "$(ls viewer.*.held 2>/dev/null | wc -l)" = 4 ]; do sleep 0.1; done
+        until gridlink status --dir run | grep -q "Two copies for 8 of 8"; do sleep 0.1; done
+    """
+
+
+def test_a_component_that_ends_with_its_node_has_not_finished(start_run, submit):  # noqa: F811
+    run = start_run(ONE_WAY.replace('"10s"', '"60s"'), up=False)
+    steer = held(run, STEPS - 1) + lose("node2", noticed=True) + f"rm hold-viewer-{STEPS - 1}"
+    submit(run, spares=1, steer=steer).result()
+    assert "node3 takes its place" in (run.path / "slurm-1.out").read_text()
+    assert all(sorted(set(reads(run, "viewer", rank))) == EVERY_STEP for rank in range(4))
+
+
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_a_crash_while_a_node_is_missing_leaves_the_run_to_the_next_job(
+    start_run,
+    submit,  # noqa: F811
+    nodes,
+):
+    run = start_run(ONE_WAY.replace("ranks = 4", "ranks = 4\ncheckpoint_every = 4"), up=False)
+    steer = held(run, 1) + lose("node2", noticed=False)
+    steer += """
+        until grep -Eq "Submitted batch job 2|RunFailed|NotSaved" slurm-1.out; do sleep 0.1; done
+        rm hold-viewer-1
+        scontrol update nodename=node2 state=down reason=test
+    """
+    submit(run, "--restarts=0", no_kill=True, nodes=nodes, steer=steer).result()
+    assert "All components finished" in (run.path / "slurm-2.out").read_text()
+
+
+def test_every_rank_has_time_to_handle_sigterm(start_run, submit):  # noqa: F811
+    run = start_run('[components.a]\nranks = 2\ncommand = "sh rank"', up=False)
+    (run.path / "rank").write_text("""
+        trap 'sleep $GRIDLINK_RANK; touch $GRIDLINK_RANK.handled; exit' TERM
+        touch $GRIDLINK_RANK.ready
+        while :; do sleep 0.1; done
+    """)
+    cluster = submit(run)
+    wait_until(lambda: len(list(run.path.glob("*.ready"))) == 2)
+    for process in psutil.Process(cluster.pid).children(recursive=True):
+        with suppress(psutil.NoSuchProcess):
+            if "gridlink run run.toml" in " ".join(process.cmdline()):
+                process.terminate()
+    cluster.result()
+    assert len(list(run.path.glob("*.handled"))) == 2
+
+
+_SQUEUE = """#!/bin/sh
+case "$*" in *--jobs=7\\ *) ;; *) echo "Invalid job id" >&2; exit 1 ;; esac
+own="$STATE 10:00 $LEFT"
+other="$STATE 10:00 3 g"
+case "$*" in *--sort=i*) echo "$own"; echo "$other" ;; *) echo "$other"; echo "$own" ;; esac
+"""
+
+
+@pytest.mark.parametrize(
+    ("state", "left", "nodes"),
+    [
+        ("RUNNING", "2 a,b", ["a", "b"]),
+        ("RUNNING", "1 a", ["a"]),
+        ("COMPLETING", "1 a", ["a", "b"]),
+    ],
+)
+def test_squeue_is_asked_about_this_job_alone(tmp_path, monkeypatch, state, left, nodes):
+    """It was submitted from an array, and is the first component of a heterogeneous job."""
+    scripts = {"squeue": _SQUEUE, "scontrol": '#!/bin/sh\necho "$3" | tr , " "\n'}
+    for name, text in scripts.items():
+        (tmp_path / name).touch(0o700)
+        (tmp_path / name).write_text(text)
+    job = {"JOB_ID": "7", "JOB_NODELIST": "a,b", "JOB_CPUS_PER_NODE": "4(x2)"}
+    for name, value in (job | {"ARRAY_JOB_ID": "1", "ARRAY_TASK_ID": "0"}).items():
+        monkeypatch.setenv(f"SLURM_{name}", value)
+    for name, value in {
+        "PATH": f"{tmp_path}:{os.environ['PATH']}",
+        "STATE": state,
+        "LEFT": left,
+    }.items():
+        monkeypatch.setenv(name, value)
+    assert Job().what_is_left() == (600, nodes)
