@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from gridlink import Frame, Grid, Link, RunHandle
 from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
+from gridlink.apps.archive.left_behind import earlier_read, has_no_source
 from gridlink.apps.archive.meaning import Meaning
 from gridlink.apps.archive.months import Month, months, take_back
 from gridlink.apps.archive.series import Series, order
@@ -39,6 +40,7 @@ class InputWriter:
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
         self._target, self._coupling = target, target.coupling
         self._guest = target.coupling.consumer not in run.components
+        self._caught_up = self._guest
         self._whole_days = self._coupling.input.every % DAY == 0
         self._versions: dict[int | None, tuple[Layout, Callable[[Frame], Frame]]] = {}
         if monthly:
@@ -142,10 +144,32 @@ class InputWriter:
     def store(self, read: Read) -> None:
         """Return once this rank's share of the read is on disk. Repeating it is harmless."""
         self._check_place()
+        if not self._caught_up:
+            self._catch_up(read)
         with alongside(self._own / "lock"):
             if self._writers.is_abandoned():  # Ranks of the next history have begun elsewhere.
                 raise RunStopped("the run was rewound, and this rank is of the history it left.")
             self._store(read)
+
+    def _catch_up(self, read: Read) -> None:
+        """Write what an earlier rank without sources left undone in these cells."""
+        every = self._coupling.input.every
+        for band, last in self._writers.bands():
+            first = read.time
+            while first > last and (first - every == last or self.is_begun(first - every)):
+                first -= every
+            places = slice(band.start - self._cells.start, band.stop - self._cells.start)
+            is_ours = band == self._cells and last >= read.time - every
+            if first < read.time and not is_ours and has_no_source(read, places):
+                old = InputWriter(
+                    self._handle, self._target, band, self._out, monthly=self._monthly
+                )
+                old.follow(read.link)
+                for t in range(first, read.time, every):
+                    with alongside(self._own / "lock"):
+                        old._store(earlier_read(read, places, t))
+                self._resume()
+        self._caught_up = True
 
     def _store(self, read: Read) -> None:
         begin, end = self.bounds(read.time)

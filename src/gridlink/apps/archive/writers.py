@@ -7,6 +7,7 @@ makes its entry before it looks at the others, so of two that come at once, one 
 """
 
 from contextlib import suppress
+from itertools import pairwise, starmap
 from math import inf
 from pathlib import Path
 from typing import NamedTuple
@@ -62,6 +63,16 @@ class Writers:
             max((e.time for e in entries if e.start <= cell < e.stop), default=-inf)
             for cell in edges
         )
+
+    def bands(self) -> list[tuple[range, float]]:
+        """These cells, cut where earlier ranks' were, each with the last read begun for it."""
+        entries, cells = self._sharing(), self._cells
+        edges = {edge for entry in entries for edge in (entry.start, entry.stop) if edge in cells}
+        bands = starmap(range, pairwise(sorted(edges | {cells.start, cells.stop})))
+        return [
+            (band, max((e.time for e in entries if e.start <= band.start < e.stop), default=-inf))
+            for band in bands
+        ]
 
     def last_begun(self) -> int | None:
         """The last read that any rank has begun to write for these cells."""

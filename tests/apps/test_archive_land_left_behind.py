@@ -1,0 +1,59 @@
+"""The archiver's ranks change while one of them, over land, is days behind the others."""
+
+import netCDF4
+import numpy as np
+import pytest
+
+from gridlink.config.runfile import load
+from tests.harness import gridlink_command, results, wait_until
+from tests.runs.stories import INDEX, globe
+
+DAY = 86400
+SEA = globe(6, 4, mask=INDEX >= 6)
+
+
+def text(ranks):
+    return f"""
+run = {{ start = "2030-02-01", end = "28d" }}
+[components.ocean]
+ranks = 1
+outputs.out = {{ every = "1d", fields.x = "K" }}
+[components.archiver]
+ranks = {ranks}
+inputs.sea = {{ from = "ocean.out", every = "1d", reduce = "mean", lag = "1d" }}
+"""
+
+
+def archivers(run):
+    command = gridlink_command("archive", "--component", "archiver", "--monthly")
+    return [run.start(command, rank) for rank in range(run.spec.components["archiver"].ranks)]
+
+
+def put(ocean, days):
+    for day in days:
+        ocean.put("out", day * DAY, {"x": np.full(SEA.shape, float(day))})
+
+
+@pytest.mark.parametrize("ranks", [2, 7])
+def test_the_new_ranks_finish_its_days_and_its_month(start_run, ranks):
+    run = start_run(text(4))
+    land, *sea = archivers(run)
+    with run.join("ocean", grid=SEA) as ocean:
+        put(ocean, range(2))
+        wait_until((run.dir / "archive/sea_2030-02-02.nc").exists)
+        land.kill()
+        put(ocean, range(2, 12))
+    results(sea)
+    run.down()
+    run.file.write_text(text(ranks))
+    run.spec = load(run.file)
+    with run.up().join("ocean", grid=SEA) as ocean:
+        processes = archivers(run)
+        put(ocean, range(12, 28))
+    results(processes)
+    names = [f"sea_2030-02-{day:02}.nc" for day in range(1, 29)]
+    for name, value in (*zip(names, range(28), strict=True), ("monthly/sea_2030-02.nc", 13.5)):
+        with netCDF4.Dataset(run.dir / "archive" / name) as file:
+            field = file["x"][0]
+        assert field.mask.ravel().tolist() == [True] * 6 + [False] * 18
+        np.testing.assert_allclose(field.compressed(), value, atol=1e-12)
