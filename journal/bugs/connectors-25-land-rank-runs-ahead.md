@@ -25,3 +25,6 @@ My first version could deadlock a guest with two inputs: its land rank waited fo
 read, and meanwhile held the other input's producer. A waiting rank now also goes by the cursors in the status. The test
 is `test_a_guests_rank_over_land_holds_up_no_other_input_while_it_waits`, and that of the totals is
 `test_copies_of_totals_outlast_a_lead_over_the_latest_cut`.
+
+The `Pacer` also took a producer's close in the course of a crash for its end, as in `connectors/07`. It now goes by what
+the brokers tell other readers: `test_a_close_in_the_course_of_a_crash_is_not_the_end`.

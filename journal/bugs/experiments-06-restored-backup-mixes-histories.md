@@ -23,6 +23,8 @@ the folder.
 **Test.** `tests/apps/test_archive_histories.py`, `test_a_restored_backup_goes_on_only_with_the_same_values`;
 `tests/runs/test_recording_is_faithful.py`, `test_a_restored_backup_sets_aside_the_frames_that_followed_it`.
 
-**Left.** A rank whose own cells are equal in both histories may make up to `max_behind` reads before another rank
-refuses, so a new `--out` can lack those days, and says so. Telling a restored folder by a mark in it was rejected: it
-would refuse the ordinary recovery in which the values are the same, and machines need not share a folder.
+**Left.** A rank whose own cells are equal in both histories may read on before another rank refuses. If it has no
+sources, it writes those days into the new `--out` all the same
+(`test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder`). If it has, the new folder lacks them, and says
+so. Telling a restored folder by a mark in it was rejected: it would refuse the ordinary recovery in which the values
+are the same, and machines need not share a folder.

@@ -277,3 +277,19 @@ def test_copies_of_totals_outlast_a_lead_over_the_latest_cut(tmp_path):
         month.copy_for_cut(day * DAY, lambda: [0, 3 * DAY, 4 * DAY])
     kept = sorted(int(file.name.split(".")[1]) // DAY for file in tmp_path.glob("*.cut"))
     assert kept == list(range(3, 31))
+
+
+def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_path):
+    run = start_run(DAILY.format(ranks=2, archiver=SEA))
+    with run.join("ocean", 0, grid=NORTHERN, cells=HALVES[0]) as land:
+        sea = run.join("ocean", 1, grid=NORTHERN, cells=HALVES[1])
+        put_daily(land, range(4)), put_daily(sea, range(4)), sea.close()
+    links = [run.join("archiver", r, grid=NORTHERN, cells=h.ravel()) for r, h in enumerate(HALVES)]
+    for day in range(4):
+        links[0].get("sea", day * DAY)
+    for link in links:
+        link.abort()
+    ranks = [start_archiver(run, "--out", tmp_path / "new")]
+    wait_until(lambda: any(tmp_path.glob("new/.gridlink/*/steps/*01-04*/*.written")))
+    results([*ranks, start_archiver(run, "--out", tmp_path / "new", rank=1)])
+    assert means(tmp_path / "new") == [0, 1, 2, 3]

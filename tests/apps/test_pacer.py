@@ -32,6 +32,13 @@ def test_a_rank_that_needs_nobody_asks_for_no_status_while_its_producer_runs(mon
     assert len(pauses_of(monkeypatch, summaries, [])) == 2
 
 
+def test_a_close_in_the_course_of_a_crash_is_not_the_end(monkeypatch):
+    closed = status(0)
+    for rank in closed.ranks:
+        rank.state = "closed"
+    assert len(pauses_of(monkeypatch, [ProgressSummary()] * 2, [closed, status(1)])) == 1
+
+
 def test_it_never_asks_a_large_run_for_its_status_twice_in_quick_succession(monkeypatch):
     pauses = pauses_of(monkeypatch, [ProgressSummary()] * 3, list(map(status, (0, 0, 1))))
     assert len(pauses) == 2 and min(pauses) >= 10

@@ -10,8 +10,14 @@ from gridlink import RunHandle
 from gridlink.apps.polling import IN_BACKGROUND
 from gridlink.errors import EndOfStream, Timeout
 from gridlink.spec import Coupling, MergedCoupling
+from gridlink.status import RankStatus
 
 _LONGEST_PAUSE = 2.0
+
+
+def has_ended(rank: RankStatus) -> bool:
+    """Whether its readers get `EndOfStream`. One that closed as it crashed may be restarted."""
+    return rank.state == "closed" and rank.ended
 
 
 class Pacer:
@@ -45,7 +51,7 @@ class Pacer:
         ranks = [rank for rank in status.ranks if rank.component == coupling.producer]
         self._unput[coupling.name] = max((rank.outputs.get(output, 0) for rank in ranks), default=0)
         producer = next(each for each in status.components if each.name == coupling.producer)
-        closed = sum(rank.state == "closed" for rank in ranks)
+        closed = sum(map(has_ended, ranks))
         if closed == producer.ranks and self._unput[coupling.name] <= last:
             raise EndOfStream(f"{producer.name} has ended before t={last}.", producer.name)
         return len(status.ranks) / IN_BACKGROUND

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 from os.path import basename
 from pathlib import Path
 
@@ -15,13 +16,13 @@ from msgspec.structs import replace
 from gridlink import Frame, Grid, Link, RunHandle
 from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
-from gridlink.apps.archive.left_behind import earlier_read, has_no_source
+from gridlink.apps.archive.left_behind import earlier_read, has_no_source, oldest_kept
 from gridlink.apps.archive.meaning import Meaning
 from gridlink.apps.archive.months import Month, months, take_back
 from gridlink.apps.archive.series import Series, order
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.writers import Writers
-from gridlink.apps.consumer import Read
+from gridlink.apps.consumer import Read, is_sourceless
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, DataLost, RunStopped, Timeout
 from gridlink.spec import Coupling, InputSpec, cut_period, version_at
@@ -153,12 +154,14 @@ class InputWriter:
 
     def _catch_up(self, read: Read) -> None:
         """Write what an earlier rank without sources left undone in these cells."""
-        every = self._coupling.input.every
+        every, start = self._coupling.input.every, self._cells.start
         for band, last in self._writers.bands():
-            first = read.time
+            first, places = read.time, slice(band.start - start, band.stop - start)
+            is_new = last == -inf and first > self._coupling.first  # The folder is, to the run.
+            if is_new and is_sourceless(read.link, read.name):
+                first = min(first, oldest_kept(self._handle, read))
             while first > last and (first - every == last or self.is_begun(first - every)):
                 first -= every
-            places = slice(band.start - self._cells.start, band.stop - self._cells.start)
             is_ours = band == self._cells and last >= read.time - every
             if first < read.time and not is_ours and has_no_source(read, places):
                 old = InputWriter(

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridlink import Frame
+from gridlink import Frame, RunHandle
 from gridlink.apps.consumer import Read
 from gridlink.spec import MergedCoupling
 
@@ -19,6 +19,14 @@ def has_no_source(read: Read, places: slice) -> bool:
     coupling = read.link.couplings[read.name]
     parts = list(coupling.parts) if isinstance(coupling, MergedCoupling) else [None]
     return not any(read.link.coverage(read.name, part)[places].any() for part in parts)
+
+
+def oldest_kept(handle: RunHandle, read: Read) -> int:
+    """The earliest read of this input that any of the component's ranks may yet write."""
+    coupling, status = read.link.couplings[read.name], handle.status(read.link.run.lost)
+    own = [rank for rank in status.ranks if rank.component == read.link.component]
+    cursors = (rank.inputs.get(p.name, read.time) for rank in own for p in coupling.each_part())
+    return max(coupling.first, min(cursors, default=read.time) - coupling.input.every)
 
 
 def earlier_read(read: Read, places: slice, t: int) -> Read:

@@ -11,6 +11,7 @@ from functools import cached_property
 from gridlink import RunHandle
 from gridlink.apps.archive.input_writer import InputWriter
 from gridlink.apps.consumer import Read
+from gridlink.apps.pacer import has_ended
 from gridlink.apps.polling import IN_BACKGROUND
 from gridlink.errors import Timeout
 from gridlink.spec import Coupling
@@ -59,6 +60,6 @@ class Siblings:
         for part in coupling.each_part():
             ranks = [rank for rank in status.ranks if rank.component == part.producer]
             unput = [rank.outputs.get(part.input.output, 0) for rank in ranks]
-            ends = [each for each, rank in zip(unput, ranks, strict=True) if rank.state == "closed"]
+            ends = [each for each, rank in zip(unput, ranks, strict=True) if has_ended(rank)]
             if len(ends) == len(ranks) or any(end <= part.window(t)[1] for end in ends):
                 self._free_to[coupling.name] = max(unput, default=0) + part.input.lag
