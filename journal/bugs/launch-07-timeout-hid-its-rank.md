@@ -1,0 +1,19 @@
+# A rank under `timeout` got no signal, and outlived `run`
+
+`launch/07`
+
+**Found by** an independent tester (a model) of the launchers.
+
+**How it showed.** `run` exited with 143, and both ranks went on computing.
+
+**Cause.** Only the shell's process group was signalled, and `timeout` makes its own.
+
+**Fix.** `Strays` lists a task's descendants outside its group before any signal. Each gets SIGTERM when no parent is
+left to pass it on, so that MPI's ranks get only one, and SIGKILL after the 10 s.
+
+**Cost.** One scan of the machine's processes when tasks are ended.
+
+**Test.** `test_a_rank_under_timeout_gets_sigterm_and_is_not_left_behind` in `tests/launch/test_run_needs_evidence.py`.
+
+**What is left.** If someone else kills only the shell, such a child is an orphan before the supervisor looks. It lives
+until its next call is refused.
