@@ -13,6 +13,7 @@ from gridlink.wire.channel import Channel
 from tests.harness import wait_until
 from tests.runs.mishaps import damage, stored
 from tests.runs.stories import GRID, Pending, model, pair, put, read, values
+from tests.runs.strangers import connect
 
 
 def test_a_broker_notices_a_reset_that_comes_right_behind_data(start_run):
@@ -24,14 +25,14 @@ def test_a_broker_notices_a_reset_that_comes_right_behind_data(start_run):
     def sockets():
         return {found.fd: found.raddr for found in broker.net_connections("tcp")}
 
-    with socket.create_connection((host, int(port))) as caller:
+    with connect((host, int(port)), run.folder.token()) as caller:
         address = caller.getsockname()
         (descriptor,) = wait_until(lambda: [fd for fd, end in sockets().items() if end == address])
         name = os.readlink(f"/proc/{broker.pid}/fd/{descriptor}")
         broker.suspend()
         wait_until(lambda: broker.status() == psutil.STATUS_STOPPED)
         channel = Channel(caller)
-        channel.queue(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+        channel.queue(m.Hello(m.PROTOCOL, "", ""))
         channel.flush()
         caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     broker.resume()

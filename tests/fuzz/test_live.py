@@ -30,7 +30,7 @@ from tests.fuzz.streams import has_shaken_hands
 from tests.harness import PATIENCE
 from tests.runs.conftest import story  # noqa: F401
 from tests.runs.stories import GRID, INDEX, Pending, model, pair, put, read, table
-from tests.runs.strangers import framed
+from tests.runs.strangers import connect, framed
 
 pytestmark = pytest.mark.parametrize("seed", range(int(os.environ.get("FUZZ_SEEDS", "1"))))
 
@@ -40,9 +40,9 @@ class Caller:
 
     def __init__(self, run, card):
         host, port = card.address.split(":")
-        self._channel = Channel(socket.create_connection((host, int(port)), PATIENCE))
+        self._channel = Channel(connect((host, int(port)), run.folder.token()))
         self._channel.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._channel.queue(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+        self._channel.queue(m.Hello(m.PROTOCOL, "", ""))
         self.close = self._channel.close
 
     def ask(self, message, answer):
@@ -105,14 +105,14 @@ def live(story):  # noqa: F811
 
 
 def test_damaged_frames_harm_nobody(live, seed):
-    dice, hello = random.Random(seed), framed(m.Hello(m.PROTOCOL, live.run.folder.token(), ""))
+    dice, hello = random.Random(seed), framed(m.Hello(m.PROTOCOL, "", ""))
     for _ in range(10):
         for _ in range(60):
             message = invent(dice, dice.choice(kinds(m.ToShard)), ("b0",), epoch=0)
             frame = framed(message, dice.randbytes(dice.choice((0, 40))))
             data = dice.choice((hello + spoil_bytes(dice, frame), spoil_bytes(dice, hello + frame)))
             host, port = dice.choice(live.run.folder.cards()).address.split(":")
-            with socket.create_connection((host, int(port)), PATIENCE) as sock:
+            with connect((host, int(port)), live.run.folder.token()) as sock:
                 sock.sendall(data)
         live.step()
     live.finish()

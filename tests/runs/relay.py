@@ -10,7 +10,7 @@ from tests.harness import REPOSITORY
 _DETOUR = """
 import socket
 
-connect = socket.socket.connect
+connect, getpeername, dialled = socket.socket.connect, socket.socket.getpeername, {{}}
 
 
 def detour(sock, address):
@@ -21,9 +21,11 @@ def detour(sock, address):
     connect(sock, ("127.0.0.1", {port}))
     sock.sendall(address[1].to_bytes(2))
     sock.settimeout(timeout)
+    dialled[sock] = address
 
 
 socket.socket.connect = detour
+socket.socket.getpeername = lambda sock: dialled.get(sock) or getpeername(sock)
 """
 
 

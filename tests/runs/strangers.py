@@ -9,6 +9,7 @@ import psutil
 from xxhash import xxh3_128_digest
 
 from gridlink.wire import messages as m
+from gridlink.wire.knock import CallerChannel
 from tests.harness import PATIENCE
 
 
@@ -23,14 +24,14 @@ def header(length, size):
 
 
 def nonsense(token, callee):
+    """After a knock, the greeting's token is empty."""
     hello = framed(m.Hello(m.PROTOCOL, token, callee))
     ping = msgspec.msgpack.encode(m.Ping())
     return {
         "a browser": b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n",
         "noise": np.random.default_rng(0).bytes(100_000),
         "no greeting": framed(m.Stop(1)),
-        "a wrong token": framed(m.Hello(m.PROTOCOL, token[::-1], callee)) + framed(m.Stop(1)),
-        "an empty token": framed(m.Hello(m.PROTOCOL, "", callee)) + framed(m.Stop(1)),
+        "a wrong token": framed(m.Hello(m.PROTOCOL, token[::-1] + "x", callee)) + framed(m.Stop(1)),
         "another protocol": framed(m.Hello(m.PROTOCOL + 1, token, callee)),
         "a long greeting": header(1 << 20, 0),
         "a greeting with a body": header(10, 1 << 30),
@@ -45,16 +46,22 @@ def nonsense(token, callee):
     }
 
 
-def connect(address):
+def connect(address, token=None):
+    """With a token, it has knocked and been answered."""
     sock = socket.socket(socket.AF_UNIX if isinstance(address, str) else socket.AF_INET)
     sock.settimeout(PATIENCE)
     sock.connect(address)
+    if token is not None:
+        channel = CallerChannel(sock, token)
+        channel.flush()
+        while not channel.trusted:
+            channel.receive()
     return sock
 
 
-def reply_to(address, data):
+def reply_to(address, data, token=None):
     """All that is said before the other end closes."""
-    with connect(address) as sock:
+    with connect(address, token) as sock:
         try:
             sock.sendall(data)
             return sock.makefile("rb").read()

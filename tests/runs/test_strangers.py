@@ -38,18 +38,23 @@ def test_a_broker_hangs_up_on_bad_bytes(live):
     run, _, _ = live
     for card in run.folder.cards():
         for address in (*listeners(card.pid), "\0" + local_address(card.life)[1:]):
+            no_token = framed(m.Hello(m.PROTOCOL, "", "")) + framed(m.Stop(1))
+            assert reply_to(address, no_token) == b""
             for name, data in nonsense(run.folder.token(), "").items():
                 assert reply_to(address, data) == b"", name
+        for name, data in nonsense("", "").items():
+            assert reply_to(listeners(card.pid)[0], data, run.folder.token()) == b"", name
 
 
 def test_a_rank_hangs_up_on_bad_bytes(live):
     run, ocean, air = live
-    cases = nonsense(run.folder.token(), "ocean/0/1")
-    hello = framed(m.Hello(m.PROTOCOL, run.folder.token(), "ocean/0/1"))
+    cases = nonsense("", "ocean/0/1")
+    hello = framed(m.Hello(m.PROTOCOL, "", "ocean/0/1"))
     cases["a lane of noise"] = hello + framed(m.Lane(air.couplings["ocean"]), os.urandom(800))
     cases["a broker's message"] = hello + framed(m.Stop(1))
     (address,) = listeners(ocean.pid)
-    waits = [Pending(reply_to, address, data) for data in cases.values()]
+    tokens = None, run.folder.token()
+    waits = [Pending(reply_to, address, data, token) for data in cases.values() for token in tokens]
     while not all(waiting.done() for waiting in waits):
         assert ocean.restart_time == 0
     assert [waiting.result() for waiting in waits] == [b""] * len(waits)
@@ -57,7 +62,7 @@ def test_a_rank_hangs_up_on_bad_bytes(live):
 
 def test_well_formed_messages_that_make_no_sense_harm_nobody(live):
     run, _, _ = live
-    hello = framed(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+    hello = framed(m.Hello(m.PROTOCOL, "", ""))
     messages = [
         m.CommitCheckpoint(1, "nobody", 7, 1, 10),
         m.CommitCheckpoint(1, "ocean", 7, 1, 10),
@@ -74,7 +79,7 @@ def test_well_formed_messages_that_make_no_sense_harm_nobody(live):
     ]
     for card in run.folder.cards():
         for message in messages:
-            with connect(listeners(card.pid)[0]) as sock:
+            with connect(listeners(card.pid)[0], run.folder.token()) as sock:
                 sock.sendall(hello + framed(message) + framed(m.Ping()))
                 sock.recv(1000)
     assert all(broker.state == "up" for broker in run.status().brokers)
@@ -83,13 +88,15 @@ def test_well_formed_messages_that_make_no_sense_harm_nobody(live):
 def test_silent_and_half_sent_connections_hold_nobody_up(story):
     run = story(pair(delivery="direct"), brokers=2)
     ocean, air = run.puppet("ocean"), run.link("air")
-    hello = framed(m.Hello(m.PROTOCOL, run.folder.token(), ""))
+    hello = framed(m.Hello(m.PROTOCOL, "", ""))
     half = hello + framed(m.Ping(), bytes(4 << 20))[:100_000]
     with ExitStack() as held:
         for address in listeners(ocean.pid) * 300:
             held.enter_context(connect(address))
         for card in run.folder.cards():
             (address,) = listeners(card.pid)
-            for data in (b"", b"\1", half) * 20:
+            for data in (b"", b"\0") * 10:
                 held.enter_context(connect(address)).sendall(data)
+            for data in (b"", b"\1", half) * 20:
+                held.enter_context(connect(address, run.folder.token())).sendall(data)
         exchange(ocean, air, *range(0, 200, 10))

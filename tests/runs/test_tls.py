@@ -30,7 +30,7 @@ def play(component, steps):
 
 
 @pytest.mark.parametrize("tls", [False, True])
-def test_a_relay_sees_the_token_and_the_fields_only_without_tls(
+def test_a_wiretap_never_sees_the_token_and_sees_the_fields_only_without_tls(
     start_run, tmp_path, monkeypatch, tls
 ):
     with relaying(tmp_path) as (path, streams):
@@ -46,7 +46,8 @@ def test_a_relay_sees_the_token_and_the_fields_only_without_tls(
     for ports in (brokers, {ocean_port}):
         seen = b"".join(data for port, data in streams if port in ports)
         assert len(seen) > 20 * 8 * GRID.size
-        for secret in (run.folder.token().encode(), np.float64(MARK).tobytes(), b"ocean"):
+        assert run.folder.token().encode() not in seen
+        for secret in (np.float64(MARK).tobytes(), b"ocean"):
             assert (secret in seen) != tls
 
 

@@ -1,12 +1,11 @@
 """Two ends of a TLS channel on loopback, driven as epoll would drive them."""
 
-import os
 import select
 import signal
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 
 import numpy as np
 import pytest
@@ -229,15 +228,6 @@ def test_a_plain_caller_is_refused_with_the_remedy(ends, key):
     caller.queue(HELLO)
     with pytest.raises(Refused, match=r"network\.tls = true"):
         deliver(caller, Tls(key()).channel(ends[1], HELLO), 1)
-
-
-def test_only_a_unix_socket_of_the_same_user_is_dialled(key, monkeypatch):
-    tls, (ours, theirs) = Tls(key()), socket.socketpair()
-    with closing(tls.channel(ours)) as channel:
-        assert type(channel) is Channel
-    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
-    with pytest.raises(PermissionError):
-        tls.channel(theirs)
 
 
 def test_a_missing_key_is_named(tmp_path):

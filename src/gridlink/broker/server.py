@@ -137,7 +137,8 @@ class Server:
         self._folder, self.now, self._ended = folder, time.monotonic, ended
         self._manifest = folder.manifest()
         self._token, self._folder_run = folder.token(), folder.run_id()
-        self.channel_of = transport.channels(folder, self._manifest.run)
+        advertised = [sockets.numeric(card.address)]
+        self.channel_of = transport.Transport(folder, self._manifest.run, advertised).channel
         cores = min(16, len(os.sched_getaffinity(0)))
         self.poller = Poller(min(cores, int(card.cores)) if card.cores >= 2 else 0)
         self.readers = BodyReaders(self.poller)

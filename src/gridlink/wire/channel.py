@@ -1,5 +1,6 @@
 """Messages over one non-blocking socket, after a greeting. `_frames.c` has the framing."""
 
+import hmac
 import os
 import socket
 from functools import partial
@@ -63,8 +64,6 @@ class Channel(Frames):
 
 
 def _authenticate(expect: Hello, hello: Message) -> None:
-    import hmac  # It loads OpenSSL, half a megabyte that a rank which nobody dials can do without.
-
     if not isinstance(hello, Hello):
         raise Refused("no greeting")
     if not hmac.compare_digest(hello.token.encode(), expect.token.encode()):

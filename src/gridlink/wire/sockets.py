@@ -54,6 +54,11 @@ def address_of(sock: socket.socket) -> str:
     return f"{host}:{port}"
 
 
+def numeric(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return socket.gethostbyname(host), int(port)
+
+
 def peer_of(sock: socket.socket) -> tuple[int, int]:
     """The process and the user at the other end of a Unix socket."""
     process, user, _ = struct.unpack(

@@ -20,7 +20,6 @@ from gridlink.wire._records import Records, TlsError, bind
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
-from gridlink.wire.sockets import peer_of
 
 _ffi: Any = _openssl.ffi
 _lib: Any = _openssl.lib
@@ -63,13 +62,7 @@ class Tls:
     def channel(
         self, sock: socket.socket, expect: Hello | None = None, reuse: bool = False
     ) -> Channel:
-        """As `Channel`. A Unix socket stays plain, so only this user's own is shown the token."""
-        if sock.family != socket.AF_UNIX:
-            return TlsChannel(sock, self._context, expect, reuse)
-        if not expect and peer_of(sock)[1] != os.geteuid():
-            sock.close()
-            raise PermissionError("another user listens there")
-        return Channel(sock, expect, reuse)
+        return TlsChannel(sock, self._context, expect, reuse)
 
 
 def _reason() -> str:

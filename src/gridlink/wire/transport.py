@@ -1,16 +1,37 @@
-"""Which kind of channel a run uses. One without TLS never loads OpenSSL."""
+"""Which kind of channel a socket gets. On none does the token reach a peer that may lack it."""
 
-from collections.abc import Callable
+import os
+import socket
+from collections.abc import Collection
 
 from gridlink.config.spec import RunSpec
 from gridlink.wire.channel import Channel
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.knock import Address, CalleeChannel, CallerChannel
+from gridlink.wire.messages import Hello
+from gridlink.wire.sockets import peer_of
 
 
-def channels(folder: RunFolder, run: RunSpec) -> Callable[..., Channel]:
-    """What makes a `Channel` of a socket. It takes that class's arguments."""
-    if not run.tls:
-        return Channel
-    from gridlink.wire.tls import Tls
+class Transport:
+    def __init__(self, folder: RunFolder, run: RunSpec, aliases: Collection[Address] = ()) -> None:
+        """`aliases` are the addresses by which others reach this process."""
+        self._token, self._aliases, self._tls = folder.token(), aliases, None
+        if run.tls:
+            from gridlink.wire.tls import Tls  # It takes long to load.
 
-    return Tls(folder.tls_file).channel
+            self._tls = Tls(folder.tls_file)
+
+    def channel(
+        self, sock: socket.socket, expect: Hello | None = None, reuse: bool = False
+    ) -> Channel:
+        """As `Channel`. A Unix socket stays plain, so only this user's own is shown the token."""
+        if sock.family == socket.AF_UNIX:
+            if not expect and peer_of(sock)[1] != os.geteuid():
+                sock.close()
+                raise PermissionError("another user listens there")
+            return Channel(sock, expect, reuse)
+        if self._tls:
+            return self._tls.channel(sock, expect, reuse)
+        if expect:
+            return CalleeChannel(sock, expect, self._aliases)
+        return CallerChannel(sock, self._token, reuse)

@@ -120,7 +120,7 @@ class Connection:
 class Poller:
     def __init__(self, folder: RunFolder, run: RunSpec) -> None:
         self.now = time.monotonic
-        self._token, self._channel_of = folder.token(), transport.channels(folder, run)
+        self._token, self._channel_of = folder.token(), transport.Transport(folder, run).channel
         self.run_id = folder.run_id()
         self._epoll = epoll()
         self._connections: dict[int, Connection] = {}

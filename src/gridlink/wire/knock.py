@@ -1,0 +1,120 @@
+"""TCP channels without TLS. Each end shows that it has the token, and neither sends it.
+
+Any user of a host may listen at a dead broker's port, and pass what comes on to a live broker. So
+the caller's knock names the address that it has reached, and a callee answers only for its own.
+The knock, the answer and the caller's reply each end with a proof of all that went before.
+"""
+
+import hmac
+import os
+import socket
+from collections.abc import Collection
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import replace
+
+from gridlink.wire.body import Body
+from gridlink.wire.channel import Channel, Received, Refused
+from gridlink.wire.messages import Hello, Message
+
+_MAGIC = b"\0gridlnk"
+_ADDRESS, _NONCE, _PROOF = 6, 16, 32
+_KNOCK = len(_MAGIC) + _ADDRESS + _NONCE + _PROOF
+_ANSWERED = _KNOCK + _NONCE + _PROOF
+_REPLIED = _ANSWERED + _PROOF
+
+Address = tuple[str, int]
+
+
+def _packed(address: Address) -> bytes:
+    return socket.inet_aton(address[0]) + address[1].to_bytes(2)
+
+
+class _Handshake:
+    def __init__(self, sock: socket.socket, token: str) -> None:
+        self._sock, self._key = sock, token.encode()
+        self.said = b""
+        """By both ends, so far."""
+
+    def say(self, words: bytes) -> None:
+        """A new socket has room for it."""
+        words += hmac.digest(self._key, self.said + words, "sha256")
+        self.said += words
+        self._sock.sendall(words, socket.MSG_NOSIGNAL)
+
+    def hear(self, length: int) -> bool:
+        """True once so many bytes have been said in all, and the last of them prove the rest."""
+        with suppress(BlockingIOError):
+            if not (data := self._sock.recv(length - len(self.said), socket.MSG_DONTWAIT)):
+                raise ConnectionResetError("closed by the other end")
+            self.said += data
+        if not _MAGIC.startswith(self.said[: len(_MAGIC)]):
+            raise Refused("no greeting")
+        if len(self.said) < length:
+            return False
+        proof = hmac.digest(self._key, self.said[:-_PROOF], "sha256")
+        if not hmac.compare_digest(self.said[-_PROOF:], proof):
+            raise Refused("the wrong token")
+        return True
+
+
+class CallerChannel(Channel):
+    def __init__(self, sock: socket.socket, token: str, reuse: bool = False) -> None:
+        super().__init__(sock, None, reuse)
+        self._handshake, self.trusted = _Handshake(sock, token), False
+
+    def queue(self, message: Message, body: Body | None = None, /) -> None:
+        super().queue(replace(message, token="") if type(message) is Hello else message, body)
+
+    def flush(self) -> bool:
+        """Messages wait for the answer. They count as sent: room in the socket is no help."""
+        if self.trusted:
+            self.must_answer = False
+            return super().flush()
+        if not self._handshake.said:
+            try:
+                callee = self.sock.getpeername()
+            except OSError:
+                return False  # It is connecting, or has failed to, which reading finds.
+            self._handshake.say(_MAGIC + _packed(callee) + os.urandom(_NONCE))
+        return True
+
+    def receive(self, *read: Any) -> list[Received]:
+        if self.trusted:
+            return super().receive(*read)
+        if not self._handshake.said:
+            with suppress(BlockingIOError):
+                self.sock.recv(1, socket.MSG_DONTWAIT)  # It raises why the connection has failed.
+                raise Refused("bytes before it was greeted")
+            return []
+        if self._handshake.hear(_ANSWERED):
+            self._handshake.say(b"")
+            self.trusted = self.must_answer = True
+        return []
+
+
+class CalleeChannel(Channel):
+    def __init__(self, sock: socket.socket, expect: Hello, aliases: Collection[Address]) -> None:
+        """`aliases` are addresses that the network translates into this socket's."""
+        super().__init__(sock, replace(expect, token=""))
+        self._handshake, self._aliases = _Handshake(sock, expect.token), aliases
+        self._trusted = False
+
+    def receive(self, *read: Any) -> list[Received]:
+        handshake = self._handshake
+        if len(handshake.said) < _KNOCK:
+            if handshake.hear(_KNOCK):
+                self._answer()
+            return []
+        self._trusted = self._trusted or handshake.hear(_REPLIED)
+        return super().receive(*read) if self._trusted else []
+
+    def _answer(self) -> None:
+        reached = self._handshake.said[len(_MAGIC) :][:_ADDRESS]
+        if reached not in map(_packed, [self.sock.getsockname(), *self._aliases]):
+            raise Refused(
+                "a greeting for another address. If the network translates addresses, give "
+                "--advertise, or set network.tls = true"
+            )
+        self._handshake.say(os.urandom(_NONCE))

@@ -1,0 +1,94 @@
+"""Whatever listens at a dead broker's address learns nothing that lets it in."""
+
+import os
+import socket
+from contextlib import closing
+
+import pytest
+
+from gridlink.wire import messages as m
+from gridlink.wire.channel import Channel, Refused
+from gridlink.wire.knock import CalleeChannel, CallerChannel
+from gridlink.wire.transport import Transport
+from tests.harness import PATIENCE, wait_until
+from tests.runs.stories import exchange, pair, table
+from tests.runs.strangers import connect, framed, listeners, reply_to
+
+STOP = framed(m.Hello(m.PROTOCOL, "", "")) + framed(m.Stop(1))
+
+
+def hung_up(sock):
+    try:
+        return sock.recv(4096) == b""
+    except ConnectionResetError:
+        return True
+
+
+def test_a_listener_at_a_dead_broker_s_port_can_use_nothing_that_it_hears(story):
+    run = story(pair())
+    ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b1")
+    exchange(ocean, air, 0, 10)
+    (address,), (live,) = (listeners(run.folder.card(name).pid) for name in ("b2", "b1"))
+    run.kill_broker("b2")
+    with socket.create_server(address) as listener:
+        listener.settimeout(PATIENCE)
+        for _ in range(3):
+            with listener.accept()[0] as caller:
+                caller.settimeout(PATIENCE)
+                heard = caller.recv(4096)
+                assert heard and run.folder.token().encode() not in heard
+                assert reply_to(live, heard) == b""  # Passed on, it is for another address.
+                caller.sendall(os.urandom(48))
+                assert hung_up(caller)
+    exchange(ocean, air, 20, 30)
+
+
+def test_a_handshake_that_was_overheard_cannot_be_played_again(story):
+    run = story(pair(), brokers=2)
+    (address,) = listeners(run.folder.card("b0").pid)
+    with connect(address) as sock:
+        channel = CallerChannel(sock, run.folder.token())
+        channel.flush()
+        knock = channel._handshake.said
+        wait_until(lambda: channel.receive() or channel.trusted)
+    with connect(address) as sock:
+        sock.sendall(knock)
+        assert len(sock.recv(4096)) == 48
+        sock.sendall(channel._handshake.said[-32:] + STOP)
+        assert hung_up(sock)
+    assert all(broker.state == "up" for broker in run.status().brokers)
+
+
+@pytest.mark.parametrize("advertised", [True, False])
+def test_a_translated_address_is_answered_only_if_it_is_advertised(advertised, monkeypatch):
+    outside = "127.0.0.9", 7700
+    monkeypatch.setattr(socket.socket, "getpeername", lambda _: outside)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        connect(listener.getsockname()) as sock,
+    ):
+        caller, hello = CallerChannel(sock, "token"), m.Hello(m.PROTOCOL, "token", "")
+        caller.queue(hello), caller.queue(m.Ping()), caller.flush()
+        with closing(CalleeChannel(listener.accept()[0], hello, [outside] * advertised)) as callee:
+
+            def received():
+                found = callee.receive()
+                caller.trusted or caller.receive(), caller.flush()
+                return found
+
+            if advertised:
+                assert wait_until(received) == [(m.Ping(), None)]
+            else:
+                with pytest.raises(Refused, match="--advertise"):
+                    wait_until(received)
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_only_a_unix_socket_of_the_same_user_is_dialled(story, tls, monkeypatch):
+    run = story(table("network", tls=tls) + pair(), brokers=2)
+    transport, (ours, theirs) = Transport(run.folder, run.spec), socket.socketpair()
+    with closing(transport.channel(ours)) as channel:
+        assert type(channel) is Channel
+    with monkeypatch.context() as patch, pytest.raises(PermissionError):
+        patch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+        transport.channel(theirs)
