@@ -4,6 +4,9 @@
 class GridlinkError(Exception):
     """The base of all errors. `component`, `rank` and `time` name the root cause, if any."""
 
+    _from_call = False
+    """Whether a link's call has ended on it in good order, and not on a signal handler's error."""
+
     def __init__(
         self,
         message: str,

@@ -45,6 +45,9 @@ class Channel:
             self.end.send(*self.unsent.pop(0))
         return not self.unsent
 
+    def give_up_sending(self):
+        self.unsent.clear()
+
     def receive(self):
         message, body = self.end.read()
         if message is None:

@@ -154,7 +154,7 @@ def _frames(
 ) -> Iterator[tuple[str, int, Frame, bool]]:
     inputs = link.couplings
     try:
-        unread = {name: link.next_time(name) for name in inputs}
+        unread = {name: max(link.next_time(name), link.couplings[name].first) for name in inputs}
         due = {
             name: t - inputs[name].input.every if t > inputs[name].first else t
             for name, t in unread.items()

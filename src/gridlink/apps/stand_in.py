@@ -40,8 +40,11 @@ def _serve(link: Link, data: ForcingData) -> None:
     def calls(kind: int, name: str, first: int, every: int) -> Iterator[tuple[int, int, str]]:
         return ((t, kind, name) for t in range(first, last + 1, every))
 
+    def begins(kind: int, name: str) -> int:
+        return max(link.next_time(name), link.couplings[name].first if kind == _GET else 0)
+
     streams = [
-        calls(kind, name, link.next_time(name), entry.every)
+        calls(kind, name, begins(kind, name), entry.every)
         for kind, entries in ((_PUT, spec.outputs), (_GET, reads))
         for name, entry in entries.items()
     ]

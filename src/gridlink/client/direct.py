@@ -15,7 +15,6 @@ import numpy as np
 
 from gridlink.client.net.poller import Connection
 from gridlink.client.net.session import Session
-from gridlink.client.net.signals import dies_of_sigpipe
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.packing import Packer
@@ -69,7 +68,6 @@ class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
         self.routes: dict[str, dict[Connection, _Outgoing]] = {}
-        self._sends_files = not dies_of_sigpipe()
         self.lanes = 0
         """How many routes have ever come."""
 
@@ -141,7 +139,7 @@ class Sender:
             return piece
         if packer.reads_one_piece:
             route.order = np.empty(packer.capacity, np.uint8), *packer.programs
-            if self._sends_files and packer.capacity >= LEAST_IN_FILE:
+            if packer.capacity >= LEAST_IN_FILE:
                 with suppress(OSError):  # At the process's limits, the kernel has to copy.
                     route.ring = _ring(packer.capacity, route.max_behind)
         return Body(rows)
@@ -210,7 +208,7 @@ class DirectSource:
     def passed(self, time: int) -> None:
         self._unread = time + 1
         for route in self._routes.values():
-            route.packets.pop(time, None)
+            route.packets = {t: rows for t, rows in route.packets.items() if t > time}
 
     def _receive(
         self, connection: Connection, message: m.Message | None, body: Body | None

@@ -65,10 +65,20 @@ class Input:
         if self.cursor.next is not None:
             return self.cursor.next
         if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
-            self.cursor.tell(oldest)  # No producer is to wait for reads that cannot be made.
-            self._reach = max(self._reach, oldest)  # A power cut may bring older reads back.
-            return oldest
+            self.skip_to(oldest)
         return self._unread
+
+    def skip_to(self, time: int) -> None:
+        self.cursor.skip_to(time)
+        self._kept = self._unread = time
+        self._reach = max(self._reach, time)  # A power cut may bring older reads back.
+
+    @property
+    def oldest_kept(self) -> int:
+        """For a life's first get."""
+        coupling, restart_time = self.coupling, self._session.restart_time
+        oldest = coupling.round_up(restart_time) if coupling.checkpoint_every else m.ANY
+        return min(oldest, self._kept)
 
     def get(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
         cursor, source, frame = self.cursor, self._source, None
@@ -220,9 +230,7 @@ class Input:
             return  # The holders refuse any read, and say why.
         if self.cursor.next is not None:
             raise UsageError(f"gets go in order, and the next is at t={self.cursor.next}.")
-        oldest = coupling.round_up(session.restart_time) if coupling.checkpoint_every else m.ANY
-        oldest = min(oldest, self._kept)
-        if time < oldest:
+        if time < (oldest := self.oldest_kept):
             text = f"this read is no longer kept; the oldest is at t={oldest}."
             raise StepReleased(text, session.component, session.rank, time)
         if time > self._reach and not (self._may_have_gaps and time <= self._oldest(deadline)):

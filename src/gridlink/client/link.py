@@ -1,9 +1,11 @@
 """A rank's link to the run: put, get, checkpoint and close."""
 
 import os
+import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from traceback import walk_stack
 from types import TracebackType
 from typing import Any, Literal, Self, overload
 from weakref import WeakSet
@@ -12,6 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.client import checkpoint
+from gridlink.client.early_reads import EarlyReads
 from gridlink.client.frame import Frame, Out
 from gridlink.client.input import LEAST_TIMEOUT, Input
 from gridlink.client.labels import Labels
@@ -20,6 +23,7 @@ from gridlink.client.model_time import model_time, step_seconds
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.progress_thread import ProgressThread
 from gridlink.client.net.session import Session
+from gridlink.client.net.signals import is_foreign
 from gridlink.client.output import Output
 from gridlink.client.parting import is_unwinding, parting
 from gridlink.client.stopwatch import Stopwatch
@@ -28,6 +32,7 @@ from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import (
     Deadlock,
     GridlinkError,
+    NotSaved,
     PeerLost,
     PeerStalled,
     RunStopped,
@@ -41,6 +46,8 @@ from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.report import Failure
 from gridlink.wire.status import Timing
+
+_WAITING_CALLS = "put", "get", "checkpoint", "next_time", "restart_time", "_finish", "_coverage"
 
 
 class Receipt:
@@ -74,6 +81,7 @@ class Link:
         self._session, self._poller, self._now = session, session.poller, session.poller.now
         self._outputs, self._inputs, self._initial = outputs, inputs, initial
         self._labels = Labels(run, self.component, registration)
+        self._early = {name: EarlyReads(flow.coupling, run.begin) for name, flow in inputs.items()}
         self._closed = False
         self._stopwatch = Stopwatch(session, [*inputs.values(), *outputs.values()])
         self._account = self._stopwatch.account
@@ -88,13 +96,17 @@ class Link:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
-        if error is None:
-            self.close()
-        elif isinstance(error, SystemExit) and not error.code:
-            with self._sole_turn():
+        try:
+            if error is None:
                 self.close()
-        else:
-            self.abort(error)
+            elif isinstance(error, SystemExit) and not error.code:
+                with self._sole_turn():
+                    self.close()
+            else:
+                self.abort(error)
+        except BaseException as failure:
+            self.abort(failure)
+            raise
 
     def due(self, name: str, t: Any) -> bool:
         """Whether an input or output has a step at this time."""
@@ -155,9 +167,9 @@ class Link:
             if not wait or self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
             return None if wait else Receipt(lambda: self._redeem(output, call))
-        except GridlinkError:
-            raise
-        except BaseException:  # It calls nothing, since a signal could be handled after any call.
+        except BaseException as error:  # It calls nothing: a signal may be handled after any call.
+            if "_from_call" in error.__dict__:
+                raise
             self._session.torn = True
             if flow is not None and expected is not None:
                 flow.interrupted, flow.pending = expected, None
@@ -167,17 +179,19 @@ class Link:
         self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
     ) -> Frame:
         """This rank's cells of one read. Fields named in `out` are written into those arrays."""
-        flow, expected, queued = self._inputs.get(input), None, False
+        flow, expected, early = self._inputs.get(input), None, None
+        queued: list[bool] = []
         try:
             if timeout is not None:
                 asked = self._now()
-                if not (queued := self._lock.acquire(timeout=_seconds(timeout))):
+                queued += map(self._lock.acquire, [True], [_seconds(timeout)])  # in one step
+                if True not in queued:
                     busy = Timeout("the timeout ran out: another thread is in a call on this link.")
                     raise self._placed(busy, "get", input, t)
                 timeout -= self._now() - asked
             with self._lock:
                 if queued:
-                    queued = False
+                    queued = []
                     self._lock.release()
                 began = self._now()
                 if self._session.torn:
@@ -186,8 +200,12 @@ class Link:
                     if flow is None or self._closed:
                         flow = self._find(input, self._inputs, "input")
                     time = t if type(t) is int else model_time(self.run, t)
-                    if time != flow.cursor.next and self._is_initial(flow, time):
-                        return self._initial(input, time, out)
+                    if time != flow.cursor.next and (reads := self._early[input]).times:
+                        reads.check(time, flow.cursor.next, flow.oldest_kept)
+                        if time in reads.times:
+                            frame, early = self._initial(input, time, out), reads
+                            early.next = time + flow.coupling.input.every
+                            return frame
                     expected = time if flow.cursor.next in (None, time) else None
                     frame = flow.get(time, began, timeout, out)
                 except GridlinkError as error:
@@ -199,19 +217,15 @@ class Link:
                 self._progress.mind()
             return frame
         except BaseException as error:
-            if queued:
+            if True in queued:
                 self._lock.release()
-            if not isinstance(error, GridlinkError):
+            if "_from_call" not in error.__dict__:
                 self._session.torn = True
+                if early is not None:
+                    early.next = time
                 if flow is not None and expected is not None:
                     flow.cursor.take_back(expected)
             raise
-
-    def _is_initial(self, flow: Input | MergedInput, time: int) -> bool:
-        coupling = flow.coupling
-        return (
-            bool(coupling.input.initial) and time < coupling.first and self.due(coupling.name, time)
-        )
 
     @contextmanager
     def _turn(self) -> Iterator[None]:
@@ -220,7 +234,7 @@ class Link:
             try:
                 yield
             except BaseException as error:
-                self._session.torn |= not isinstance(error, GridlinkError)
+                self._session.torn |= not isinstance(error, GridlinkError) or is_foreign(error)
                 raise
 
     @contextmanager
@@ -275,7 +289,10 @@ class Link:
         with self._turn():
             try:
                 flow = self._find(name, {**self._inputs, **self._outputs}, "input or output")
-                return int(flow.unsaved if isinstance(flow, Output) else flow.next_time())
+                time = int(flow.next_time())
+                if isinstance(flow, Output) or flow.cursor.next is not None:
+                    return time
+                return self._early[name].next_time(time, self._session.restart_time)
             except GridlinkError as error:
                 raise self._placed(error, "next_time", name, None) from None
 
@@ -331,12 +348,16 @@ class Link:
         return self._stopwatch.timing()
 
     def close(self) -> None:
-        """This rank makes no more calls. What it saved stays readable."""
+        """This rank makes no more calls. What it saved stays readable.
+
+        After `NotSaved` or an interrupt the link is still open, and may be closed again.
+        """
         with self._lock:
             if self._closed:
                 return
             session = self._session
             try:
+                self._break_off_enclosing_call()
                 self._recover()
                 self._finish_puts()
                 session.post(m.Timed(self.timing))
@@ -349,9 +370,24 @@ class Link:
                     if self.component not in self.run.components and self.spec.ranks == 1:
                         session.request(m.Detach(0, self.component, session.life), m.Okay)
             except BaseException as error:
-                self.abort(error)
+                if not isinstance(error, GridlinkError) or is_foreign(error):
+                    session.torn = True
+                elif not isinstance(error, NotSaved):
+                    self.abort(error)
                 raise
             self._end()
+
+    def _break_off_enclosing_call(self) -> None:
+        """A signal handler may close the link in the middle of a call, which then never ends."""
+        for frame, _ in walk_stack(sys._getframe(2)):
+            call = frame.f_locals
+            if frame.f_code.co_name in _WAITING_CALLS and call.get("self") is self:
+                self._session.torn = True
+                flow, time = call.get("flow"), call.get("expected")
+                if isinstance(flow, Output) and time is not None:
+                    flow.interrupted, flow.pending = time, None
+                elif flow is not None and time is not None:
+                    flow.cursor.take_back(time)
 
     def abort(self, error: BaseException | None = None) -> None:
         """Leave as a crash does, at once. Ranks that wait for this one are told of the error."""
@@ -420,6 +456,10 @@ class Link:
 
         The brokers learn of a lost cause now: the rank may leave on it with no word, by MPI_Abort.
         """
+        if error._from_call or is_foreign(error):  # It comes from a signal handler.
+            error.__dict__.pop("_from_call", None)
+            return error
+        error._from_call = True
         arguments = [f'"{name}"'] * (name is not None) + [f"t={t}"] * (t is not None)
         placed = f"{self.component} rank {self.rank}: {call}({', '.join(arguments)}): {error}"
         error.args = (placed,)

@@ -105,7 +105,16 @@ class MergedInput:
         # of it. So this is the earliest of their times at which all of them can begin.
         every = self.coupling.input.every
         oldest = (t - every * self.parts[n].can_repeat(t - every) for n, t in times.items())
-        return max(min(times.values()), *oldest)
+        first = max(min(times.values()), *oldest)
+        for name, time in times.items():
+            if time < first:
+                held.pop(name, None)
+                self.parts[name].skip_to(first)
+        return first
+
+    @property
+    def oldest_kept(self) -> int:
+        return max(part.oldest_kept for part in self.parts.values())
 
     def get(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
         cursor = self.cursor
@@ -113,7 +122,7 @@ class MergedInput:
         if out is not None and not edited:
             check_out(out := viewed_out(out), self._forms)
         if time != cursor.next:
-            self._catch_up(time, began, timeout)
+            self._check_first(time, began, timeout)
         for name, part in self.parts.items():
             if cursor.held.get(name) != time:
                 cursor.held.pop(name, None)
@@ -127,19 +136,14 @@ class MergedInput:
         cursor.next, cursor.held = time + self.coupling.input.every, {}
         return frame
 
-    def _catch_up(self, time: int, began: float, timeout: float | None) -> None:
+    def _check_first(self, time: int, began: float, timeout: float | None) -> None:
         """Before a life's first read. A guest's parts may begin at different times."""
         if self.cursor.next is not None:
             raise UsageError(f"gets go in order, and the next is at t={self.cursor.next}.")
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
-        every = self.coupling.input.every
         try:
             for part in self.parts.values():
                 part.check_first(time, deadline)
         except UsageError:
             if not self.coupling.exists(time) or time != self.next_time():
                 raise
-            self.cursor.held = {}
-            for part in self.parts.values():
-                for skipped in range(part.next_time(), time, every):
-                    part.get(skipped, began, timeout, None)

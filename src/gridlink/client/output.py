@@ -10,7 +10,7 @@ from gridlink.client.direct import Packets, Sender
 from gridlink.client.mismatch import DIFFERS, MISMATCHES, explain
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
-from gridlink.client.net.signals import dies_of_sigpipe, warn
+from gridlink.client.net.signals import warn
 from gridlink.config.spec import ComponentSpec
 from gridlink.errors import DataLost, GridlinkError, NotSaved, ReplayMismatch, UsageError
 from gridlink.plan import codec
@@ -59,15 +59,13 @@ class Output:
         )
         self._replayed: Body | None = None
         """The last piece that differed from the saved one."""
-        self._send_from_file = m.ANY if dies_of_sigpipe() else _SEND_FROM_FILE
-        """Unlike other ways to send, `sendfile` raises that signal when the far holder dies."""
         self._credit_word = credit_word(spec.outputs, name)
         self.unsaved = self._held_from = joined.outputs[name]
         self.expected: int | None = None
         self.interrupted: int | None = None
         """The time of a put that was broken off. It may have been saved, and may be made again."""
         self.pending: PendingCall[m.PutAck] | None = None
-        self._pending_time = 0
+        self._pending_time = -1
         self._rows: dict[str, _Rows] = {}
         self._extent = self._slot_size = 0
         self._packets: Packets = []
@@ -122,7 +120,7 @@ class Output:
             put.commits = not segment.throttled
             if rows:
                 put.rows = [(p, at, at + size) for (p, at), size in zip(rows, sizes, strict=False)]
-            if put.size >= self._send_from_file:
+            if put.size >= _SEND_FROM_FILE:
                 piece.source = segment.memory.file, slot
         self._pending_time = time
         self.pending = call = session.submit(put, m.PutAck, piece)
@@ -168,6 +166,13 @@ class Output:
         except NotSaved:
             call.failure, call.taken, self.pending, self._session.torn = None, False, call, True
             raise
+
+    def next_time(self) -> int:
+        """A put that has raised, or was broken off, may have been saved all the same."""
+        if self._pending_time >= self.unsaved and (self.pending is None or self.pending.raised):
+            call = self._session.submit(m.GetUnsaved(self._name), m.Unsaved)
+            self.unsaved = max(self._session.wait(call).time, self.unsaved)
+        return self.unsaved
 
     def require_same(self, call: PendingCall[m.PutAck]) -> None:
         """Raise if this answered put was a replay that differs, and the component allows none."""

@@ -51,6 +51,12 @@ class ReadCursor:
     def tell(self, unread: int, notes: bool = False) -> PendingCall[m.Okay]:
         return self._session.submit(m.ReadDone(self.name, unread, notes), m.Okay)
 
+    def skip_to(self, unread: int) -> None:
+        """No producer is to wait for reads that cannot be made."""
+        if self.next is not None:
+            self.next, self.carrier = unread, None
+        self._session.submit(m.ReadDone(self.name, unread, False, skips=True), m.Okay)
+
     def take_back(self, time: int) -> None:
         """Its get was broken off. The holders still keep the read."""
         self._taken_back = time

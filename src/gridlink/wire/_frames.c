@@ -5,6 +5,7 @@
 #include "../regrid/memory.h"
 
 #include <poll.h>
+#include <signal.h>
 #include <structmember.h>
 #include <sys/epoll.h>
 #include <sys/sendfile.h>

@@ -3,6 +3,7 @@
 import hmac
 import os
 import socket
+from contextlib import suppress
 from functools import partial
 from math import inf
 from typing import Any
@@ -47,6 +48,12 @@ class Channel(Frames):
         if self.sock.family != socket.AF_UNIX or self.file is not None:
             return self.receive()
         return self.receive(self._read_with_file)
+
+    def give_up_sending(self) -> None:
+        """Nothing may follow half a frame. Reading finds the end, after the other's last words."""
+        self.unsent.clear()
+        with suppress(OSError):
+            self.sock.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
         self.number, self.file = -1, None

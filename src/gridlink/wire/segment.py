@@ -75,7 +75,9 @@ class RankSegment:
             return -1
         try:
             slot = allocator.take(size)
-        except OSError:
+        except OSError as error:
+            if error.errno is None:  # It is a signal handler's.
+                raise
             return -1
         self._taken += 1
         self._ends[slot] = slot + size

@@ -39,7 +39,24 @@ static PyObject *queue(Frames *self, PyObject *const *args, Py_ssize_t count) {
 
 /* Each returns 1 if the socket took all that it was offered, 0 if it is full, and -1 on an error. */
 
-static int send_failed(void) { return errno == EAGAIN ? 0 : (PyErr_SetFromErrno(PyExc_OSError), -1); }
+static int send_failed(void) {
+    if (errno == EINTR) return 1; /* It is offered again. */
+    return errno == EAGAIN ? 0 : (PyErr_SetFromErrno(PyExc_OSError), -1);
+}
+
+/* Unlike `sendmsg`, `sendfile` has no flag against SIGPIPE, which kills a model that does not ignore it. */
+static ssize_t sendfile_quietly(int socket, int file, off_t *at, size_t size) {
+    sigset_t pipe, before;
+    sigemptyset(&pipe), sigaddset(&pipe, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &pipe, &before);
+    ssize_t sent = sendfile(socket, file, at, size);
+    int error = errno;
+    if (!sigismember(&before, SIGPIPE)) {
+        if (sent < (ssize_t)size) sigtimedwait(&pipe, NULL, &(struct timespec){0});
+        pthread_sigmask(SIG_SETMASK, &before, NULL);
+    }
+    return errno = error, sent;
+}
 
 static int send_extent(Frames *self, PyObject *extent) {
     int descriptor;
@@ -48,7 +65,7 @@ static int send_extent(Frames *self, PyObject *extent) {
     if (!PyArg_ParseTuple(extent, "iLLO", &descriptor, &start, &end, &file)) return -1;
     off_t at = start;
     PyThreadState *state = let_go(true);
-    ssize_t sent = sendfile(self->descriptor, descriptor, &at, end - start);
+    ssize_t sent = sendfile_quietly(self->descriptor, descriptor, &at, end - start);
     take_back(state);
     if (sent < 0) return send_failed();
     if (at == end) return PyList_SetSlice(self->unsent, 0, 1, NULL) ? -1 : 1;

@@ -5,9 +5,11 @@ offset there. Pages that were never written cost nothing.
 """
 
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
+import resource
 import threading
 
 from gridlink.wire._words import Windows
@@ -41,6 +43,8 @@ class SharedMemory(Windows):
         return cls(SharedFile(descriptor))
 
     def grow(self, size: int) -> None:
+        if 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < size:  # or SIGXFSZ would be sent
+            raise OSError(errno.EFBIG, os.strerror(errno.EFBIG))
         os.ftruncate(self.file.descriptor, size)
         self.map()
 

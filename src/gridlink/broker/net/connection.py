@@ -111,8 +111,8 @@ class Connection:
             events = 0 if channel.lent else EPOLLIN
             try:
                 events |= 0 if channel.flush() else EPOLLOUT
-            except OSError as error:  # Reading finds the end, after the other side's last words.
-                channel.unsent.clear()
+            except OSError as error:
+                channel.give_up_sending()
                 self._note_silence(error)
             if events != self._watched:
                 self._watched = events

@@ -39,6 +39,7 @@ class FarHolder:
             m.Get: self._read,
             m.ReadDone: self._read,
             m.Checkpoint: self._checkpoint,
+            m.GetUnsaved: self._get_unsaved,
             m.Close: self._close,
             m.StoreSchedule: self._store_schedule,
             m.Release: self._release,
@@ -175,6 +176,10 @@ class FarHolder:
     def _checkpoint(self, peer: Peer, checkpoint: m.Checkpoint, _: None) -> None:
         if session := self._caller(peer):
             self._order(checkpoint, session, sync=True)
+
+    def _get_unsaved(self, peer: Peer, query: m.GetUnsaved, _: None) -> None:
+        if session := self._caller(peer):
+            self._order(query, session, sync=self._durable)
 
     def _close(self, peer: Peer, close: m.Close, _: None) -> None:
         if session := self._caller(peer):

@@ -261,7 +261,7 @@ class NearHolder:
             )
             if session is not None:  # or else a later attachment has the word
                 self._close_word(rank)
-        if not isinstance(write, m.Checkpoint):
+        if not isinstance(write, m.Checkpoint | m.GetUnsaved):
             self.review()
             self._members_changed()
         if session and isinstance(write, m.Call):
@@ -271,6 +271,9 @@ class NearHolder:
             elif isinstance(write, m.Checkpoint):
                 lives = self._state.marked_lives(entry.component, write.time)
                 reply = m.CheckpointStored(write.ticket, lives)
+            elif isinstance(write, m.GetUnsaved):
+                streams = self._state.members[entry.component][entry.rank].streams
+                reply = m.Unsaved(write.ticket, streams[write.output].next)
             self._when_safe(entry, partial(session.peer.send, reply))
 
     def _joined(self, session: RankSession, ticket: int) -> m.Reply:

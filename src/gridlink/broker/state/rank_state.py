@@ -93,6 +93,10 @@ class Cursor(Struct):
                 self.kept = unread - self.every
             self.reach = self.kept + self.every
 
+    def skip_to(self, unread: int) -> None:
+        if unread > self.unread:
+            self.kept = self.unread = self.reach = unread
+
     def take_back(self, time: int) -> None:
         """The last get did not return. Its read is still kept."""
         if self.kept <= time < self.unread:

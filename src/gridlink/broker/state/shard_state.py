@@ -68,6 +68,8 @@ class ShardState(Struct):
             elif isinstance(write, m.Get):
                 member.time = write.time
                 member.cursors[write.input].ask(write.time)
+            elif isinstance(write, m.ReadDone) and write.skips:
+                member.cursors[write.input].skip_to(write.unread)
             elif isinstance(write, m.ReadDone):
                 member.cursors[write.input].passed(write.unread, write.notes)
             elif isinstance(write, m.Checkpoint):

@@ -8,6 +8,7 @@ from select import EPOLLIN, EPOLLOUT, epoll
 from typing import Any
 
 from gridlink.client.net.congestion import Congestion
+from gridlink.client.net.signals import pass_on_interrupt
 from gridlink.client.net.waker import Waker
 from gridlink.config.spec import RunSpec
 from gridlink.wire import sockets, transport
@@ -73,8 +74,9 @@ class Connection:
         assert channel is not None
         try:
             backlog, is_open = not channel.flush(), True
-        except OSError:
-            channel.unsent.clear()  # Reading finds the end, after the other side's last words.
+        except OSError as error:
+            pass_on_interrupt(error)
+            channel.give_up_sending()
             backlog = is_open = False
         if backlog != self.backlog:
             self.backlog = backlog
@@ -91,7 +93,8 @@ class Connection:
                 received = channel.receive_file()
                 if channel.file is not None:
                     self.inbox = self._poller.map_inbox(channel.file)
-        except OSError:
+        except OSError as error:
+            pass_on_interrupt(error)
             self.close()
             return self.handler(self, None, None)
         if channel.must_answer:
@@ -141,7 +144,8 @@ class Poller:
         hello = Hello(PROTOCOL, self._token, callee, self.run_id)
         try:
             channel = self._channel_of(sockets.dial(address, watchful=not callee), reuse=True)
-        except OSError:
+        except OSError as error:
+            pass_on_interrupt(error)
             return Connection(self, None, handler)
         connection = self._add(channel, handler)
         if not share:
@@ -151,7 +155,8 @@ class Poller:
         try:
             connection.segment = segment = RankSegment(SharedMemory.create())
             channel.send_file(hello, segment.memory.file)
-        except OSError:
+        except OSError as error:
+            pass_on_interrupt(error)
             connection.close()
         return connection
 
@@ -229,8 +234,8 @@ class Poller:
         for _ in range(MAX_CALLERS):
             try:
                 sock = sockets.accept(listener, watchful=False)
-            except OSError:
-                return
+            except OSError as error:
+                return pass_on_interrupt(error)
             self._callers = [connection for connection in self._callers if not connection.closed]
             if len(self._callers) >= MAX_CALLERS:
                 stranger = next(

@@ -3,6 +3,7 @@
 import logging
 import signal
 from collections.abc import Callable
+from traceback import walk_tb
 
 
 def without_signals(action: Callable[[], object]) -> None:
@@ -15,10 +16,16 @@ def without_signals(action: Callable[[], object]) -> None:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
-def dies_of_sigpipe() -> bool:
-    """Python ignores it, unless a script says otherwise. The C library blocks it during a call."""
-    blocked = signal.SIGPIPE in signal.pthread_sigmask(signal.SIG_BLOCK, ())
-    return not blocked and signal.getsignal(signal.SIGPIPE) != signal.SIG_IGN
+def is_foreign(error: BaseException) -> bool:
+    """Whether the model's code has raised it, as a signal handler may at any point of a call."""
+    frames = [frame for frame, _ in walk_tb(error.__traceback__)]
+    return bool(frames) and not frames[-1].f_globals.get("__name__", "").startswith("gridlink.")
+
+
+def pass_on_interrupt(error: OSError) -> None:
+    """A watchdog's TimeoutError is an OSError too, and says nothing of the system."""
+    if error.errno is None and not isinstance(error, ConnectionError) and is_foreign(error):
+        raise error
 
 
 def warn(text: str, *values: object) -> None:

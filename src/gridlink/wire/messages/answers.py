@@ -87,6 +87,10 @@ class OldestRead(Reply):
     time: int
 
 
+class Unsaved(Reply):
+    time: int
+
+
 class Coverage(Reply):
     """The body has a little-endian float64 for each of the rank's positions."""
 

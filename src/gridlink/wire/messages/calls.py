@@ -80,6 +80,14 @@ class ReadDone(Call):
     unread: Time
     notes: bool
     """Whether the rank may make that read without a message."""
+    skips: bool = False
+    """The reads before it were not made, and never will be."""
+
+
+class GetUnsaved(Call):
+    """It goes by the log, behind any put that the far holder has taken."""
+
+    output: str
 
 
 class GetOldestRead(Call):

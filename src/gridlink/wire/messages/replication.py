@@ -2,7 +2,7 @@
 
 from gridlink.config.coupling import Coupling
 from gridlink.wire.messages.base import Message, ToShard
-from gridlink.wire.messages.calls import Checkpoint, Close, Get, Join, Put, ReadDone
+from gridlink.wire.messages.calls import Checkpoint, Close, Get, GetUnsaved, Join, Put, ReadDone
 
 
 class SetCouplings(Message):
@@ -22,7 +22,7 @@ class StoreSchedule(ToShard):
     coupling: str
 
 
-Write = Join | Put | Get | ReadDone | Checkpoint | Close | SetCouplings | StoreSchedule
+Write = Join | Put | Get | ReadDone | Checkpoint | Close | GetUnsaved | SetCouplings | StoreSchedule
 
 
 class LogEntry(ToShard):

@@ -1,0 +1,177 @@
+"""Whatever ends a call, the link knows afterwards what was saved and what was read."""
+
+import resource
+import signal
+import socket
+import sys
+
+import numpy as np
+import pytest
+
+import gridlink
+from gridlink.client.read_cursor import ReadCursor
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.channel import Channel
+from gridlink.wire.shared_memory import SharedMemory
+from tests.harness import wait_until
+from tests.runs.stories import Pending, exchange, globe, pair, put, read, table, values
+
+SOON_LOST = table("timeouts", lost=3)
+
+
+def striking(when, handler):
+    """A profile hook that runs the handler once, as Python would run a signal's."""
+
+    def hook(frame, event, argument):
+        if when(frame.f_code.co_qualname, event, argument):
+            sys.setprofile(None)
+            sys.call_tracing(handler, ())
+
+    sys.setprofile(hook)
+
+
+def after_the_read_is_noted(name, event, _):
+    return event == "return" and name == ReadCursor.passed.__qualname__
+
+
+def raising(kind):
+    def handler():
+        raise kind("the watchdog")
+
+    return handler
+
+
+@pytest.fixture
+def linked(story):
+    run = story(SOON_LOST + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0, 10)
+    yield run, ocean, air
+    sys.setprofile(None)
+
+
+def test_a_close_that_could_not_save_its_put_may_be_made_again(linked):
+    run, ocean, air = linked
+    for name in (holders := run.holders("ocean")):
+        run.pause_broker(name)
+    ocean.put("out", 20, {"x": values(20)}, wait=False)
+    with pytest.raises(gridlink.NotSaved):
+        ocean.close()
+    run.kill_broker(holders[1]), run.resume_broker(holders[0]), run.up()
+    wait_until(lambda: Pending(ocean.close).exception() is None)
+    read(air, 20)
+    with pytest.raises(gridlink.EndOfStream):
+        air.get("ocean", 30)
+
+
+def test_next_time_tells_that_a_put_was_saved_although_it_was_broken_off(linked):
+    _, ocean, air = linked
+    striking(lambda name, *_: name == "Session._commit", raising(KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        put(ocean, 20)
+    assert ocean.next_time("out") == 30
+    put(ocean, 30), read(air, 20, 30)
+
+
+@pytest.mark.parametrize("kind", [gridlink.Timeout, gridlink.PeerLost, TimeoutError])
+def test_a_get_is_unread_whatever_kind_of_error_a_handler_raises(linked, kind):
+    _, ocean, air = linked
+    put(ocean, 20)
+    striking(after_the_read_is_noted, raising(kind))
+    with pytest.raises(kind, match=r"^the watchdog"):
+        air.get("ocean", 20)
+    read(air, 20)
+
+
+@pytest.mark.parametrize("place", ["flush", "receive"])
+def test_a_handler_s_timeout_error_is_not_taken_for_the_network_s(linked, place):
+    _, ocean, air = linked
+
+    def in_the_channel(name, event, _):
+        return event == "call" and name.endswith(f"Channel.{place}")
+
+    with ocean._lock:
+        striking(in_the_channel, raising(TimeoutError))
+        with pytest.raises(TimeoutError, match="the watchdog"):
+            put(ocean, 20)
+    exchange(ocean, air, 20)
+
+
+def test_a_handler_that_closes_the_link_leaves_its_get_unread(linked):
+    run, ocean, air = linked
+    put(ocean, 20)
+    striking(after_the_read_is_noted, lambda: (air.close(), sys.exit(0)))
+    with pytest.raises(SystemExit):
+        air.get("ocean", 20)
+    assert run.link("air").next_time("ocean") == 20
+
+
+def test_a_handler_that_closes_the_link_does_not_wait_for_an_answer_that_it_holds_up(linked):
+    _, ocean, air = linked
+    striking(lambda name, *_: name == "Session._commit", lambda: (ocean.close(), sys.exit(0)))
+    with pytest.raises(SystemExit):
+        put(ocean, 20)
+    read(air, 20)
+    with pytest.raises(gridlink.EndOfStream):
+        air.get("ocean", 30)
+
+
+def test_a_timed_get_that_is_broken_off_as_its_turn_comes_lets_others_have_theirs(linked):
+    _, ocean, air = linked
+    put(ocean, 20)
+
+    def has_the_lock(name, event, _):
+        return event in ("call", "c_return") and air._lock._is_owned()
+
+    striking(has_the_lock, raising(KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        air.get("ocean", 20, timeout=60)
+    assert not air._lock._is_owned()
+    Pending(read, air, 20).result()
+
+
+def puts_under_a_timer(steps):
+    grid = globe(720, 360)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    with gridlink.join("ocean", rank=0, grid=grid) as link:
+        signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+        for t in range(0, 10 * steps, 10):
+            link.put("out", t, {"x": np.zeros(grid.shape)})
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        return link.next_time("out")
+
+
+def test_a_signal_whose_handler_returns_breaks_no_put(story):
+    run = story(table("timeouts", lost=20) + pair().partition("[components.air]")[0])
+    assert run.spawn(puts_under_a_timer, 300).result() == 3000
+
+
+def sends_a_file_to_nobody():
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    memory, (ours, theirs) = SharedMemory.create(), socket.socketpair()
+    memory.grow(1 << 20)
+    channel, body = Channel(ours), Body(memory.view(0, 1 << 20))
+    body.source = memory.file, 0
+    channel.queue(m.Ping(), body)
+    del channel.unsent[0]
+    theirs.close()
+    with pytest.raises(BrokenPipeError):
+        channel.flush()
+    return signal.pthread_sigmask(signal.SIG_BLOCK, ())
+
+
+def test_sending_from_a_file_raises_no_sigpipe(story):
+    assert story(pair(), up=False).spawn(sends_a_file_to_nobody).result() == set()
+
+
+def grows_past_the_limit_on_files():
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 22, 1 << 22))
+    with pytest.raises(OSError) as caught:
+        SharedMemory.create().grow(1 << 23)
+    return caught.value.strerror
+
+
+def test_shared_memory_past_the_limit_on_files_raises_no_sigxfsz(story):
+    assert story(pair(), up=False).spawn(grows_past_the_limit_on_files).result() == "File too large"

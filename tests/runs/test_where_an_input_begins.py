@@ -1,0 +1,85 @@
+"""`next_time` names a read that can be made, and the reads from there come once and in order."""
+
+import netCDF4
+import pytest
+
+import gridlink
+from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read
+
+MERGE = {"all": {"merge": {name: {"from": f"{name}.out"} for name in ("sea", "ice")}}}
+
+
+@pytest.fixture
+def early(story, tmp_path):
+    """The air's reads at 0 and 10 come from a file."""
+    with netCDF4.Dataset(tmp_path / "first.nc", "w") as file:
+        for name, size in zip(("lat", "lon"), GRID.shape, strict=True):
+            file.createDimension(name, size)
+        file.createVariable("x", "f8", ("lat", "lon"))[:] = 250
+    run = story(pair(lag=20, initial=str(tmp_path / "first.nc")))
+    put(run.link("ocean"), 0, 10, 20)
+    return run, run.link("air")
+
+
+def test_reads_from_an_initial_file_come_once_and_in_order(early):
+    _, air = early
+    for t in range(0, 50, 10):
+        assert air.next_time("ocean") == t
+        for wrong in {0, 10, 20} - {t} if t else ():
+            with pytest.raises(gridlink.UsageError, match=f"the next is at t={t}"):
+                air.get("ocean", wrong)
+        assert air.get("ocean", t)["x"][0, 0] == pytest.approx(250 if t < 20 else t - 20)
+
+
+def test_a_later_life_is_not_given_the_initial_file_for_a_read_that_is_gone(early):
+    run, air = early
+    for t in range(0, 50, 10):
+        air.get("ocean", t)
+    air = run.link("air")
+    assert air.next_time("ocean") == 50
+    with pytest.raises(gridlink.StepReleased):
+        air.get("ocean", 0)
+
+
+@pytest.fixture
+def uneven(story):
+    """A guest's merge begins at t=60, where the sea is. The ice is at t=10."""
+    run = story(model("sea", puts=True) + model("ice", puts=True))
+    sea, ice = run.link("sea"), run.link("ice")
+    put(sea, *range(0, 60, 10)), put(ice, 0)
+    guest = run.guest("notebook", MERGE)
+    assert guest.next_time("all") == 60
+    return run, sea, ice, guest
+
+
+def test_a_merge_holds_no_producer_for_reads_before_its_first(uneven):
+    _, sea, ice, guest = uneven
+    Pending(put, ice, *range(10, 70, 10)).result(30)
+    put(sea, 60)
+    check(guest.get("all", 60), 60)
+
+
+def test_a_merge_s_next_life_begins_where_the_last_was_to(uneven):
+    run, sea, ice, guest = uneven
+    with pytest.raises(gridlink.Timeout):
+        guest.get("all", 60, timeout=0.1)
+    guest.abort()
+    guest = run.guest("notebook", MERGE)
+    assert guest.next_time("all") == 60
+    Pending(put, ice, *range(10, 70, 10)), put(sea, 60)
+    check(guest.get("all", 60, timeout=30), 60)
+
+
+def test_a_consumer_whose_subscription_had_ended_may_go_on_to_its_next_checkpoint(story):
+    run = story(pair(air={"checkpoint_every": 60}))
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    air.close()
+    put(ocean, *range(10, 310, 10))
+    air = run.link("air")
+    first = air.next_time("ocean")
+    assert first > 180
+    puts = Pending(put, ocean, *range(310, 370, 10))
+    read(air, *range(first, 360, 10))
+    air.checkpoint(360)
+    puts.result()
