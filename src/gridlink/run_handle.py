@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from gridlink.client import admin
-from gridlink.client.earlier_grids import kept_grids
+from gridlink.client.earlier_grids import kept_grids, stored_grids
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.grids.arrays import Bools
@@ -113,6 +113,10 @@ class RunHandle:
     ) -> Mapping[str, Grid]:
         """The grids as `join` will take them, for a program that must know before it joins."""
         return kept_grids(self._folder, component, rank, grids)
+
+    def stored_grids(self, component: str) -> dict[str, set[str]]:
+        """By name, the digests of the grids that it has joined with, and so must again."""
+        return stored_grids(self._folder, component)
 
     def covers(self, timeout: float = 10) -> dict[tuple[str, str], Bools]:
         """By component and grid, a coarse longitude-latitude map of where its cells lie.

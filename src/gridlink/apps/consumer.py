@@ -35,6 +35,8 @@ class Read:
     """Whether this rank's last life was given it already."""
 
 
+Defaults = Callable[[Sequence[Coupling]], Iterator[Grid]]
+"""For inputs that share a grid: the best one, and then those that a job may once have chosen."""
 OnFrame = Callable[[Read], None]
 OnEnd = Callable[[str, int], None]
 """Is told of an input whose stream has ended, and of the first read that it lacks."""
@@ -78,8 +80,8 @@ class Consumer:
             return 0
         return find_rank(self.name, self.spec.ranks, self.rank)
 
-    def grids(self, default: Callable[[Sequence[Coupling]], Grid]) -> dict[str, Grid]:
-        """Each grid by its name: as given, or the run file's, or the default for its inputs."""
+    def grids(self, defaults: Defaults, rejoining: bool = True) -> dict[str, Grid]:
+        """Each grid by its name: as given, or the run file's, or a default for its inputs."""
         names = dict.fromkeys(each.input.grid for each in self.couplings.values())
         named = {}
         with self.handle.reading_grids():
@@ -91,8 +93,20 @@ class Consumer:
         given, found = self.handle.kept_grids(self.name, self.own_rank, named), {}
         for name in names:
             users = [each for each in self.couplings.values() if each.input.grid == name]
-            found[name] = scalar_grid() if name == SCALARS else given.get(name) or default(users)
+            if name == SCALARS:
+                found[name] = scalar_grid()
+            else:
+                found[name] = given.get(name) or self._default(name, defaults(users), rejoining)
         return found
+
+    def _default(self, name: str, choices: Iterator[Grid], rejoining: bool) -> Grid:
+        """A component's grid is fixed by its first join, when it may have had other inputs."""
+        best = next(choices)
+        if rejoining and self.inputs is None:
+            stored = self.handle.stored_grids(self.name).get(name)
+            if stored and best.digest not in stored:
+                return next((grid for grid in choices if grid.digest in stored), best)
+        return best
 
     def share(self, grid: Grid) -> range:
         """This rank's cells."""

@@ -24,11 +24,18 @@ def kept_grids(folder: RunFolder, component: str, rank: int, grids: Grids) -> Gr
 
 
 def stored_digests(folder: RunFolder, component: str) -> set[str]:
+    return set().union(*stored_grids(folder, component).values())
+
+
+def stored_grids(folder: RunFolder, component: str) -> dict[str, set[str]]:
+    """By name, the digests of the grids with which the component's ranks have joined."""
     if (carried := folder.inheritance_dir / component / COMPONENT_FILE).exists():
-        return set(load(carried, ComponentCarryover).digests.values())
-    view = admin.browse(folder, max(20, folder.manifest().run.lost))
-    shards = view.footprints.get(component, {}).values()
-    return {digest for shard in shards for each in shard.grids.values() for digest in each.digests}
+        return {name: {each} for name, each in load(carried, ComponentCarryover).digests.items()}
+    view, found = admin.browse(folder, max(20, folder.manifest().run.lost)), dict[str, set[str]]()
+    for shard in view.footprints.get(component, {}).values():
+        for name, each in shard.grids.items():
+            found.setdefault(name, set()).update(each.digests)
+    return found
 
 
 def as_begun(grids: Grids, is_stored: Callable[[str], bool]) -> Grids:

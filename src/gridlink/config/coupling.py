@@ -94,6 +94,12 @@ class Coupling(Struct, frozen=True):
         lag = self.input.lag if self.input.merge_lag is UNSET else self.input.merge_lag
         return max(self.first, self.round_up(cut + lag))
 
+    def first_abandoned(self, cut: int) -> int:
+        """The same for what was written down, perhaps before an edit added the input anew."""
+        if any(part.input.first_read for part in self.each_part()):
+            return self.round_up(cut + self.input.lag)
+        return self.first_forgotten(cut)
+
     def first_after(self, cut: int) -> int:
         """The first read that the consumer makes again, when the run goes back to `cut`."""
         if self.checkpoint_every:

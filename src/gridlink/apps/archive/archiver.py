@@ -1,8 +1,8 @@
 """One rank of the archiver. It asks for a read only when the one before is on disk."""
 
 import logging
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 
@@ -28,11 +28,12 @@ def archive(
     grid_of = cache(consumer.handle.grid)
     defaults: list[Grid] = []
 
-    def default(couplings: Sequence[Coupling]) -> Grid:
-        defaults.append(_common_source(grid_of, couplings))
-        return defaults[-1]
+    def offered(couplings: Sequence[Coupling]) -> Iterator[Grid]:
+        for grid in _source_grids(grid_of, couplings):
+            defaults.append(grid)
+            yield grid
 
-    grids, writers = consumer.grids(default), {}
+    grids, writers = consumer.grids(offered), {}
     for name, coupling in consumer.couplings.items():
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
@@ -74,25 +75,14 @@ def archive(
     if guest and consumer.spec.ranks > 1:
         for name, coupling in consumer.couplings.items():
             earliest[name] = earliest_guest_read(consumer.handle, coupling)
-    join = partial(
-        consumer.reads,
+    with consumer.reads(
+        grids,
         patient=guest,
         leave_on=KeyboardInterrupt,
         on_end=ended,
         on_join=joined,
         on_released=released,
-    )
-    with ExitStack() as stack:
-        try:
-            reads = stack.enter_context(join(grids))
-        except ConfigError:
-            # A rank's cells are fixed by its first join, which may have been under 0.3.0.
-            earlier = {
-                name: bare(grid) if grid in defaults else grid for name, grid in grids.items()
-            }
-            if all(earlier[name].digest == grid.digest for name, grid in grids.items()):
-                raise
-            reads = stack.enter_context(join(earlier))
+    ) as reads:
         try:
             for read in reads:
                 if on_frame:
@@ -105,6 +95,15 @@ def archive(
                 return
         for writer in writers.values():
             _persistently(writer.close, links[0], out)
+
+
+def _source_grids(
+    grid_of: Callable[[str, str], Grid], couplings: Sequence[Coupling]
+) -> Iterator[Grid]:
+    """All have the same cells. 0.3.0 took no more than those, and one input takes its source's."""
+    yield (common := _common_source(grid_of, couplings))
+    yield bare(common)
+    yield from (grid_of(each.producer, each.output.grid) for each in couplings)
 
 
 def _common_source(grid_of: Callable[[str, str], Grid], couplings: Sequence[Coupling]) -> Grid:

@@ -112,7 +112,7 @@ class InputWriter:
             return
         with exclusively(self._own / "lock"):
             if unheeded := rewinds[writers.heeded() :]:
-                self._take_back(link.run_id, self._coupling.first_forgotten(min(unheeded)))
+                self._take_back(link.run_id, self._coupling.first_abandoned(min(unheeded)))
         self._resume()
 
     def _take_back(self, run: str, first: int) -> None:

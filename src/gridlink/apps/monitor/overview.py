@@ -76,7 +76,7 @@ class Overview(Struct):
 
 def overview(run: RunSpec, status: Status) -> Overview:
     ranks = by_component(status)
-    placed = [rank for rank in status.ranks if rank.state != "absent"]
+    placed = [rank for rank in status.ranks if is_placed(rank)]
     two_copies = sum(len(rank.holders) >= 2 for rank in placed)
     brokers = sorted(
         status.brokers,
@@ -96,6 +96,11 @@ def overview(run: RunSpec, status: Status) -> Overview:
         two_copies=two_copies,
         votes=_votes(status),
     )
+
+
+def is_placed(rank: RankStatus) -> bool:
+    """Whether it has joined. While none of its holders answers, its state is given as absent."""
+    return rank.state != "absent" or (rank.life > 0 and not rank.holders)
 
 
 def _votes(status: Status) -> int | None:

@@ -2,7 +2,8 @@
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain, combinations, islice
 
 import numpy as np
 
@@ -10,14 +11,18 @@ from gridlink import Grid
 from gridlink.apps.choices import regular_grid
 from gridlink.apps.consumer import Consumer
 from gridlink.geometry import Bools
-from gridlink.spec import Coupling
+from gridlink.spec import SCALARS, Coupling
 
 COLUMNS, ROWS = 360, 180
 _MOST_OWN_CELLS = 1 << 18
 _PATIENCE = 30.0
+_MOST_EARLIER_MAPS = 256
+
+Source = tuple[str, str]
+"""A component, and the name of one of its grids."""
 
 
-def globe(_: Sequence[Coupling] = ()) -> Grid:
+def globe() -> Grid:
     return regular_grid(COLUMNS, ROWS)
 
 
@@ -33,24 +38,39 @@ class Regions:
         patience = min(_PATIENCE, consumer.run.stalled / 4) if self._component else 0
         self._deadline = time.monotonic() + patience
 
-    def map_for(self, couplings: Sequence[Coupling]) -> Grid:
-        handle, own = self._handle, (self._component, couplings[0].input.grid)
+    def maps_for(self, couplings: Sequence[Coupling]) -> Iterator[Grid]:
+        """The map for these inputs, and then those for the inputs of before an edit."""
         sources = list(dict.fromkeys((each.producer, each.output.grid) for each in couplings))
+        yield self._present_map((self._component, couplings[0].input.grid), sources)
+        yield globe()
+        components = self._handle.spec().components.items()
+        outputs = ((name, out.grid) for name, spec in components for out in spec.outputs.values())
+        every = [each for each in dict.fromkeys([*sources, *outputs]) if each[1] != SCALARS]
+        sets = (combinations(pool, k + 1) for pool in (sources, every) for k in range(len(pool)))
+        for earlier in islice(chain.from_iterable(sets), _MOST_EARLIER_MAPS):
+            while not (covers := self._handle.covers()).keys() >= set(earlier):
+                time.sleep(0.2)
+            yield self._map_of(earlier, covers)
+
+    def _present_map(self, own: Source, sources: Sequence[Source]) -> Grid:
+        handle = self._handle
         while True:
             covers = handle.covers()
             if own in covers:  # A component's grid is fixed by its first join.
                 return handle.grid(*own)
             if covers.keys() >= set(sources):
-                break
+                return self._map_of(sources, covers)
             if time.monotonic() > self._deadline:
                 return globe()
             time.sleep(0.2)
+
+    def _map_of(self, sources: Sequence[Source], covers: Mapping[Source, Bools]) -> Grid:
         cover = np.any([covers[source] for source in sources], axis=0)
         rows, (gap, width) = np.flatnonzero(cover.any(axis=1)), _widest_gap(cover.any(axis=0))
         if not len(rows) or (np.ptp(rows) + 1) * (cover.shape[1] - width) > cover.size / 2:
             return globe()
         cut = (gap + width / 2) * 360 / cover.shape[1] if width else None
-        return _around([handle.grid(*source) for source in sources], cut)
+        return _around([self._handle.grid(*source) for source in sources], cut)
 
 
 def _widest_gap(columns: Bools) -> tuple[int, int]:

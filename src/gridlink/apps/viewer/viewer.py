@@ -3,13 +3,13 @@
 import logging
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 
 from gridlink import Grid, Link
 from gridlink.apps import guests
-from gridlink.apps.consumer import Consumer, OnFrame, Read
+from gridlink.apps.consumer import Consumer, Defaults, OnFrame, Read
 from gridlink.apps.monitor.overview import Finding
 from gridlink.apps.monitor.screen import live_status
 from gridlink.apps.viewer.regions import Regions, globe
@@ -18,7 +18,6 @@ from gridlink.apps.viewer.site import Edition, Site
 from gridlink.apps.viewer.snapshot import snapshot_of
 from gridlink.apps.viewer.watcher import Watcher
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.spec import Coupling
 from gridlink.util.durable import write_whole
 
 log = logging.getLogger(__name__)
@@ -43,7 +42,7 @@ def view(
     consumer.handle.hold()  # Another run may take its name.
     handle, watcher = consumer.handle, Watcher(consumer.handle)
     site = Site(consumer.run.name, watcher, history)
-    site.present(consumer, _grids(consumer, globe))
+    site.present(consumer, _grids(consumer, lambda _: iter([globe()]), rejoining=False))
     with watcher.watching(), serving(site, handle.token(), port) as address, _closing(site):
         write_whole(file := handle.path / f"{consumer.name}.url", f"{address}\n".encode())
         if stay and consumer.inputs is None:
@@ -92,7 +91,7 @@ class _Reader:
             if guest:  # A killed viewer would hold the run.
                 for name in guests.dead(status, consumer.name):
                     consumer.handle.detach(name)
-        grids = _grids(consumer, Regions(consumer).map_for)
+        grids = _grids(consumer, Regions(consumer).maps_for)
         if guest:
             consumer, grids = _with_grids_named_by_content(consumer, grids)
         edition = self._site.present(consumer, grids)
@@ -137,8 +136,8 @@ def _keep(edition: Edition, consumer: Consumer, read: Read) -> None:
         )
 
 
-def _grids(consumer: Consumer, default: Callable[[Sequence[Coupling]], Grid]) -> dict[str, Grid]:
-    grids = consumer.grids(default)
+def _grids(consumer: Consumer, defaults: Defaults, rejoining: bool = True) -> dict[str, Grid]:
+    grids = consumer.grids(defaults, rejoining)
     if not all(grid.is_rectilinear for grid in grids.values()):
         raise ConfigError(
             "The viewer's map is a rectilinear grid, to which sources of any kind are regridded. "

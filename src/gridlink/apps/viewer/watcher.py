@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gridlink import RunHandle
-from gridlink.apps.monitor.overview import Finding, Overview, delaying_causes, overview
+from gridlink.apps.monitor.overview import Finding, Overview, delaying_causes, is_placed, overview
 from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.apps.viewer.events import changes, closed
 from gridlink.errors import GridlinkError, Timeout
@@ -134,7 +134,7 @@ def _with_unreachable(status: Status, earlier: Status | None) -> Status:
 def _sighting(run: RunSpec, status: Status) -> Sighting:
     causes = [cause for cause in delaying_causes(run, status) if cause.kind != "computing"]
     held = {name for cause in causes for name in cause.waiters}
-    held |= {r.component for r in status.ranks if r.state != "absent" and not r.holders}
+    held |= {r.component for r in status.ranks if is_placed(r) and not r.holders}
     standstill = None
     if closed(status) >= {name for name, spec in run.components.items() if spec.outputs}:
         standstill = _FINISHED

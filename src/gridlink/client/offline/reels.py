@@ -83,7 +83,7 @@ def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) ->
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
                 reels += Track.every(root, part)
             for reel in reels:
-                reel.cut_off(coupling.first_forgotten(min(unheeded)))
+                reel.cut_off(coupling.first_abandoned(min(unheeded)))
         write_whole(note, b"%d" % len(rewinds), BY_UMASK)
 
 

@@ -46,11 +46,12 @@ def overview(
         reports = [findings.ranks.get((name, rank)) for rank in range(spec.ranks)]
         known = registry.ranks(name)
         by_component[name] = ranks = [
-            _rank(name, rank, holders.get(known.shards[rank], []), known.lives[rank], report)
+            _rank(name, rank, holders.get(known.shards[rank]), known.lives[rank], report)
             for rank, report in enumerate(reports)
         ]
         status.ranks += ranks
-        times = [report.time for report in reports if report and report.time is not None]
+        inputs = [] if spec.outputs else [c for c in view.couplings.values() if c.consumer == name]
+        times = [_time(report, inputs) for report in reports if report and report.time is not None]
         status.components.append(
             ComponentStatus(
                 name=name,
@@ -108,16 +109,24 @@ def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:
     )
 
 
+def _time(report: RankReport, inputs: list[Coupling]) -> int:
+    """Gets that take the short way move only a cursor, so a rank that never puts goes by those."""
+    unread = ((report.inputs.get(each.name, each.first), each) for each in inputs)
+    return max([report.time or 0, *(t - each.input.every for t, each in unread if t > each.first)])
+
+
 def _rank(
-    component: str, rank: int, holders: list[str], life: int, report: RankReport | None
+    component: str, rank: int, holders: list[str] | None, life: int, report: RankReport | None
 ) -> RankStatus:
-    if report is None:
-        return RankStatus(component=component, rank=rank, holders=holders)
+    """`holders` is None if its shard has no placement."""
+    if report is None:  # With a life, it has data with brokers that do not answer.
+        life = 0 if holders is None else life
+        return RankStatus(component=component, rank=rank, holders=holders or [], life=life)
     return RankStatus(
         component=component,
         rank=rank,
         state=_state(report, life),
-        holders=holders,
+        holders=holders or [],
         host=report.host,
         pid=report.pid,
         life=report.life,
