@@ -14,7 +14,7 @@ from gridlink.plan.field_groups import piece_order, planes_of, totals, width_of
 from gridlink.plan.ranges import Ranges
 from gridlink.plan.registration import Registration
 from gridlink.regrid import _apply, blocks
-from gridlink.regrid.blocks import Buffer
+from gridlink.regrid.blocks import Buffer, columns, masks_of, steps_of
 from gridlink.regrid.derivation import derive
 from gridlink.regrid.preparation import fold_planes, valid_together
 from gridlink.regrid.sparse_operator import Arithmetic, Pick, SparseOperator
@@ -129,5 +129,17 @@ def fold(coupling: Coupling, total: Buffer | None, pieces: Sequence[Buffer]) -> 
     planes = totals(coupling)
     if planes.derivation:
         pieces = [derive(planes.derivation, piece) for piece in pieces]
-    sources, pieces = valid_together(planes.sources, planes.vectors, pieces)
+    vectors = planes.vectors if total is None else _begun_together(planes.vectors, total)
+    sources, pieces = valid_together(planes.sources, vectors, pieces)
     return fold_planes(sources, coupling.input.reduce, total, pieces)
+
+
+def _begun_together(vectors: Sequence[tuple[int, int]], total: Buffer) -> list[tuple[int, int]]:
+    """Two fields that became a vector within a window, with other valid puts, end it apart."""
+    masks = masks_of(total) if vectors else ()
+
+    def counts(plane: int) -> object:
+        found = columns(total)[plane].counts
+        return steps_of(total) if found is None else found
+
+    return [(x, y) for x, y in vectors if masks[x] == masks[y] or np.all(counts(x) == counts(y))]
