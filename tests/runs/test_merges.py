@@ -139,10 +139,11 @@ def test_the_first_read_is_the_latest_of_the_parts(story, tmp_path, delivery):
     late = LAND.replace("rest", 'lag = 3, reduce = "mean", rest')
     run = story(air(merge(keys=keys, sea=SEA, ice=ICE, land=late)))
     link, surfaces = run.link("air", grid=AIR), Surfaces(run)
-    assert link.next_time("surface") == 4
+    assert link.couplings["surface"].first == 4
     for t in range(16):
         surfaces.put(t)
         if link.due("surface", t):
+            assert link.next_time("surface") == t
             frame = link.get("surface", t)
             holds(frame, "t", [1, 2, 3] if t < 4 else [265 + t, 283.25 + t, 296.5 + t])
             assert frame.window == (t - 4, t)

@@ -85,8 +85,9 @@ def test_a_consumer_that_was_refused_and_has_closed_fails_its_producer_s_put(sto
 
 
 def test_a_get_counts_as_a_call_of_its_rank(story):
-    run = story(model("ocean", puts=True, reads={"air": {}}) + model("air", puts=True))
-    ocean, air = run.link("ocean"), run.link("air")
+    reads = {"air": {"delivery": "bundled"}}
+    run = story(model("ocean", puts=True, reads=reads) + model("air", puts=True))
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     put(air, 0, 10, 20)
     for t in (0, 10):
         put(ocean, t), read(ocean, t, input="air")
