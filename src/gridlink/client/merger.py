@@ -31,6 +31,8 @@ Arrays = dict[str, NDArray[Any]]
 
 _TIE = 1e-9
 """Degrees by which two parts' nearest sources may differ, and be equally near."""
+_OF_OVERLAPS, _OF_GIVEN_SHARES = 1e-9, 1e-6
+"""The round-off in a fraction. Covers and map files may once have been in single precision."""
 
 
 class _OneBuffer(FramePool):
@@ -90,6 +92,11 @@ class PartAssembler(ConvertingAssembler):
             for k, field_group in enumerate(self._field_groups)
             for name, kind in field_group.kinds(field_group.masks).items()
         }
+
+    def round_off(self, name: str) -> float:
+        """How far from the truth a fraction of 1 may be."""
+        read = self._coupling.input
+        return _OF_GIVEN_SHARES if read.weights or read.fields[name].weight_by else _OF_OVERLAPS
 
     def fraction(self, name: str) -> Floats:
         field_group = self._field_groups[self._field_group_of[name]]
@@ -206,9 +213,10 @@ class Merger:
 
     def _blend(self, name: str) -> _Blend:
         fill, numbered = self._coupling.merge.fill, None
+        undivided = self._coupling.input.normalize == "cell" or bool(self._specs[name].extensive)
         given = [part.fraction(name) for part in self._parts]
         own = [np.maximum(each, 0) for each in given] if fill == "nearest" else given
-        weights = shares = self._less_the_rest(own)
+        weights = shares = self._less_the_rest(own, name)
         total = fraction = reduce(np.add, shares)
         if fill != "none":
             covers = np.array([part.covers[name] for part in self._parts])
@@ -220,22 +228,26 @@ class Merger:
             nearest = bare & (covers < 0) & (distance <= distance.min(axis=0) + _TIE)
             each = zip(nearest, given, covers, own, strict=True)
             own = [np.where(near, f / cover, share) for near, f, cover, share in each]
-            weights = self._less_the_rest(own)
+            weights = self._less_the_rest(own, name)
             total = reduce(np.add, weights)
+            if undivided:  # Parts that are equally near share one cell between them.
+                weights = [each / np.where(bare, np.maximum(total, 1), 1) for each in weights]
         table = np.array(weights).reshape(len(weights), total.size)
         counts = (table != 0) & (total != 0).ravel()
-        undivided = self._coupling.input.normalize == "cell" or bool(self._specs[name].extensive)
         if undivided:  # Such values hold their own fractions already.
             table /= np.array(own).reshape(table.shape)
         return _Blend(
             _sums(table, counts), Arithmetic(by_cell=undivided), numbered, fraction, shares
         )
 
-    def _less_the_rest(self, own: list[Floats]) -> list[Floats]:
+    def _less_the_rest(self, own: list[Floats], name: str) -> list[Floats]:
+        """The rest may hold anything where it has no share, so round-off must give it none."""
         merge, left = self._coupling.merge, list(own)
         if merge.rest and len(own) > 1:
             k = merge.parts.index(merge.rest)
-            left[k] = np.maximum(own[k] - reduce(np.add, own[:k] + own[k + 1 :]), 0)
+            share = own[k] - reduce(np.add, own[:k] + own[k + 1 :])
+            round_off = max(part.round_off(name) for part in self._parts)
+            left[k] = np.where(share > round_off * own[k], share, 0)
         return left
 
 
