@@ -143,7 +143,7 @@ class Placer:
         """Why a shard that works would be better off elsewhere."""
         for holder in placement.holders:
             if not self._brokers.fit(holder):
-                return f"{holder.name} is being drained, or its disk fails"
+                return f"{holder.name} is being drained or replaced, or its disk fails"
         if not placement.active:
             return ""
         if avoided := [h.name for h in _guests(placement) if h.name in self._avoided]:
