@@ -79,9 +79,15 @@ def checked_indices(cells: ArrayLike, size: int) -> Ints:
 
 
 def holding(
-    given: tuple[int, ...], cells: ArrayLike | None, shape: int | tuple[int, ...] | None
+    given: tuple[int, ...],
+    cells: ArrayLike | None,
+    shape: int | tuple[int, ...] | None,
+    exists: Bools | None,
 ) -> tuple[tuple[int, ...], Ints | None, Ints | slice]:
-    """The whole grid's shape, the cells that are held, and the order that sorts the given ones."""
+    """The whole grid's shape, the cells that are held, and the order that sorts the given ones.
+
+    Of a cell that is given twice, an unmasked copy stands: models often mask their halos.
+    """
     whole = given if shape is None else tuple(int(length) for length in np.atleast_1d(shape))
     if cells is None:
         if math.prod(whole) != math.prod(given) or not math.prod(given):
@@ -93,5 +99,6 @@ def holding(
     if shape is None:
         raise ConfigError("cells= needs shape=, the shape or size of the whole grid.")
     index = checked_indices(_flat(np.asarray(cells), "cells", given), math.prod(whole))
-    held, first = np.unique(index, return_index=True)
-    return whole, held, first
+    order = np.arange(len(index)) if exists is None else np.argsort(~exists, kind="stable")
+    held, first = np.unique(index[order], return_index=True)
+    return whole, held, order[first]

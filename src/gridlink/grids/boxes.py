@@ -38,19 +38,39 @@ def are_boxes(lon: Floats, lat: Floats) -> Bools:
     return np.asarray(np.all(found, axis=0) & on_rim & has_size)
 
 
-def need_parallels(lon: Floats, lat: Floats, mask: Bools) -> bool:
-    """Whether all the unmasked cells are boxes, in columns that do not line up."""
+def need_parallels(lon: Floats, lat: Floats, mask: Bools, listed: bool = True) -> bool:
+    """Whether all the unmasked cells are boxes, and are part of a reduced grid.
+
+    A curvilinear grid may have boxes in columns that do not line up too, but with land between
+    them. So only among `listed` cells, with no rows and columns, do rows that lie apart count.
+    """
     used = np.flatnonzero(mask)
     sample = used[:: len(used) // _SAMPLE + 1]
     if not len(used) or not are_boxes(lon[sample], lat[sample]).all():
         return False
     lon, lat = lon[used], lat[used]
-    west, east = _from_greenwich(bounds(lon, lat))[:, :2].T
-    near = min(2 * edges.SINGLE_PRECISION, (east - west).min() / 50)
-    meridians = np.unique(np.concatenate([west, east]) % 360)
-    meridians = np.concatenate([meridians, meridians + 360])
-    within = np.searchsorted(meridians, east - near) - np.searchsorted(meridians, west + near)
-    return bool(within.any() and are_boxes(lon, lat).all())
+    west, east, south, north = _from_greenwich(bounds(lon, lat)).T
+    near = min(2 * edges.SINGLE_PRECISION, (east - west).min() / 50, (north - south).min() / 50)
+    if not _are_staggered(west, east, np.zeros(len(west), np.int64), near):
+        return False
+    ends = np.concatenate([south, north])
+    circles = np.unique(ends)
+    circle = np.searchsorted(circles[np.diff(circles, prepend=-np.inf) > near], ends, "right")
+    order = np.argsort(row := circle[: len(south)], kind="stable")
+    is_even = np.abs(np.diff((east - west)[order]))[np.diff(row[order]) == 0] <= 2 * near
+    is_line = np.abs(ends) < 90
+    sides = np.tile(west, 2)[is_line], np.tile(east, 2)[is_line], circle[is_line]
+    is_reduced = (listed and is_even.all()) or _are_staggered(*sides, near)
+    return bool(is_reduced and are_boxes(lon, lat).all())
+
+
+def _are_staggered(west: Floats, east: Floats, circle: Ints, near: float) -> bool:
+    """Whether any of these edges ends part way along another on the circle of the same number."""
+    apart = 1000.0 * circle
+    ends = np.concatenate([apart + west % 360, apart + east % 360])
+    ends = np.unique(np.concatenate([ends, ends + 360]))
+    first, last = (np.searchsorted(ends, apart + x) for x in (west + near, east - near))
+    return bool((last > first).any())
 
 
 def area(boxes: Floats) -> Floats:

@@ -127,7 +127,7 @@ class Grid:
         and the whole grid's `shape`. The other arguments are as in `rectilinear`, for each cell.
 
         With `parallels`, each cell lies between two meridians and two circles of latitude instead.
-        That is the default if all cells have such corners, in columns that do not line up.
+        That is the default if all cells have such corners, and rows meet that do not line up.
         """
         lon, lat = numbers(lon_corners, "lon_corners"), numbers(lat_corners, "lat_corners")
         if lon.shape != lat.shape or lon.ndim < 2 or lon.shape[-1] < 3:
@@ -136,8 +136,8 @@ class Grid:
                 "(cells, corners) or (rows, columns, corners), with at least 3 corners."
             )
         given = lon.shape[:-1]
-        whole, held, order = holding(given, cells, shape)
         exists = checked_mask(mask, given)
+        whole, held, order = holding(given, cells, shape, exists)
 
         def arranged(values: ArrayLike, name: str) -> Floats:
             return per_cell(values, name, given, exists)[order]
@@ -167,7 +167,7 @@ class Grid:
                 raise
             grid.refusal = str(error)
         if parallels is None:
-            parallels = boxes.need_parallels(lon, lat, known.mask)
+            parallels = boxes.need_parallels(lon, lat, known.mask, listed=len(whole) == 1)
             if held is not None and len(whole) == 1:  # This rank's part may be mostly land.
                 parallels = parallels or boxes.need_parallels(lon, lat, np.ones(len(lon), bool))
         elif parallels and not (fits := boxes.are_boxes(lon, lat) | ~known.mask).all():

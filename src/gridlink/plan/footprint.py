@@ -102,8 +102,8 @@ def _other_grid(shares: Mapping[int, LocalCells], grid: str) -> str:
         if share.partial and share.cells.parallels != model.cells.parallels:
             return (
                 f"{grid_label(grid)} is a reduced grid, with circles of latitude as edges, in only "
-                f"one of ranks {first} and {rank}. Give parallels=True to Grid.polygons on every "
-                "rank, or give every rank the whole grid."
+                f"one of ranks {first} and {rank}. If it is one, give parallels=True to "
+                "Grid.polygons on every rank, and if not, parallels=False."
             )
         if share.digest != model.digest:
             return (

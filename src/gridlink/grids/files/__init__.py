@@ -63,6 +63,8 @@ def open_outline(
     options = parse_options(given)
     with open_file(_entry(Path(path))) as file:
         kind = options.format or next(k for k, r in _READERS.items() if r.recognises(file))
+        if kind == "cice" and options.variable and not options.format:
+            kind = "cf"  # Only a history file has data to choose from.
         for name in _CHOICES:
             if name in given and name not in _READERS[kind].OPTIONS:
                 raise file.error(f'the option {name} does not apply to the format "{kind}".')

@@ -52,7 +52,7 @@ def _measured(file: File, outline: Outline) -> Floats:
     if len(shape) < 2 or shape[-1] < 3:
         raise file.error('angle = true needs rows of three cells or more. Give angle = "NAME".')
     lon, lat = (values.reshape(shape) for values in cells.centres())
-    points, exists = cells.points().reshape(*shape, 3), cells.mask.reshape(shape)
+    points, exists = _middles(cells).reshape(*shape, 3), cells.mask.reshape(shape)
     is_placed = exists | _is_placed(cells, known_points(lon, lat).reshape(-1, 3)).reshape(shape)
     radius = np.where(is_placed, np.radians(cells.diameters()).reshape(shape) / 2, np.nan)
 
@@ -75,6 +75,13 @@ def _measured(file: File, outline: Outline) -> Floats:
         raise file.error(_MIRRORED)
     east, north = tangents(lon, lat)
     return np.asarray(np.degrees(np.arctan2(np.vecdot(along, north), np.vecdot(along, east))))
+
+
+def _middles(cells: Cells) -> Floats:
+    """The centres. That of a cell round a pole may be a mean of degrees, and so be anywhere."""
+    points, centroids, (west, east, *_) = cells.points(), unit(cells.moments()), cells.boxes().T
+    is_off = np.linalg.norm(points - centroids, axis=-1) > np.radians(cells.diameters()) / 100
+    return np.where((is_off & (east - west >= 360))[:, None], centroids, points)
 
 
 def _is_placed(cells: Cells, points: Floats) -> Bools:

@@ -1,10 +1,14 @@
 """The grid files of CICE and POP, whose U points are the cells' north-east corners."""
 
+import re
+
 import numpy as np
 
+from gridlink.grids.arrays import Bools
 from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.corners import known_points, to_degrees
 from gridlink.grids.files.halo import surrounded
+from gridlink.grids.files.masks import implied_mask
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline, quadrilaterals, table_shape
@@ -13,14 +17,21 @@ from gridlink.grids.files.values import arranged
 
 OPTIONS = ("lon", "lat")
 
+_GEOMETRY = r"[tune](lon|long|lat|area)|h[tune][nesw]?|d[xy][tune]|anglet?|km[tu]|c?(lon|lat).*"
+"""The names of what a grid file holds. Anything else on its cells is data."""
+
 
 def recognises(file: File) -> bool:
-    """Their history files have the same variables, but are CF, with data at U points too."""
+    """Their history files have the same variables, but are CF, with data at U points too.
+
+    One that has lost its time dimension is known by its data, unless `kmt` makes it a whole grid.
+    """
     if as_in_0_3 or not (_named(file, "ulon", "ulong") and _named(file, "ulat")):
         return False
     has_records = any(file.is_time(d) for name in file.names for d in file.dimensions(name))
-    described = any(file.text(name, "coordinates") for name in file.names)
-    return not has_records and (not described or bool(_named(file, "htn")))
+    described = [name for name in file.names if file.text(name, "coordinates")]
+    is_grid = _named(file, "htn") and (_named(file, "kmt") or not _data_among(described))
+    return not has_records and (not described or bool(is_grid))
 
 
 def read(file: File, options: Options) -> Outline:
@@ -40,11 +51,24 @@ def read(file: File, options: Options) -> Outline:
     outline.at_corners = (_named(file, "angle"), _named(file, "kmu"), _named(file, "uarea"))
     if all(centres):
         outline.centres, _ = read_degrees(file, options, *centres, units)
-    if options.own_mask and (levels := _named(file, "kmt")):
-        outline.mask = np.greater(arranged(file, levels, outline.dimensions), 0)
+    if options.own_mask:
+        outline.mask = _mask(file, outline.dimensions)
     if options.own_area and (area := _named(file, "tarea")):
         outline.area = steradians(file, options, area, arranged(file, area, outline.dimensions))
     return outline
+
+
+def _mask(file: File, dimensions: tuple[str, ...]) -> Bools | None:
+    if name := _named(file, "kmt") or _named(file, "tmask"):
+        return np.greater(arranged(file, name, dimensions), 0)
+    on_cells = [
+        n for n in file.names if file.dimensions(n)[-2:] == dimensions and file.is_numeric(n)
+    ]
+    return implied_mask(file, _data_among(on_cells), dimensions)
+
+
+def _data_among(names: list[str]) -> list[str]:
+    return [name for name in names if not re.fullmatch(_GEOMETRY, name.lower())]
 
 
 def _named(file: File, *names: str) -> str:

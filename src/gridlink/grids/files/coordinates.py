@@ -52,9 +52,26 @@ def bounds_of(file: File, name: str) -> str:
 def is_rotated(file: File, name: str) -> bool:
     standard, described = (file.text(name, key).lower() for key in ("standard_name", "long_name"))
     says_so = not standard and re.search(r"\brotated\b", described) and len(file.shape(name)) == 1
-    return (
-        standard.startswith("grid_l") or name in ("rlon", "rlat") or bool(says_so and not as_in_0_3)
-    )
+    is_labelled = standard.startswith("grid_l") and not _is_mislabelled(file, name)
+    return is_labelled or name in ("rlon", "rlat") or bool(says_so and not as_in_0_3)
+
+
+def _is_mislabelled(file: File, name: str) -> bool:
+    """ICON and others call their cells' true coordinates grid_longitude and grid_latitude.
+
+    Rotated ones are in plain degrees, and something else in the file tends to speak of a rotation.
+    """
+    says_true = re.fullmatch(r"rad\w*|degrees?(e|east|n|north)", spelling(file, name))
+    if as_in_0_3 or not (says_true or re.fullmatch("[cev]l(on|at)", name)):
+        return False
+    labels = {
+        file.text(other, "standard_name").lower()
+        for other in file.names
+        if file.dimensions(other) == file.dimensions(name)
+    }
+    hints = [file.text(n, key) for n in file.names for key in ("grid_mapping", "grid_mapping_name")]
+    speaks_of_it = "rotated" in " ".join([*hints, file.text(name, "long_name")]).lower()
+    return labels >= {"grid_longitude", "grid_latitude"} and not speaks_of_it
 
 
 def refuse_nominal(file: File, grid: Coordinates) -> None:
