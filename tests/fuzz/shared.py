@@ -77,11 +77,12 @@ def boards(_folder):
     """Between a rank's two looks at a stamp, the broker does anything. Or the words are spoilt."""
     inbox = Inbox(SharedMemory.create())
     seen = SharedMemory(inbox.memory.file, writable=False)
-    session = SimpleNamespace(segment=None, poller=SimpleNamespace(now=lambda: 1))
+    segment = RankSegment(SharedMemory.create())
+    session = SimpleNamespace(segment=segment, poller=SimpleNamespace(now=lambda: 1))
 
     def case(dice):
         board, bundles, is_spoilt = Board(inbox, 10, 2, 2, 2), {}, dice.random() < 0.4
-        source = BoardSource(session, seen, board.place(1, [0, 1]), 10)
+        source = BoardSource(session, seen, board.place(1, [0, 1]), 10, layout.read_word("a", "a"))
 
         def post(time):
             board.put_up(time)

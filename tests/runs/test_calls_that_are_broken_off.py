@@ -1,5 +1,6 @@
 """Whatever ends a call, the link knows afterwards what was saved and what was read."""
 
+import os
 import resource
 import signal
 import socket
@@ -15,7 +16,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel
 from gridlink.wire.shared_memory import SharedMemory
 from tests.harness import wait_until
-from tests.runs.stories import Pending, exchange, globe, pair, put, read, table, values
+from tests.runs.stories import GRID, Pending, exchange, globe, pair, put, read, table, values
 
 SOON_LOST = table("timeouts", lost=3)
 
@@ -175,3 +176,27 @@ def grows_past_the_limit_on_files():
 
 def test_shared_memory_past_the_limit_on_files_raises_no_sigxfsz(story):
     assert story(pair(), up=False).spawn(grows_past_the_limit_on_files).result() == "File too large"
+
+
+def dies_at_the_end_of_a_get():
+    link = gridlink.join("air", rank=0, grid=GRID)
+    read(link, 0, 10, 20)
+    striking(after_the_read_is_noted, lambda: os.kill(os.getpid(), signal.SIGKILL))
+    link.get("ocean", 30)
+
+
+@pytest.mark.parametrize("then", ["nothing", "down", "another life's wait"])
+def test_a_get_in_which_its_rank_is_killed_is_unread(story, then):
+    run = story(pair(max_behind=8))
+    put(run.link("ocean"), 0, 10, 20, 30, 40)
+    assert run.spawn(dies_at_the_end_of_a_get, broker="b1").wait() == -signal.SIGKILL
+    wait_until(lambda: [r.state for r in run.status().ranks if r.component == "air"] == ["lost"])
+    if then == "down":
+        run.down(), run.up()
+    elif then != "nothing":
+        air = run.link("air", broker="b1")
+        striking(lambda name, *_: name == "Input._take_schedule", raising(KeyboardInterrupt))
+        with pytest.raises(KeyboardInterrupt):
+            air.get("ocean", 30)
+        air.abort()
+    assert run.link("air", broker="b1").next_time("ocean") == 30

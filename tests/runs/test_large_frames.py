@@ -23,6 +23,8 @@ def links(request, story, monkeypatch):
         put(ocean, t, cells=CELLS)
         for air, cells in zip(airs, HALVES, strict=True):
             read(air, t, cells=cells)
+        if request.param == "direct":
+            wait_until(lambda: ocean._outputs["out"]._sender.lanes == 2)
     return run, ocean, airs
 
 

@@ -1,5 +1,6 @@
 """Shared memory without the kernel: the production words and layouts, in one process."""
 
+import errno
 import mmap
 
 from gridlink.wire.shared_memory import SharedMemory, Words
@@ -16,7 +17,7 @@ class Memory(SharedMemory):
 
     def grow(self, size):
         if size > _CAPACITY:
-            raise OSError("no room")
+            raise OSError(errno.ENOMEM, "no room")
         self.add(self._bytes[self.mapped : size])
 
     def map(self):

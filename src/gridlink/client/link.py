@@ -211,10 +211,12 @@ class Link:
                 except GridlinkError as error:
                     raise self._placed(error, "get", input, t) from None
                 self._account(began, time, flow)
+                words, at, unread = flow.cursor.receipt
             if type(flow) is Input and flow.wants_building:
                 self._progress.rouse()
             elif self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
+            words[at] = unread  # No call follows. A rank that dies before this has not read.
             return frame
         except BaseException as error:
             if True in queued:

@@ -6,6 +6,7 @@ next try. If the rank dies there, the brokers still keep each part's last read.
 
 from collections.abc import Mapping
 from math import inf
+from typing import Any
 
 import numpy as np
 
@@ -51,6 +52,14 @@ class MergedCursor:
         self.next: int | None = None
         self.held: dict[str, int] = {}
         """Of a get that has not returned: the parts that have their frames, and of which time."""
+
+    @property
+    def receipt(self) -> tuple[Any, int, int]:
+        """The last part's stands for the get. The others may repeat their reads if it must."""
+        *others, last = (part.cursor.receipt for part in self._parts.values())
+        for words, at, unread in others:
+            words[at] = unread
+        return last
 
     def send(self) -> None:
         for part in self._parts.values():

@@ -10,10 +10,11 @@ from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.config.coupling import Coupling
 from gridlink.wire import messages as m
+from gridlink.wire.segment import RETURNED
 
 
 class ReadCursor:
-    __slots__ = ("_every", "_session", "_taken_back", "carrier", "name", "next", "word")
+    __slots__ = ("_every", "_session", "_taken_back", "carrier", "name", "next", "receipt", "word")
 
     def __init__(self, session: Session, coupling: Coupling, word: int) -> None:
         self._session, self.word = session, word
@@ -22,6 +23,8 @@ class ReadCursor:
         """This life's next read, once it has made one."""
         self.carrier: PendingCall[Any] | None = None
         """The call of this attachment that tells the holders of `next`."""
+        self.receipt: tuple[Any, int, int] = {}, 0, 0
+        """The words, the place and the value by which the last note's get says that it returns."""
         self._taken_back: int | None = None
         session.on_attach.append(self._attached)
 
@@ -36,8 +39,11 @@ class ReadCursor:
 
     def note(self, time: int) -> bool:
         """Note the read in shared memory. False if the rank's word is closed."""
-        segment = self._session.segment
-        return segment is not None and segment.note_read(self.word, time + self._every)
+        segment, unread = self._session.segment, time + self._every
+        if segment is None or not segment.note_read(self.word, unread):
+            return False
+        self.receipt = segment.words, self.word + RETURNED, unread
+        return True
 
     def passed(self, time: int) -> None:
         """The read is made."""

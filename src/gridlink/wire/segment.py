@@ -26,7 +26,9 @@ _PORTS = 128
 _COMMITS, _FREED, _THROTTLED = range(3)
 _PORT_WORDS = 3
 """From here, each output's credit and each input's next read take turns."""
-_COMMIT_RING = _PORT_WORDS + 2 * _PORTS
+RETURNED = 2 * _PORTS
+"""So far after an input's word is the one to which its get copies it, as its very last act."""
+_COMMIT_RING = _PORT_WORDS + 2 * RETURNED
 _FREED_RING = _COMMIT_RING + 2 * SLOTS
 _WORDS = _FREED_RING + SLOTS
 _VALUE = (1 << 63) - 1
@@ -42,7 +44,7 @@ def credit_word(outputs: Iterable[str], output: str) -> int:
 
 
 def read_word(inputs: Iterable[str], input: str) -> int:
-    """It holds the read after the last that returned, or 0."""
+    """It holds the read after the last that was made, or 0."""
     return _PORT_WORDS + 2 * sorted(inputs).index(input) + 1
 
 
@@ -150,11 +152,15 @@ class Segment:
     def noted(self, word: int) -> int:
         return self.words[word] & _VALUE
 
+    def is_unreturned(self, word: int) -> bool:
+        """Whether the get that made the last note has yet to return, or never will."""
+        return self.noted(word) > self.words[word + RETURNED]
+
     def throttle(self, throttled: bool) -> None:
         self.words[_THROTTLED] = throttled
 
     def close(self) -> None:
         """For good: no later put is committed here, and no later read is noted."""
         self.words.close(_COMMITS)
-        for word in range(_PORT_WORDS + 1, _COMMIT_RING, 2):
+        for word in range(_PORT_WORDS + 1, _PORT_WORDS + RETURNED, 2):
             self.words.close(word)

@@ -31,6 +31,7 @@ class CursorReporter:
         that."""
         self._heard: dict[int, int] = {}
         """For each rank, the last life that has said where it is."""
+        self._ended: dict[int, Segment] = {}
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
         self._endpoints: dict[str, tuple[Peer, int]] = {}
@@ -65,6 +66,7 @@ class CursorReporter:
     def heard(self, session: RankSession, unread: int) -> None:
         self._heard[session.rank] = session.attachment[0]
         if session.segment is not None:
+            self._ended.pop(session.rank, None)
             self.watched[session.rank] = unread, session.segment
 
     def take_notes(self) -> None:
@@ -74,9 +76,23 @@ class CursorReporter:
         """
         for rank, (_, segment) in self.watched.items():
             cursor = self.members[rank].cursors[self._coupling.name]
-            if (noted := segment.noted(self.word)) > cursor.unread:
-                cursor.passed(noted, notes=False)
-                self._epoch.state.number += 1
+            before = cursor.unread
+            cursor.passed(segment.noted(self.word), notes=False)
+            if (read := self._died_in(rank)) is not None:
+                cursor.take_back(read)
+            self._epoch.state.number += cursor.unread != before
+
+    def left(self, session: RankSession) -> None:
+        """Its connection has ended. One that is only frozen may yet return from its get."""
+        if session.segment is not None:
+            self._ended[session.rank] = session.segment
+
+    def _died_in(self, rank: int) -> int | None:
+        """The read of a get that has told of it, and has not returned."""
+        _, segment = self.watched.get(rank, (None, None))
+        if segment and segment is self._ended.get(rank) and segment.is_unreturned(self.word):
+            return segment.noted(self.word) - self._coupling.input.every
+        return None
 
     def unread(self) -> dict[int, int]:
         """For each rank, the first read for which its producers wait.
@@ -138,6 +154,7 @@ class CursorReporter:
         self.watched = {
             rank: each for rank, each in self.watched.items() if not members[rank].closed
         }
+        self._ended = {rank: each for rank, each in self._ended.items() if rank in self.watched}
 
     def restart(self, rank: int) -> tuple[int, int, int]:
         """For a new life: the oldest read kept, the first unread, and the last it may begin at."""
@@ -145,4 +162,5 @@ class CursorReporter:
         time, segment = self.watched.get(rank, (None, None))
         unread = max(cursor.unread, segment.noted(self.word) if segment else 0)
         reach = cursor.last_start(watched=time == cursor.advance)
-        return max(cursor.kept, unread - cursor.every), unread, max(unread, reach)
+        kept = max(cursor.kept, unread - cursor.every)
+        return kept, kept if self._died_in(rank) == kept else unread, max(unread, reach)

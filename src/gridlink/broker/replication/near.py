@@ -139,6 +139,8 @@ class NearHolder:
         session = self._sessions.by_peer.get(peer)
         if session is not None:
             self._close_word((session.component, session.rank))
+            for reader in self._inputs.get(session.component, {}).values():
+                reader.cursors.left(session)
 
     def attached(self, session: RankSession, attach: m.Attach) -> None:
         rank = session.component, session.rank

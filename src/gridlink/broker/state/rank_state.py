@@ -80,7 +80,9 @@ class Cursor(Struct):
     """A read that the rank may have made with no further write."""
 
     def ask(self, time: int) -> None:
-        self.kept, self.unread = max(self.kept, time), max(self.unread, time)
+        """The last read, if it is asked for again, is unread again."""
+        self.kept = max(self.kept, time)
+        self.unread = time if time == self.kept else self.unread
         self.reach = self.kept + self.every
 
     def passed(self, unread: int, notes: bool = True) -> None:
