@@ -25,7 +25,8 @@ static PyObject *array_of(const gridlink_array *array) {
     return PyBytes_FromStringAndSize((const char *)array, sizeof *array);
 }
 
-static PyObject *handle_of(void *handle) { return Py_NewRef(handle ? handle : Py_None); }
+/* A handle is a number that is never used twice, so that a stale copy of one is refused. */
+static PyObject *handle_of(void *handle) { return PyLong_FromVoidPtr(handle); }
 
 static PyObject *text_of(const char *text) { return PyUnicode_DecodeFSDefault(text ? text : ""); }
 
@@ -73,11 +74,11 @@ static PyObject *list_of(const sequence *from) {
 /* Results ------------------------------------------------------------------------------------- */
 
 static void take_grid(PyObject *result, void *into) {
-    *(gridlink_grid **)into = (gridlink_grid *)Py_NewRef(result);
+    *(gridlink_grid **)into = PyLong_AsVoidPtr(result);
 }
 
 static void take_link(PyObject *result, void *into) {
-    *(gridlink_link **)into = (gridlink_link *)Py_NewRef(result);
+    *(gridlink_link **)into = PyLong_AsVoidPtr(result);
 }
 
 static void take_integer(PyObject *result, void *into) {
@@ -184,7 +185,9 @@ gridlink_status gridlink_grid_mask(gridlink_grid *grid, gridlink_array cells, gr
     return gridlink_grid_select(grid, "mask", &cells, &mask, FROM_C);
 }
 
-void gridlink_grid_free(gridlink_grid *grid) { gridlink_release(grid); }
+void gridlink_grid_free(gridlink_grid *grid) {
+    if (grid) gridlink_call(NULL, NULL, "grid_free", "(O&)", handle_of, grid);
+}
 
 /* Links --------------------------------------------------------------------------------------- */
 
@@ -240,10 +243,7 @@ gridlink_status gridlink_get(gridlink_link *link, const char *input, int64_t t, 
 }
 
 static gridlink_status drop_if_ended(gridlink_link **link, gridlink_status status) {
-    if (status == GRIDLINK_OK) {
-        gridlink_release(*link);
-        *link = NULL;
-    }
+    if (status == GRIDLINK_OK) *link = NULL;
     return status;
 }
 

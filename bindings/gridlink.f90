@@ -19,6 +19,8 @@ module gridlink
 
   integer, parameter :: longest_name = 256
 
+  !> Stands for a grid, and may be copied. Making another in the same variable does not free the
+  !> first, which a domain or a copy may still stand for.
   type :: gridlink_grid
     private
     type(c_ptr) :: handle = c_null_ptr
@@ -60,6 +62,7 @@ module gridlink
   type :: gridlink_link
     private
     type(c_ptr) :: handle = c_null_ptr
+    integer :: name_length = 0
   contains
     generic :: join => join_one, join_several
     generic :: put => put_int32, put_int64
@@ -80,8 +83,8 @@ contains
 
   !> The full text of this thread's last error.
   function gridlink_message() result(message)
-    character(:), allocatable :: message
-    message = text_at(c_message())
+    character(c_length(c_message())) :: message
+    call copy_text(c_message(), message)
   end function
 
   ! Grids ------------------------------------------------------------------------------------------
@@ -98,7 +101,7 @@ contains
     type(*), intent(in), target, optional :: lon_centres(..), lat_centres(..)
     type(*), intent(in), target, optional :: model_area(..), angle(..)
     type(c_grid_options) :: options
-    call grid%free()
+    grid%handle = c_null_ptr
     options = c_grid_options(described(mask), described(lon_centres), described(lat_centres), &
                              described(model_area), described(angle), c_array(), c_array())
     call settle(c_rectilinear(grid%handle, described(lon_edges), described(lat_edges), options, &
@@ -120,9 +123,10 @@ contains
     type(*), intent(in), target, optional :: model_area(..), angle(..), shape(..)
     integer, intent(in), optional :: corner_dim
     type(c_grid_options) :: options
-    call grid%free()
+    grid%handle = c_null_ptr
     options = c_grid_options(described(mask), described(lon_centres), described(lat_centres), &
                              described(model_area), described(angle), described(cells), c_array())
+    if (is_gfortran) call describe_if_empty(cells, options%cells)
     if (given(size, 0) /= 0) options%shape = described(size)
     if (present(shape)) options%shape = described(shape)
     call settle(c_polygons(grid%handle, described(lon_corners), described(lat_corners), options, &
@@ -135,7 +139,7 @@ contains
     character(*), intent(in) :: path
     integer, intent(out), optional :: status
     character(*), intent(in), optional :: options
-    call grid%free()
+    grid%handle = c_null_ptr
     call settle(c_grid_from_file(grid%handle, terminated(path), terminated(options), truth), status)
   end subroutine
 
@@ -205,7 +209,7 @@ contains
     character(*), intent(in) :: name
     type(c_array), intent(in) :: cells
     type(gridlink_grid), intent(in), optional :: grid
-    domain%name = terminated(name(:min(len(name), longest_name)))
+    domain%name = trim(name(:min(len(name), longest_name))) // c_null_char
     domain%parts%cells = cells
     if (present(grid)) domain%parts%grid = grid%handle
   end function
@@ -238,7 +242,7 @@ contains
     character(*), intent(in) :: name
     type(c_array), intent(in) :: values
     logical, intent(in) :: has_fill
-    field%name = terminated(name(:min(len(name), longest_name)))
+    field%name = trim(name(:min(len(name), longest_name))) // c_null_char
     field%parts%values = values
     if (has_fill) field%parts%has_fill = 1
   end function
@@ -277,6 +281,7 @@ contains
     integer, intent(out), optional :: status
     type(gridlink_domain) :: domains(1)
     domains(1) = domain_at("", described(cells), grid)
+    if (is_gfortran) call describe_if_empty(cells, domains(1)%parts%cells)
     domains(1)%parts%halo = described(halo)
     call join_several(link, component, domains, rank, run, status)
   end subroutine
@@ -290,6 +295,7 @@ contains
     integer, intent(out), optional :: status
     call settle(c_join(link%handle, terminated(component), given(rank, -1), terminated(run), &
                        size(domains, kind=c_int), domains_for_c(domains), truth), status)
+    call measure_name(link)
   end subroutine
 
   !> Takes all the fields of the output, and returns once they are saved. With `receipt` it returns
@@ -416,6 +422,7 @@ contains
     integer, intent(out), optional :: status
     type(gridlink_domain) :: domains(1)
     domains(1) = domain_at("", described(cells), grid)
+    if (is_gfortran) call describe_if_empty(cells, domains(1)%parts%cells)
     call attach_several(link, name, inputs, domains, rank, ranks, run, status)
   end subroutine
 
@@ -429,16 +436,25 @@ contains
     call settle(c_attach(link%handle, terminated(name), terminated(inputs), given(rank, 0), &
                          given(ranks, 1), terminated(run), size(domains, kind=c_int), &
                          domains_for_c(domains), truth), status)
+    call measure_name(link)
+  end subroutine
+
+  !> So that `component` need not be a `character(:)`: see `terminated`.
+  subroutine measure_name(link)
+    class(gridlink_link), intent(inout) :: link
+    type(c_ptr) :: address
+    if (.not. c_associated(link%handle)) return
+    if (c_component(link%handle, address) == GRIDLINK_OK) link%name_length = int(c_length(address))
   end subroutine
 
   function link_component(link, status) result(component)
     class(gridlink_link), intent(in) :: link
     integer, intent(out), optional :: status
-    character(:), allocatable :: component
+    character(link%name_length) :: component
     type(c_ptr) :: address
     address = c_null_ptr
     call settle(c_component(link%handle, address), status)
-    component = text_at(address)
+    call copy_text(address, component)
   end function
 
   integer function link_rank(link, status)

@@ -1,6 +1,7 @@
 !> The C library as Fortran sees it. Models use the module gridlink instead.
 module gridlink_c
   use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: compiler_version
   implicit none
 
   type, bind(c) :: c_array
@@ -27,19 +28,33 @@ module gridlink_c
 
   !> Compilers differ in the bits of .true., so a C bool is a byte here, and never a logical.
   integer(c_int), parameter :: truth = transfer(.true., 0)
+  logical, parameter :: is_gfortran = index(compiler_version(), "GCC") == 1
 
   interface
-    subroutine c_describe(from, array) bind(c, name="gridlink_describe")
+    subroutine c_describe(from, misplaced, array) bind(c, name="gridlink_describe")
       import
       type(*), intent(in), target :: from(..)
+      integer(c_int), value :: misplaced
       type(c_array), intent(out) :: array
     end subroutine
 
-    type(c_ptr) function c_message() bind(c, name="gridlink_message")
+    integer(c_int) function c_may_be_component_section(descriptor) &
+        bind(c, name="gridlink_may_be_component_section")
+      import
+      type(c_ptr), value :: descriptor
+    end function
+
+    subroutine c_describe_if_empty(descriptor, array) bind(c, name="gridlink_describe_if_empty")
+      import
+      type(c_ptr), value :: descriptor
+      type(c_array), intent(inout) :: array
+    end subroutine
+
+    pure type(c_ptr) function c_message() bind(c, name="gridlink_message")
       import
     end function
 
-    integer(c_size_t) function c_length(text) bind(c, name="strlen")
+    pure integer(c_size_t) function c_length(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
     end function
@@ -254,34 +269,80 @@ module gridlink_c
     end function
   end interface
 
+  !> Without bind(c), a call passes gfortran's own descriptor, which says more than the standard's.
+  abstract interface
+    integer(c_int) function native_test(array)
+      import
+      type(*), intent(in), target :: array(..)
+    end function
+
+    subroutine native_description(from, array)
+      import
+      type(*), intent(in), target :: from(..)
+      type(c_array), intent(inout) :: array
+    end subroutine
+  end interface
+
 contains
 
   !> Where an array lies in memory, or an absent c_array.
   type(c_array) function described(array)
     type(*), intent(in), target, optional :: array(..)
     described = c_array()
-    if (present(array)) call c_describe(array, described)
+    if (present(array)) call c_describe(array, may_be_misplaced(array), described)
   end function
 
-  !> A C string, which is empty if the text is absent.
+  !> For gfortran alone, and for `cells` that may be absent: it takes `[integer ::]` for absent, and
+  !> would drop it on the way to an optional argument.
+  subroutine describe_if_empty(cells, array)
+    type(*), intent(in), target :: cells(..)
+    type(c_array), intent(inout) :: array
+    procedure(native_description), pointer :: describe
+    call c_f_procpointer(c_funloc(c_describe_if_empty), describe)
+    call describe(cells, array)
+  end subroutine
+
+  !> Not 0 if the compiler may have given a wrong address for the array.
+  integer(c_int) function may_be_misplaced(array)
+    type(*), intent(in), target :: array(..)
+    procedure(native_test), pointer :: may_be_component_section
+    may_be_misplaced = 0
+    if (.not. is_gfortran .or. places_component_sections()) return
+    call c_f_procpointer(c_funloc(c_may_be_component_section), may_be_component_section)
+    may_be_misplaced = may_be_component_section(array)
+  end function
+
+  !> gfortran 12 finds the start of such a section as if the components lay side by side.
+  logical function places_component_sections()
+    type :: pair
+      real(c_double) :: first, second
+    end type
+    type(pair), target :: pairs(2)
+    real(c_double), pointer :: firsts(:), section(:)
+    firsts => pairs%first
+    section => firsts(2:)
+    places_component_sections = c_associated(c_loc(section(1)), c_loc(pairs(2)%first))
+  end function
+
+  !> A C string, which is empty if the text is absent. It is an array, since gfortran keeps the
+  !> length of a `character(:)` result in a static variable, which threads would share.
   function terminated(text)
     character(*), intent(in), optional :: text
-    character(:, c_char), allocatable :: terminated
-    terminated = c_null_char
-    if (present(text)) terminated = trim(text) // c_null_char
+    character(kind=c_char), allocatable :: terminated(:)
+    terminated = [c_null_char]
+    if (present(text)) terminated = transfer(trim(text) // c_null_char, terminated)
   end function
 
-  !> A copy of a C string.
-  function text_at(address) result(text)
+  !> Copies a C string.
+  subroutine copy_text(address, text)
     type(c_ptr), intent(in) :: address
-    character(:), allocatable :: text
+    character(*), intent(out) :: text
     character(kind=c_char), pointer :: letters(:)
     text = ""
     if (.not. c_associated(address)) return
     call c_f_pointer(address, letters, [c_length(address)])
-    text = repeat(" ", size(letters))
-    if (size(letters) > 0) text = transfer(letters, text)
-  end function
+    if (size(letters) > 0) text = transfer(letters, repeat(" ", size(letters)))
+  end subroutine
 
   !> Hands the code to a caller that asked for it, and otherwise stops on an error.
   subroutine settle(code, status)

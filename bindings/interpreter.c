@@ -174,8 +174,4 @@ gridlink_status gridlink_call(gridlink_taker *take, void *into, const char *func
     return status;
 }
 
-void gridlink_release(void *object) {
-    if (object) gridlink_call(NULL, NULL, "release", "(N)", object);
-}
-
 const char *gridlink_message(void) { return message ? message : ""; }

@@ -14,7 +14,4 @@ typedef void gridlink_taker(PyObject *result, void *into);
 gridlink_status gridlink_call(gridlink_taker *take, void *into, const char *function,
                               const char *format, ...);
 
-/* Drops a reference that a taker kept. */
-void gridlink_release(void *object);
-
 #endif

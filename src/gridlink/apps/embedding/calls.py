@@ -1,6 +1,10 @@
-"""The functions that libgridlink calls. Arrays arrive as the bytes of a gridlink_array."""
+"""The functions that libgridlink calls. Arrays arrive as the bytes of a gridlink_array.
+
+Grids and links are known by handles: numbers that are never used twice, and 0 for none.
+"""
 
 import contextlib
+import itertools
 import math
 import tomllib
 import traceback
@@ -19,9 +23,10 @@ from gridlink.apps.embedding.joined import Field, Joined
 from gridlink.apps.embedding.views import FROM_C, indices, set_truths, shaped, truths, view
 from gridlink.apps.embedding.wording import for_fortran
 from gridlink.errors import ConfigError, GridlinkError, UsageError
+from gridlink.plan.registration import grid_label
 from gridlink.spec import MAIN_GRID
 
-Domain = tuple[str, Grid | None, bytes | None, bytes | None]
+Domain = tuple[str, int, bytes | None, bytes | None]
 """gridlink_domain: name, grid, cells, halo."""
 GridOptions = tuple[bytes | None, ...]
 """gridlink_grid_options: mask, lon_centres, lat_centres, model_area, angle, cells, shape."""
@@ -46,19 +51,22 @@ STATUS: dict[type, int] = {
 
 netcdf_guard.install()
 
-_open: set[Joined] = set()
+_handles = itertools.count(1)
+_grids: dict[int, Grid] = {}
+_links: dict[int, Joined] = {}
 _last_error: BaseException | None = None
 _from_fortran = False
 
 
-def rectilinear(lon: bytes, lat: bytes, options: GridOptions, truth: int) -> Grid:
+def rectilinear(lon: bytes, lat: bytes, options: GridOptions, truth: int) -> int:
     _speak(truth)
     if any(options[-2:]):
         raise ConfigError("a rectilinear grid is given whole, without cells or shape.")
-    return Grid.rectilinear(view(lon, "lon_edges"), view(lat, "lat_edges"), **_per_cell(options))
+    edges = view(lon, "lon_edges"), view(lat, "lat_edges")
+    return _keep(_grids, Grid.rectilinear(*edges, **_per_cell(options)))
 
 
-def polygons(lon: bytes, lat: bytes, options: GridOptions, corner_dim: int, truth: int) -> Grid:
+def polygons(lon: bytes, lat: bytes, options: GridOptions, corner_dim: int, truth: int) -> int:
     _speak(truth)
     given, (cells, extents) = _per_cell(options), options[-2:]
     shape = None
@@ -72,27 +80,31 @@ def polygons(lon: bytes, lat: bytes, options: GridOptions, corner_dim: int, trut
     make: Callable[..., Grid] = partial(Grid.polygons, shape=shape, **given)
     corners = view(lon, "lon_corners"), view(lat, "lat_corners")
     if truth == FROM_C:
-        return make(*corners)
+        return _keep(_grids, make(*corners))
     count = next((view(array, "an array").size for array in options[:-1] if array), None)
-    return fortran_polygons(make, *corners, count, corner_dim)
+    return _keep(_grids, fortran_polygons(make, *corners, count, corner_dim))
 
 
-def grid_from_file(path: str, options: str, truth: int) -> Grid:
+def grid_from_file(path: str, options: str, truth: int) -> int:
     _speak(truth)
-    return Grid.from_file(path, **_table(options, "options"))
+    return _keep(_grids, Grid.from_file(path, **_table(options, "options")))
 
 
-def grid_size(grid: Grid | None) -> int:
+def grid_free(grid: int) -> None:
+    _grids.pop(grid, None)
+
+
+def grid_size(grid: int) -> int:
     return _made(grid).size
 
 
-def grid_shape(grid: Grid | None) -> tuple[int, int]:
+def grid_shape(grid: int) -> tuple[int, int]:
     *rows, columns = _made(grid).shape
     return math.prod(rows), columns
 
 
-def grid_select(grid: Grid | None, what: str, cells: bytes, into: bytes, truth: int) -> None:
-    grid = _made(grid)
+def grid_select(handle: int, what: str, cells: bytes, into: bytes, truth: int) -> None:
+    grid = _made(handle)
     index = indices(cells, grid.size, truth)
     chosen = grid.cells(index)
     places, array = chosen.index.searchsorted(index), shaped(into, what, index.shape)
@@ -102,32 +114,30 @@ def grid_select(grid: Grid | None, what: str, cells: bytes, into: bytes, truth: 
         set_truths(array, chosen.mask[places], truth)
 
 
-def join(component: str, rank: int, run: str, domains: list[Domain], truth: int) -> Joined:
+def join(component: str, rank: int, run: str, domains: list[Domain], truth: int) -> int:
     _speak(truth)
     parts = _parts(component, domains, truth)
     link = gridlink.join(component, None if rank == -1 else rank, run=run or None, **parts)
-    _open.add(joined := Joined(link, truth))
-    return joined
+    return _keep(_links, Joined(link, truth))
 
 
 def attach(
     name: str, inputs: str, rank: int, ranks: int, run: str, domains: list[Domain], truth: int
-) -> Joined:
+) -> int:
     _speak(truth)
     parts = _parts(name, domains, truth)
     if parts.pop("halo") is not None:
         raise ConfigError(f"{name}: a guest owns no cells, so it gives no halo.")
     tables = _table(inputs, "inputs")
     link = gridlink.attach(name, tables, rank=rank, ranks=ranks, run=run or None, **parts)
-    _open.add(joined := Joined(link, truth))
-    return joined
+    return _keep(_links, Joined(link, truth))
 
 
-def put(joined: Joined | None, output: str, t: int, fields: list[Field]) -> None:
+def put(joined: int, output: str, t: int, fields: list[Field]) -> None:
     _live(joined).put(output, t, fields, wait=True)
 
 
-def put_nowait(joined: Joined | None, output: str, t: int, fields: list[Field]) -> int:
+def put_nowait(joined: int, output: str, t: int, fields: list[Field]) -> int:
     return _live(joined).put(output, t, fields, wait=False)
 
 
@@ -135,96 +145,92 @@ def wait(receipt: int) -> None:
     receipts.wait(receipt)
 
 
-def get(joined: Joined | None, name: str, t: int, fields: list[Field], timeout: float) -> None:
+def get(joined: int, name: str, t: int, fields: list[Field], timeout: float) -> None:
     _live(joined).get(name, t, fields, None if timeout < 0 else timeout)
 
 
-def close(joined: Joined | None) -> None:
-    if joined:
-        joined.close()
-        _open.discard(joined)
+def close(joined: int) -> None:
+    if joined in _links:
+        _links[joined].close()
+        del _links[joined]
 
 
-def abort(joined: Joined | None, reason: str) -> None:
-    if joined:
-        joined.link.abort(RuntimeError(_printable(reason)) if reason else None)
-        _open.discard(joined)
+def abort(joined: int, reason: str) -> None:
+    if joined in _links:
+        _links[joined].link.abort(RuntimeError(_printable(reason)) if reason else None)
+        del _links[joined]
 
 
-def window(joined: Joined | None, input: str) -> tuple[int, int]:
+def window(joined: int, input: str) -> tuple[int, int]:
     return _live(joined).window(input)
 
 
-def budget(joined: Joined | None, input: str, name: str, sent: bytes, received: bytes) -> None:
+def budget(joined: int, input: str, name: str, sent: bytes, received: bytes) -> None:
     _live(joined).budget(input, name, sent, received)
 
 
-def part_fraction(joined: Joined | None, input: str, name: str, part: str, into: bytes) -> None:
+def part_fraction(joined: int, input: str, name: str, part: str, into: bytes) -> None:
     _live(joined).part_fraction(input, name, part, into)
 
 
-def coverage(joined: Joined | None, input: str, _: str, part: str, into: bytes) -> None:
+def coverage(joined: int, input: str, _: str, part: str, into: bytes) -> None:
     _live(joined).coverage(input, part, into)
 
 
-def levels(joined: Joined | None, input: str, name: str, _: str, into: bytes) -> None:
+def levels(joined: int, input: str, name: str, _: str, into: bytes) -> None:
     _live(joined).levels(input, name, into)
 
 
-def has_sources(joined: Joined | None, input: str) -> bool:
+def has_sources(joined: int, input: str) -> bool:
     return _live(joined).has_sources(input)
 
 
-def component(joined: Joined | None) -> tuple[str]:
+def component(joined: int) -> tuple[str]:
     """C keeps a pointer into the link's own string."""
     return (_live(joined).link.component,)
 
 
-def rank(joined: Joined | None) -> tuple[int, int]:
+def rank(joined: int) -> tuple[int, int]:
     link = _live(joined).link
     return link.rank, link.spec.ranks
 
 
-def explain(joined: Joined | None, reason: str) -> None:
+def explain(joined: int, reason: str) -> None:
     _live(joined).link.explain(_printable(reason))
 
 
-def timing(joined: Joined | None) -> tuple[float, float, float, float]:
+def timing(joined: int) -> tuple[float, float, float, float]:
     spent = _live(joined).link.timing
     return spent.computing, spent.waiting, spent.inside, spent.model_seconds
 
 
-def due(joined: Joined | None, name: str, t: int) -> bool:
+def due(joined: int, name: str, t: int) -> bool:
     return _live(joined).link.due(name, t)
 
 
-def checkpoint(joined: Joined | None, t: int) -> None:
+def checkpoint(joined: int, t: int) -> None:
     _live(joined).link.checkpoint(t)
 
 
-def end_time(joined: Joined | None) -> int:
+def end_time(joined: int) -> int:
     if not (end := _live(joined).link.run.end):
         raise errors.UsageError("the run file gives no run.end.")
     return end
 
 
-def restart_time(joined: Joined | None) -> int:
+def restart_time(joined: int) -> int:
     return _live(joined).link.restart_time
 
 
-def next_time(joined: Joined | None, name: str) -> int:
+def next_time(joined: int, name: str) -> int:
     return _live(joined).link.next_time(name)
-
-
-def release(handle: object) -> None:
-    """Takes the library's last reference to a grid or a link."""
 
 
 def abort_all() -> None:
     """The program is about to stop on the last error. Its partners learn the cause."""
-    while _open:
+    while _links:
         with contextlib.suppress(GridlinkError):
-            _open.pop().link.abort(_last_error)
+            _links.popitem()[1].link.abort(_last_error)
 
 
 def describe(error: BaseException) -> tuple[int, bytes]:
@@ -265,12 +271,15 @@ def _parts(component: str, domains: list[Domain], truth: int) -> dict[str, Any]:
         raise ConfigError(f"{component}: two domains have the same name.")
     for name, grid, index, halo in domains:
         if grid:
-            grids[name] = grid
+            grids[name] = _made(grid, f"{component}: {grid_label(name)}")
         if index:
-            cells[name] = indices(index, grid.size if grid else None, truth)
+            cells[name] = indices(index, grids[name].size if grid else None, truth)
         if halo:
             halos[name] = view(halo, "halo") != 0
-    return {"grid": _one_or_all(grids), "cells": _one_or_all(cells), "halo": _one_or_all(halos)}
+    parts: dict[str, dict[str, Any]] = {"grid": grids, "cells": cells, "halo": halos}
+    if [domain[0] for domain in domains] == [MAIN_GRID]:  # A component's only grid needs no name.
+        return {key: by_grid.get(MAIN_GRID) for key, by_grid in parts.items()}
+    return {key: by_grid or None for key, by_grid in parts.items()}
 
 
 def _table(text: str, what: str) -> dict[str, Any]:
@@ -290,17 +299,18 @@ def _printable(text: str) -> str:
     return text.encode(errors="replace").decode()
 
 
-def _one_or_all(by_grid: dict[str, Any]) -> Any:
-    return by_grid if by_grid.keys() - {MAIN_GRID} else by_grid.get(MAIN_GRID)
+def _keep(kept: dict[int, Any], made: Grid | Joined) -> int:
+    kept[handle := next(_handles)] = made
+    return handle
 
 
-def _made(grid: Grid | None) -> Grid:
-    if grid is None:
-        raise UsageError("this grid has not been made, or has been freed.")
-    return grid
+def _made(grid: int, what: str = "this grid") -> Grid:
+    if grid not in _grids:
+        raise UsageError(f"{what} has not been made, or has been freed.")
+    return _grids[grid]
 
 
-def _live(joined: Joined | None) -> Joined:
-    if joined is None:
+def _live(joined: int) -> Joined:
+    if joined not in _links:
         raise UsageError("this link has not joined, or has been closed.")
-    return joined
+    return _links[joined]

@@ -66,7 +66,8 @@ class Joined:
         bundle = self._bundle("put", output, t, fields)
         for name, valid in bundle.valid.items():
             if name not in bundle.masked:
-                bundle.masked[name] = np.ma.MaskedArray(bundle.values[name], valid == 0)
+                mask = np.zeros(valid.shape, bool)
+                bundle.masked[name] = np.ma.MaskedArray(bundle.values[name], mask)
             np.logical_not(valid, out=vars(bundle.masked[name])["_mask"])
         arrays = bundle.values | bundle.masked
         receipt = None

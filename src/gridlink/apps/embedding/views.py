@@ -17,6 +17,8 @@ _ARRAY = struct.Struct("Pii4q4q")
 """gridlink_array"""
 _TYPES = dict(enumerate(map(np.dtype, ("f8", "f4", "i8", "i4", "?")), start=1))
 """gridlink_type"""
+_COMPONENT = 98
+"""In place of a type: see descriptor.c."""
 
 
 @overload
@@ -31,6 +33,12 @@ def view(array: bytes | None, what: str) -> NDArray[Any] | None:
 @lru_cache(maxsize=4096)  # a model may rotate its arrays between time levels
 def _view(array: bytes, what: str) -> NDArray[Any]:
     address, kind, dims, *extents = _ARRAY.unpack(array)
+    if kind == _COMPONENT:
+        raise UsageError(
+            f"{what} is a component of an array of a derived type, or a pointer to one, whose "
+            "address this compiler may pass wrongly. Give a plain array. For a field, a whole "
+            "pointer whose lower bound is not 1 will also do: sst(0:, 0:) => state(1:n, 1:m)%sst."
+        )
     if kind not in _TYPES or not 0 <= dims <= 4:
         raise UsageError(f"{what} must hold 32- or 64-bit numbers, in at most 4 dimensions.")
     shape, strides = tuple(extents[:dims]), tuple(extents[4 : 4 + dims])
