@@ -23,7 +23,6 @@ from gridlink.apps.embedding.joined import Field, Joined
 from gridlink.apps.embedding.views import FROM_C, indices, set_truths, shaped, truths, view
 from gridlink.apps.embedding.wording import for_fortran
 from gridlink.errors import ConfigError, GridlinkError, UsageError
-from gridlink.plan.registration import grid_label
 from gridlink.spec import MAIN_GRID
 
 Domain = tuple[str, int, bytes | None, bytes | None]
@@ -271,7 +270,7 @@ def _parts(component: str, domains: list[Domain], truth: int) -> dict[str, Any]:
         raise ConfigError(f"{component}: two domains have the same name.")
     for name, grid, index, halo in domains:
         if grid:
-            grids[name] = _made(grid, f"{component}: {grid_label(name)}")
+            grids[name] = _made(grid, f'{component}: the grid of domain "{name}"')
         if index:
             cells[name] = indices(index, grids[name].size if grid else None, truth)
         if halo:
