@@ -19,3 +19,8 @@ is in the shared folder.
 
 **Guarded.** A cancelled job also gives back its nodes, and must not submit itself again. So nodes count as lost only
 while the job is running.
+
+**Of the same kind.** No spare is offered a node that may have a shard's only copy, so the loss of both holders went
+unheard. At a crash the launcher now also asks which nodes' brokers are down
+(`test_the_loss_of_both_holders_leaves_the_run_to_the_next_job`). And one killed task of the brokers' step ended all of
+them, though a spare was free. Only the first node's does now (`test_a_spare_takes_over_a_node_whose_tasks_were_killed`).

@@ -15,5 +15,4 @@ refusal, since it may be another run's disk, so the next `up` names it.
 
 **Test.** `test_the_run_goes_on_without_a_broker_that_cannot_start` in `tests/launch/test_run_needs_evidence.py`.
 
-**What is left.** Under Slurm such a broker still fails the brokers' step, and so the job, with 1. Under `--share` its
-machine counts as lost.
+**Elsewhere.** Under Slurm and `--share`, such a broker's machine counts as lost. Under Slurm, the first node's ends the job.

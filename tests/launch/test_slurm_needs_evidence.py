@@ -58,6 +58,36 @@ def test_a_crash_while_a_node_is_missing_leaves_the_run_to_the_next_job(
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
 
 
+def test_a_spare_takes_over_a_node_whose_tasks_were_killed(start_run, submit):  # noqa: F811
+    """Slurm's own daemons live to report that, as they may for a moment on a dying node."""
+    run = start_run(ONE_WAY.replace('"10s"', '"60s"'), up=False)
+    steer = f"""
+        {held(run, STEPS - 1)}
+        for pid in $(ip netns pids node2); do
+            if grep -qs gridlink.launch /proc/$pid/cmdline; then doomed="$doomed $pid"; fi
+        done
+        kill -KILL $doomed
+        until grep -Eq "takes its place|RunFailed|Stopping" slurm-1.out; do sleep 0.1; done
+        rm hold-viewer-{STEPS - 1}
+    """
+    submit(run, spares=1, steer=steer).result()
+    assert "All components finished" in (run.path / "slurm-1.out").read_text()
+
+
+def test_the_loss_of_both_holders_leaves_the_run_to_the_next_job(start_run, submit):  # noqa: F811
+    text = ONE_WAY.replace("ranks = 4", "ranks = 4\ncheckpoint_every = 4")
+    run = start_run(text, up=False)
+    cut = "ip -n node2 link set ib0 down & ip -n node3 link set ib0 down; wait"
+    steer = f"""
+        {held(run, 1)}
+        {cut}
+        until grep -Eq "Stopping since|RunFailed" slurm-1.out; do sleep 0.1; done
+        scancel 1
+    """
+    submit(run, "--restarts=0", no_kill=True, steer=steer).result()
+    assert "Stopping since the job has lost a node" in (run.path / "slurm-1.out").read_text()
+
+
 def test_every_rank_has_time_to_handle_sigterm(start_run, submit):  # noqa: F811
     run = start_run('[components.a]\nranks = 2\ncommand = "sh rank"', up=False)
     (run.path / "rank").write_text("""

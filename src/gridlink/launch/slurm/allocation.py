@@ -7,6 +7,7 @@ node's ranks and brokers move to a spare, long before Slurm notices the loss.
 
 import logging
 import os
+import re
 import secrets
 import signal
 import subprocess
@@ -44,6 +45,10 @@ STOP_BEFORE = 180.0
 ASK_EVERY = 30.0
 _LISTEN_SECONDS = 0.25
 _PARTING_SECONDS = 2.0
+_RESTART_SECONDS = 3.0
+"""In which a broker that has crashed is back, if its node is."""
+_FAILED_TASK = re.compile(r"srun: error: \S+: tasks? (\d+)[\d,-]*: ")
+"""srun tells of a task's end only in words. This gives the first of those that it names."""
 
 
 class Allocation(Launcher):
@@ -68,6 +73,9 @@ class Allocation(Launcher):
         """The lost nodes that no spare could replace, and when each is given up."""
         self._idle: set[str] = set()
         """The lost nodes that ran no ranks. One that is back can be a spare."""
+        self._down_since: dict[str, float] = {}
+        """The nodes whose brokers were down at a crash. The coordinator offers none to a spare
+        while it may have a shard's only copy."""
         self._leaving = False
         """Whether the job ends early for a lost node."""
         self._struck: set[str] = set()
@@ -116,14 +124,15 @@ class Allocation(Launcher):
         threading.Thread(target=self._listen_for_losses, name="losses", daemon=True).start()
 
     def watch(self) -> None:
-        """Each node restarts its own broker."""
-        if self._sruns[0].poll():
-            self._check()
+        """Each node restarts its own broker. One that cannot is lost, unless it is the first."""
+        if self._sruns[0].poll() or "0" in _FAILED_TASK.findall(self._words()):
+            raise self._step_failed()
 
     def announce_restart(self, component: str, whole: bool = False) -> None:
         """It may have died with a node, and must not start there again."""
         with suppress(GridlinkError):
             self._ask_what_is_left()
+        self._note_down_nodes()
 
     @property
     def _via(self) -> BrokerInfo | None:
@@ -163,6 +172,9 @@ class Allocation(Launcher):
             if node in self._removed or (due and not self._is_back(node)):
                 self._leaving = True
                 return f"since the job has lost a node, {node}, that no spare can replace"
+        if node := self._long_down(_RESTART_SECONDS if failing else self.run.lost, failing):
+            self._leaving = True
+            return f"since the job has lost a node, {node}, whose broker has not been replaced"
         if failing:
             return ""
         late = time.monotonic() > self._end - self._stop_before
@@ -223,6 +235,28 @@ class Allocation(Launcher):
 
     def _node_of(self, share: str) -> str:
         return self._job.nodes[parse_share(share)[0] if share else 0]
+
+    def _note_down_nodes(self) -> None:
+        with suppress(GridlinkError):
+            brokers = admin.status(self.folder, via=self._via).brokers
+            homes = {f"b{index}": home for index, home in self._homes.items()}
+            up = {homes.get(broker.name) for broker in brokers if broker.state != "down"}
+            down = (node for node in homes.values() if node not in up and node not in self._lost)
+            since, now = self._down_since, time.monotonic()
+            self._down_since = {node: since.get(node, now) for node in down}
+
+    def _long_down(self, patience: float, wait: bool) -> str:
+        """A node with ranks that has been down for so long. With `wait`, it looks and waits."""
+        if wait:
+            self._note_down_nodes()
+            time.sleep(patience if self._down_since else 0)
+        if min(self._down_since.values(), default=inf) > time.monotonic() - patience:
+            return ""
+        self._note_down_nodes()
+        late = (n for n, since in self._down_since.items() if since <= time.monotonic() - patience)
+        if not (node := next(filter(self._steps.running_on, late), "")):
+            self._down_since = {}
+        return node
 
     def _is_back(self, node: str) -> bool:
         names = {f"b{index}" for index, home in self._homes.items() if home == node}
@@ -308,7 +342,7 @@ class Allocation(Launcher):
         words = str(self.folder.path), msgspec.json.encode(orders).decode()
         with open(open_log(self._log), "ab") as output:
             srun = subprocess.Popen(
-                self._job.service(nodes, count, slurm_node.__name__, *words),
+                self._job.service(nodes, count, slurm_node.__name__, *words, as_one=False),
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -317,6 +351,11 @@ class Allocation(Launcher):
         self._sruns.append(srun)
 
     def _check(self) -> None:
-        if self._sruns[0].poll() is not None:
-            words = tail(self._log, self._log_start, lines=40)
-            raise RunFailed(f"The brokers' job step failed. From {self._log}:\n{words}")
+        if self._sruns[0].poll() is not None or _FAILED_TASK.search(self._words()):
+            raise self._step_failed()
+
+    def _words(self) -> str:
+        return tail(self._log, self._log_start, lines=40)
+
+    def _step_failed(self) -> RunFailed:
+        return RunFailed(f"The brokers' job step failed. From {self._log}:\n{self._words()}")

@@ -120,16 +120,19 @@ class Job:
     def _settings(self) -> str:
         return " ".join(_ask("scontrol", "show", "config"))
 
-    def service(self, nodes: Sequence[str], tasks: int, module: str, *words: str) -> list[str]:
+    def service(
+        self, nodes: Sequence[str], tasks: int, module: str, *words: str, as_one: bool = True
+    ) -> list[str]:
         """A step of Gridlink's own, which takes no CPUs and is deaf to requests for a checkpoint.
 
-        Slingshot has three VNIs for a node's steps, and TCP needs none.
+        With `as_one`, a task that fails ends all. Slingshot has three VNIs for a node's steps, and
+        TCP needs none.
         """
         return [
             *self._everywhere(nodes, tasks),
             *("--mpi=none", "--whole", "--distribution=cyclic", "--no-kill", "--wait=0"),
             *(["--network=no_vni"] if "switch/hpe_slingshot" in self._settings else []),
-            "--kill-on-bad-exit=1",
+            f"--kill-on-bad-exit={as_one:d}",
             *shell('trap "" USR1 USR2; exec "$@"'),
             *("sh", sys.executable, "-P", "-m", module, *words),
         ]
