@@ -137,7 +137,8 @@ class Allocation(Launcher):
     @property
     def _via(self) -> BrokerInfo | None:
         """The only seed. When the job is cancelled, its end shows at once that nobody listens."""
-        return self.folder.card("b0")
+        card = self.folder.card("b0")  # A login node may not reach it by its own address.
+        return card and msgspec.structs.replace(card, address=self.folder.manifest().outer_seed)
 
     def look_for_losses(self) -> None:
         """srun gives 0 for a step whose tasks were all on a node that failed."""
@@ -304,7 +305,7 @@ class Allocation(Launcher):
     def _end_lives(self, component: str) -> None:
         """No old rank may help to complete a checkpoint while the new ones join."""
         with suppress(GridlinkError):
-            if seed := self.folder.card("b0"):
+            if seed := self._via:
                 seen = admin.restarts(self.folder, seed).get(component, 0)
                 admin.restart(self.folder, seed, component, seen, self.run.lost)
         with suppress(GridlinkError):
