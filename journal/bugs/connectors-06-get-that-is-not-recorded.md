@@ -22,3 +22,6 @@ again. That covers a kill between the two as well.
 
 Taking the read back was not enough: only a close tells the brokers of it, and a crashed rank makes none. Inferring the
 unreturned read from the frames alone would repeat a read after a job that was not recorded, hence the note.
+
+Two more ways in were found on reading the fix beside those of the client: a read of an `initial` file, and a signal
+handler that closes the link during the write. Each has a test in the same file.

@@ -262,3 +262,21 @@ def test_a_replay_begins_with_the_first_read_that_the_model_made(story, tape, tm
     put(run.link("ocean"), 0)
     tape.record(run).get("ocean", begin)
     assert tape.replay().next_time("ocean") == begin
+
+
+def test_an_initial_read_whose_frame_was_not_written_is_unread(story, tape, tmp_path, monkeypatch):
+    xarray.Dataset({"x": (("j", "i"), values(0))}).to_netcdf(tmp_path / "first.nc")
+    air = tape.record(story(pair(lag=20, initial=str(tmp_path / "first.nc"))))
+    for t in (0, 10):
+        with failing_store(monkeypatch, KeyboardInterrupt()), pytest.raises(KeyboardInterrupt):
+            air.get("ocean", t)
+        assert air.next_time("ocean") == t
+        air.get("ocean", t)
+
+
+def test_a_signal_handler_that_closes_during_the_write_leaves_the_read(story, tape, monkeypatch):
+    run, air = after_one_read(story, tape)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(reels.Reel, "store", lambda *_: (air.close(), sys.exit(0)))
+        air.get("ocean", 10)
+    assert tape.record(run).next_time("ocean") == 10

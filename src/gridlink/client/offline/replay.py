@@ -109,11 +109,13 @@ class RecordingLink(Link):
     ) -> Frame:
         if input not in self._inputs or self._closed or not self.due(input, t):
             return super().get(input, t, timeout, out)  # It says what is wrong.
-        time, cursor = model_time(self.run, t), self._inputs[input].cursor
+        time, flow, early = model_time(self.run, t), self._inputs[input], self._early[input]
         deadline = inf if timeout is None else clock.monotonic() + timeout
-        before, frame = cursor.next, None
+        before, frame = flow.cursor.next, None
+        # A close by a signal handler finds `flow` and `expected` here, as it does in `Link.get`.
+        expected = time if before in (None, time) and time not in early.times else None
         try:
-            if before in (None, time):
+            if expected is not None:
                 self._write(partial(self._note_get, input, time), deadline)
             frame = super().get(input, t, timeout)  # The arrays in `out` may overlap.
             if before is None and (found := self.has_sources(input)) is not None:
@@ -125,12 +127,13 @@ class RecordingLink(Link):
             except GridlinkError as error:
                 raise self._placed(error, "get", input, t) from None
         except BaseException as error:
-            if cursor.next != before and (
-                frame is not None or not isinstance(error, GridlinkError)
-            ):
+            if frame is not None or not isinstance(error, GridlinkError):
                 with self._lock:
-                    self._session.torn = True
-                    cursor.take_back(time)
+                    if frame is not None and time in early.times:
+                        early.next = time
+                    elif flow.cursor.next != before:
+                        self._session.torn = True
+                        flow.cursor.take_back(time)
             raise
 
     def close(self) -> None:
