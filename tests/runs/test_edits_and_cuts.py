@@ -8,7 +8,8 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.runfile import parse
 from gridlink.wire.records import ComponentRecord
-from tests.runs.stories import NORTH, check, exchange, model, pair, put, read
+from tests.harness import results
+from tests.runs.stories import NORTH, Pending, check, exchange, model, pair, put, read
 from tests.runs.test_redecompose import refused, resume
 from tests.runs.test_redecompose_readers import halves, put_halves
 from tests.runs.test_rewind import rewind
@@ -110,3 +111,28 @@ def test_a_model_that_takes_over_from_a_stand_in_is_a_model(story):
     run.down()
     more = pair(CUTS).replace("fields.x =", "fields.y = {}\nfields.x =")
     refused(run, more, "has steps past its restart_time")
+
+
+def test_the_first_of_a_chain_of_models_keeps_the_cut_of_the_last(story):
+    every = {"checkpoint_every": 10}
+    text = model("a", puts=True, **every)
+    for source, name in "ab", "bc", "cd":
+        reads = {"i": {"source": source, "lag": 10, "max_behind": 20}}
+        text += model(name, puts=name != "d", reads=reads, **every)
+    run = story(text)
+    links = {name: run.link(name) for name in "abcd"}
+
+    def step(link, end):
+        for t in range(0, end + 10, 10):
+            link.checkpoint(t)
+            if link.spec.inputs and t:
+                link.get("i", t)
+            if link.spec.outputs:
+                put(link, t)
+        if link.spec.outputs:
+            link.checkpoint(end + 10)
+
+    ends = {"a": 130, "b": 90, "c": 50, "d": 20}  # Each as far as it is let.
+    results([Pending(step, links[name], end) for name, end in ends.items()])
+    run.down()
+    assert "Rewound to t=20" in rewind(run)

@@ -61,9 +61,9 @@ def test_a_rewind_goes_to_the_copy_of_a_total_from_which_a_rank_was_left_out(sto
     oceans, air = halves(run, "ocean"), run.link("air")
     advance(oceans, (80, 90))
     folded(run, "ocean", 1, 80)
-    resume(run, means(80, delivery="bundled")).down()
+    resume(run, means(80).replace("ranks = 2", "ranks = 1")).down()
     rewind(run, "--to", 80)
-    put_halves(halves(run.up(), "ocean"), 80)
+    put(run.up().link("ocean"), 80)
     air = run.link("air")
     check(air.get("ocean", 80), 45)
 
@@ -74,10 +74,28 @@ def test_a_cut_within_a_total_that_still_lacks_a_rank_is_not_kept(story):
     advance(oceans, (70, 110))
     check(air.get("ocean", 50), 30)
     folded(run, "ocean", 1, 100)
-    advance(halves(resume(run, means(50, delivery="bundled")), "ocean"), (120, 120))
+    ocean = resume(run, means(50).replace("ranks = 2", "ranks = 1")).link("ocean")
+    put(ocean, *range(0, 80, 10)), ocean.checkpoint(80), put(ocean, 80, 90, 100)
     check(run.link("air").get("ocean", 100), 80)
     run.down()
     assert "cannot go back to t=80" in rewind(run, "--to", 80, status=1)
+
+
+@pytest.mark.parametrize("edits", [1, 2])
+@pytest.mark.parametrize("every", [10, 50])
+def test_a_step_that_only_one_rank_had_put_still_stands(story, every, edits):
+    run = story(means(every, max_behind=20))
+    oceans, _ = halves(run, "ocean"), run.link("air")
+    advance(oceans, (80, 120))
+    run.down()
+    for delivery in ("bundled", "direct")[:edits]:
+        resume(run, means(every, max_behind=20, delivery=delivery)).down()
+    (south, north), air = halves(run.up(), "ocean"), run.link("air")
+    with pytest.raises(gridlink.ReplayMismatch):
+        put(north, 80, cells=SOUTH)
+    advance((south, run.link("ocean", 1, cells=NORTH)), (160, 160), start=80)
+    for t in range(air.next_time("ocean"), 160, every):
+        check(air.get("ocean", t), t - (every - 10) / 2)
 
 
 def stored_feeds(run, producer):
@@ -275,3 +293,19 @@ def test_check_refuses_what_the_next_job_would(story):
     run.file.write_text(pair(TWO, TWO))
     outcome = cli("check", run.file, "--dir", run.dir)
     assert outcome.returncode == 1 and "some ranks of ocean stopped" in outcome.stderr
+
+
+@pytest.mark.parametrize("gain", ['vectors = [["u", "v"]]', "extensive"])
+def test_a_budget_s_open_window_outlasts_what_a_field_gains(story, gain):
+    def text(u="", more=""):
+        output = f'{{ u = {{ units = "1"{u} }}, v = "1", z = "1", sea = "1" }}{more}'
+        return winds('["u", "v", "z"]', ', budget = "sea"', output)
+
+    run = story(text())
+    run.link("air"), blow(run, 0, 80)
+    folded(run, "ocean", 0, 50)
+    resume(run, text(", extensive = true") if gain == "extensive" else text(more=f", {gain}"))
+    blow(run, 80, 120)
+    air = run.link("air")
+    for t in 50, 100:
+        assert air.get("ocean", t).budget("z").sent == pytest.approx((t - 20) * 4 * np.pi)

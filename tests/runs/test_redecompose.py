@@ -350,8 +350,8 @@ def test_one_damaged_copy_is_passed_over_and_two_are_refused(story, tmp_path):
 
 def test_a_damaged_inheritance_is_named(story):
     run = resume(halves(story, 0), pair())
-    file = run.folder.inheritance_dir / "ocean/1"
-    file.write_bytes(file.read_bytes()[:-1] + b"?")
+    for file in run.folder.inheritance_dir.glob("ocean/1*"):
+        file.write_bytes(file.read_bytes()[:-1] + b"?")
     with pytest.raises(gridlink.DataLost, match=r"ocean/1.*damaged"):
         run.link("ocean")
 

@@ -38,6 +38,7 @@ _SHORT = len(UNCHECKED)
 class _OldRank(NamedTuple):
     streams: dict[str, KeptStream]
     grids: dict[str, LocalCells]
+    ahead: dict[str, KeptStream]
 
 
 def inherit(
@@ -58,20 +59,23 @@ def inherit(
         grids = codec.decode(old.registration, Registration).grids
         if _progress(old) != _progress(carried) or not _are_its_cells(rank, grids, owners):
             raise unreadable(place / str(rank), "it is another rank's, or from another job")
-        return _OldRank(old.streams, grids)
+        return _OldRank(old.streams, grids, old.ahead)
 
     def cut_stream(name: str, output: OutputSpec) -> KeptStream:
         index = registration.grids[output.grid].piece_index
-        sources, digests = [], None
+        sources, digests, outline = [], None, carried.streams[name]
         for owner in np.unique(owners[output.grid][index]).tolist():
             old = old_rank(owner)
             old_index = old.grids[output.grid].piece_index
             _, *rows = np.intersect1d(old_index, index, assume_unique=True, return_indices=True)
-            sources.append((old.streams[name], Cut(*rows)))
+            source = old.streams[name]
             if np.array_equal(old_index, index):
-                digests = old.streams[name].digests
-        stream = KeptStream(carried.streams[name].next, b"", {})
-        for key, wanted in carried.streams[name].feeds.items():
+                if name in old.ahead:
+                    source, outline = old.ahead[name], _own_outline(old.ahead[name], outline)
+                digests = source.digests
+            sources.append((source, Cut(*rows)))
+        stream = KeptStream(outline.next, b"", {})
+        for key, wanted in outline.feeds.items():
             if key in wired:
                 feeds = [(old.feeds[key], cut) for old, cut in sources]
                 stream.feeds[key] = _cut_feed(were[key], wired[key], wanted, len(index), feeds)
@@ -95,6 +99,20 @@ def inherit(
     cursors = {name: at for name, at in standing.cursors.items() if f"{component}.{name}" in wired}
     standing = msgspec.structs.replace(standing, cursors=cursors)
     return Body.of(msgspec.msgpack.encode(RankCarryover(memoryview(encoded), standing, streams)))
+
+
+def _own_outline(own: KeptStream, common: KeptStream) -> KeptStream:
+    """What a rank that is ahead takes: nothing that the edit has made unfit for use."""
+    feeds = {}
+    for key, feed in own.feeds.items():
+        shared = common.feeds[key]
+        cuts = {
+            put: copy
+            for put, copy in feed.cuts.items()
+            if put in shared.cuts or copy.floor >= max(shared.floor, shared.whole_from)
+        }
+        feeds[key] = msgspec.structs.replace(feed, floor=max(feed.floor, shared.floor), cuts=cuts)
+    return KeptStream(own.next, b"", feeds)
 
 
 def _standing(carried: ComponentCarryover, rank: int, registration: bytes) -> RankPosition:

@@ -2,12 +2,15 @@
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
+from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec, RunSpec
 
 PENDING = 6
-"""The most times that a producer keeps ready, past the latest cut, in case they become cuts."""
+"""The times that a producer keeps ready at least, past the latest cut, in case they become cuts."""
+_LEAD = 4
+"""The checkpoints by which a producer may be ahead of a consumer's."""
 
 
 def cut_period(run: RunSpec) -> int:
@@ -22,9 +25,19 @@ def own_program(spec: ComponentSpec) -> str:
     return found[1] if found else ""
 
 
+def pending_cuts(wired: Iterable[Coupling]) -> int:
+    """Along a chain of models the leads add up, and the last one decides what is a cut."""
+    links = {(each.producer, each.consumer) for each in wired if each.checkpoint_every}
+    reached, length = set(links), 1
+    while further := {(a, d) for a, b in reached for c, d in links if b == c and a != d} - reached:
+        reached, length = reached | further, length + 1
+    return max(PENDING, _LEAD * length)
+
+
 def most_cuts(run: RunSpec) -> int:
     """That a producer may keep at once."""
-    return run.keep_checkpoints + PENDING if cut_period(run) else 0
+    pending = pending_cuts(couplings(run.components, all_versions=False).values())
+    return run.keep_checkpoints + pending if cut_period(run) else 0
 
 
 def cannot_go_back(components: Mapping[str, ComponentSpec]) -> list[str]:

@@ -11,7 +11,7 @@ from os.path import basename, exists
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from gridlink.config.coupling import Coupling, inputs_of
+from gridlink.config.coupling import Coupling, couplings, inputs_of
 from gridlink.config.description import differences
 from gridlink.config.earlier_fields import Progress, with_versions
 from gridlink.config.late_declarations import matched, with_gains, with_stored_vectors
@@ -82,7 +82,20 @@ def _moved(old: str, new: str) -> str:
 def other_edits(stored: RunSpec, run: RunSpec) -> list[str]:
     """Those that `with_settings` leaves out, in words."""
     updated = with_settings(stored, run)
-    return differences(_unmarked(updated), _unmarked(with_stored_vectors(run, updated)))
+    changes = differences(_unmarked(updated), _unmarked(with_stored_vectors(run, updated)))
+    now = couplings(updated.components)
+    for key, old in couplings(stored.components).items():
+        if _budgeted(old) != _budgeted(now[key]):
+            changes.append(f"the budget of {key} needs other sums")
+    return changes
+
+
+def _budgeted(coupling: Coupling) -> set[str]:
+    """The fields of which a window also adds up the product with its budget's fraction."""
+    if not (coupling.reduced and isinstance(coupling.input.budget, str)):
+        return set()
+    plain = {name for name, field in coupling.fields.items() if not field.extensive}
+    return plain.difference(*coupling.vectors)
 
 
 def _unmarked(run: RunSpec) -> RunSpec:
@@ -91,9 +104,8 @@ def _unmarked(run: RunSpec) -> RunSpec:
     def read(spec: InputSpec) -> InputSpec:
         return replace(spec, first_read=UNSET, versions=UNSET, original=UNSET)
 
-    return replace(
-        _with_inputs(run, lambda _, __, spec: read(spec)), history=UNSET, carryovers=UNSET
-    )
+    run = _with_inputs(run, lambda _, __, spec: read(spec))
+    return replace(run, history=UNSET, edits=UNSET, carryovers=UNSET)
 
 
 def _with_inputs(run: RunSpec, change: Callable[[str, str, InputSpec], InputSpec]) -> RunSpec:
@@ -132,9 +144,7 @@ def edited(stored: RunSpec, run: RunSpec, progress: Progress) -> RunSpec:
 
 def _refusals(stored: RunSpec, run: RunSpec, past_restart: Collection[str]) -> Iterator[str]:
     """Each names its key, and the way forward."""
-    was, now = (
-        replace(each, components={}, history=UNSET, carryovers=UNSET) for each in (stored, run)
-    )
+    was, now = (_unmarked(replace(each, components={})) for each in (stored, run))
     for change in differences(was, now):
         yield f"run.{change}. Use a new --dir for a new run."
     for name, new in run.components.items():

@@ -6,11 +6,11 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.spec import ComponentSpec, InputSpec, RunSpec
 
 
 def fingerprint(run: RunSpec) -> str:
-    """Commands, folders, timeouts and memory may differ. Order counts, as it deals the ranks."""
+    """Commands, folders, timeouts and memory may differ. The components' order deals the ranks."""
     components = {name: _portable(spec) for name, spec in run.components.items()}
     agreed = components, run.start, run.calendar, run.durability
     return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(agreed))
@@ -24,10 +24,20 @@ def _portable(spec: ComponentSpec) -> ComponentSpec:
         cwd=msgspec.UNSET,
         env=msgspec.UNSET,
         grids={},  # The ranks' grids are compared when they join.
-        inputs={
-            name: replace(read, weights=basename(read.weights), initial=basename(read.initial))
-            for name, read in spec.inputs.items()
+        outputs={
+            name: replace(output, fields=dict(sorted(output.fields.items())))
+            for name, output in spec.outputs.items()
         },
+        inputs={name: _portable_input(read) for name, read in spec.inputs.items()},
         merges=spec.merges
         and {name: replace(m, initial=basename(m.initial)) for name, m in spec.merges.items()},
     )
+
+
+def _portable_input(read: InputSpec) -> InputSpec:
+    """A new machine has gained no vectors, but lists them. Only in totals is that a difference."""
+    if read.reduce == "instant":
+        vectors = read.vectors + (read.gained_vectors or ())
+        read = replace(read, vectors=vectors, gained_vectors=msgspec.UNSET)
+    files = {"weights": basename(read.weights), "initial": basename(read.initial)}
+    return replace(read, fields=dict(sorted(read.fields.items())), **files)

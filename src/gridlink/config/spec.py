@@ -211,6 +211,8 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     end: Duration = 0
     history: Duration | UnsetType = UNSET
     """How many rewinds the times of its edits have heeded."""
+    edits: Duration | UnsetType = UNSET
+    """How often its steps were carried over, by a release that counts."""
     carryovers: dict[str, str] | UnsetType = UNSET
     """By component, the digest of what the last edit left to its ranks."""
 

@@ -18,7 +18,7 @@ from gridlink.launch.redecompose.draft import prepare
 from gridlink.launch.redecompose.export import complete
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.util.durable import sync_folder
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import FORMAT, RunFolder
 
 _WITHOUT_PROCESS = ("absent", "closed", "lost")
 
@@ -35,6 +35,8 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         complete(folder)
         stored_run = StoredRun(folder)
         cut = choose_cut(stored_run.view, wanted, stored_run.lacking_cuts())
+        if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
+            folder.create(manifest)
         record = msgspec.msgpack.encode(stored_run.view.run.rewound(cut))
         with closing(SqliteStore(folder.store_file)) as store:
             if not store.swap(LEADER, stored_run.ballot, {"run": record}):
@@ -61,10 +63,11 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
         stored_run = StoredRun(parent)
         cut = choose_cut(stored_run.view, wanted, stored_run.lacking_cuts())
         lines = account(stored_run.view, cut)
+        run = stored_run.view.spec
         stored_run.rewind(cut)
         try:
             shutil.rmtree(draft.path, ignore_errors=True)
-            run = prepare(manifest.run, stored_run, draft, new_cells=False)
+            run = prepare(run, stored_run, draft, new_cells=False)
             draft.create(replace(manifest, run=run, seeds=[]))
             draft.stopped_file.touch()
             draft.path.rename(place)

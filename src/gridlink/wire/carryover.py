@@ -5,6 +5,7 @@ cuts its own from those, and sends it with its `Join`.
 """
 
 import zlib
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,6 +27,7 @@ COMPONENT_FILE = "bequest"
 UNCHECKED = bytes(8)
 """Stands for the digest of a step that cannot be compared with its replay."""
 _DIGEST = 16
+_COPY = ".copy"
 Position = tuple[Time, Time, Time]
 """A cursor's `kept`, `unread` and `reach`."""
 
@@ -72,6 +74,8 @@ class RankCarryover(Struct):
     registration: memoryview
     standing: RankPosition
     streams: dict[str, KeptStream]
+    ahead: dict[str, KeptStream] = {}
+    """Whole, the outputs in which it had put more than others, for a rank with its very cells."""
 
 
 class OwnCursors(Struct):
@@ -97,6 +101,8 @@ class ComponentCarryover(Struct):
     """As they were when it was written. The run file may have been edited since."""
     files: dict[int, bytes] = {}
     """The digest of each old rank's file. An earlier release noted none."""
+    furthest: dict[str, Time] = {}
+    """For each output in which some rank is ahead, the first step that no rank had put."""
 
     def has_output(self, component: str, name: str, output: OutputSpec) -> bool:
         old = self.components[component].outputs.get(name) if self.components else output
@@ -128,9 +134,11 @@ def decode(body: Buffer) -> RankCarryover:
 
 
 def save(path: Path, content: RankCarryover | ComponentCarryover) -> bytes:
-    """Gives its digest."""
+    """Twice, as every saved step is. Gives its digest."""
     encoded = msgspec.msgpack.encode(content)
-    write_whole(path, (digest := Body.of(encoded).digest) + encoded)
+    digest = Body.of(encoded).digest
+    for copy in path, path.with_suffix(_COPY):
+        write_whole(copy, digest + encoded)
     return digest
 
 
@@ -141,6 +149,15 @@ def load_component(place: Path, run: RunSpec, component: str) -> ComponentCarryo
 
 
 def load(path: Path, kind: type[T], digest: bytes | None = None) -> T:
+    try:
+        return _load(path, kind, digest)
+    except DataLost:
+        with suppress(DataLost):
+            return _load(path.with_suffix(_COPY), kind, digest)
+        raise
+
+
+def _load(path: Path, kind: type[T], digest: bytes | None) -> T:
     try:
         stored = np.memmap(path, np.uint8, "r")
         if Body(stored[_DIGEST:]).digest != stored[:_DIGEST].tobytes():

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from gridlink.broker.state.rank_state import Cursor, OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
-from gridlink.config.cuts import PENDING
+from gridlink.config.cuts import PENDING, pending_cuts
 from gridlink.wire.carryover import UNCHECKED
 from gridlink.wire.messages import ANY
 
@@ -32,7 +32,8 @@ def keep(
         if copy and (copy.reads or copy.unfolded or copy.total):
             feed.cuts[stream.next] = copy
             latest = first_put(coupling, latest_cut)
-            for stale in sorted(put for put in feed.cuts if put > latest)[:-PENDING]:
+            pending = sorted(put for put in feed.cuts if put > latest)
+            for stale in pending[: -pending_cuts(couplings.values())] if pending[PENDING:] else ():
                 del feed.cuts[stale]
 
 

@@ -1,7 +1,8 @@
 """Brings one component's old ranks to a common step, and writes what they leave to the new ones.
 
 Ranks that were killed have stopped at different steps. The run goes on from the first step that
-any of them lacks, since the component will restart from a checkpoint no later than that.
+any of them lacks, since the component will restart from a checkpoint no later than that. Only a
+rank that keeps its cells can also keep its later steps.
 """
 
 import math
@@ -13,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridlink.broker.state import cuts
-from gridlink.broker.state.rank_state import RankState, Retention
+from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.positions import Reading, position_of, slowest
@@ -102,7 +103,7 @@ def _write(
         feeds = [m.streams[coupling.input.output].feeds[coupling.key] for m in members.values()]
         copies = _common_cuts(feeds, coupling, view.cuts(), common.next)
         common.feeds[coupling.key] = KeptFeed(readings[coupling.key].floor, cuts=copies)
-    files = {}
+    files, furthest = {}, dict[str, int]()
     if place:
         place.mkdir()
     for rank, member in members.items():
@@ -118,9 +119,16 @@ def _write(
                 if len(registrations[rank].grids[coupling.output.grid].piece_index):
                     whole = min(max(feed.floor, feed.whole_from), coupling.first_from(common.next))
                     union.whole_from = max(union.whole_from, whole)
+        ahead = {
+            name: _whole(stored_run, stream, wanted[name])
+            for name, stream in member.streams.items()
+            if stream.next > wanted[name].next and view.specs[component].checkpoint_every
+        }
+        furthest |= {name: max(each.next, furthest.get(name, 0)) for name, each in ahead.items()}
         if place:
             registration = stored_run.read(member.registration).data
-            files[rank] = save(place / str(rank), RankCarryover(registration, standing, streams))
+            left = RankCarryover(registration, standing, streams, ahead)
+            files[rank] = save(place / str(rank), left)
     grids = registrations[0].grids
     owners = {
         grid: _owners({rank: each.grids[grid] for rank, each in registrations.items()})
@@ -134,8 +142,19 @@ def _write(
     }
     uneven = [name for name, each in inputs.items() if each.uneven]
     return ComponentCarryover(
-        standing, wanted, digests_of, owners, own, uneven, view.spec.components, files
+        standing, wanted, digests_of, owners, own, uneven, view.spec.components, files, furthest
     )
+
+
+def _whole(stored_run: StoredRun, stream: OutputState, common: KeptStream) -> KeptStream:
+    whole, view = KeptStream(stream.next, bytes(stream.digests), {}), stored_run.view
+    for key, union in common.feeds.items():
+        feed, coupling = stream.feeds[key], view.couplings[key]
+        copies = _common_cuts([feed], coupling, view.cuts(), stream.next)
+        own = KeptFeed(max(union.floor, feed.floor), cuts=copies)
+        whole.feeds[key] = _add(stored_run, coupling, feed, own, stream.next)
+        whole.feeds[key].whole_from = feed.whole_from
+    return whole
 
 
 def _drops_steps(stored_run: StoredRun, component: str) -> bool:

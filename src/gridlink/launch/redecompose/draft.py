@@ -13,7 +13,7 @@ from gridlink.config.coupling import couplings
 from gridlink.config.edits import changes_values, edited, needs_more, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
-from gridlink.launch.redecompose import refusals
+from gridlink.launch.redecompose import last_edit, refusals
 from gridlink.launch.redecompose.carryover import bequeath
 from gridlink.launch.redecompose.positions import Reading, reading
 from gridlink.launch.redecompose.progress import progress, restart_time
@@ -47,10 +47,11 @@ def prepare(
         for name, each in carried.items()
     }
     sync_folder(draft.inheritance_dir)
-    records = {key: msgspec.msgpack.encode(each) for key, each in change.records(carried).items()}
+    run = replace(change.run, edits=(stored_run.view.spec.edits or 0) + 1, carryovers=digests)
+    records = change.records(carried) | {last_edit.KEY: run}
     with closing(SqliteStore(draft.store_file)) as store:
-        store.swap(LEADER, None, records)
-    return replace(change.run, carryovers=digests)
+        store.swap(LEADER, None, {key: msgspec.msgpack.encode(r) for key, r in records.items()})
+    return run
 
 
 class _Change:

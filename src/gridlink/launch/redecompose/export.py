@@ -17,6 +17,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.ownership import require_own
+from gridlink.launch.redecompose.last_edit import mend_manifest
 from gridlink.util.durable import sync_folder
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER
@@ -31,6 +32,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     has_store = folder.store_file.exists() and folder.store_file.stat().st_size
     if not (has_store and folder.manifest_file.exists()):
         return
+    mend_manifest(folder)
     drop_taken(folder)
     manifest = folder.manifest()
     maps = map_digests.rewritten(run, folder)

@@ -76,7 +76,7 @@ def _doubtful(coupling: Coupling) -> set[str]:
 
 
 def next_puts(stored_run: StoredRun, component: str) -> dict[str, list[int]]:
-    """For each output, those of the ranks; or the carryover's, if it has yet to be taken."""
+    """For each output, those of the ranks; and last the carryover's, if it has yet to be taken."""
     view, members = stored_run.view, stored_run.members(component)
     spec = view.specs[component]
     found = {name: [m.streams[name].next for m in members.values()] for name in spec.outputs}
@@ -84,12 +84,13 @@ def next_puts(stored_run: StoredRun, component: str) -> dict[str, list[int]]:
         return found
     carried = stored_run.carryover(component)
     for name, output in spec.outputs.items():
-        time = view.spec.begin
+        times = [view.spec.begin]
         if carried:
             kept = carried.has_output(component, name, output)
             time = carried.streams[name].next if kept else carried.beginning_of(spec, output)
-            time = min([time, *view.run.rewinds[carried.standing.history :]])
-        found[name].append(time + -time % output.every)
+            times = [carried.furthest.get(name, time), time] if kept else [time]
+            times = [min([t, *view.run.rewinds[carried.standing.history :]]) for t in times]
+        found[name] += [time + -time % output.every for time in times]
     return found
 
 

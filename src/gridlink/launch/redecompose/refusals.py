@@ -93,9 +93,11 @@ def keep_whole_reads(
         return
     feed, kept = member.streams[output].feeds[new.key], carried.streams[output].feeds[new.key]
     whole_from = max(feed.floor, feed.whole_from)
+    nexts = next_puts(stored_run, new.producer)[output]
     if _needs_new_planes(old, new):
-        unput = max(next_puts(stored_run, new.producer)[output])
-        whole_from, kept.cuts = max(whole_from, new.first_from(unput)), {}
+        whole_from, kept.cuts = max(whole_from, new.first_from(max(nexts))), {}
+    elif min(nexts) < max(nexts):  # A rank that is ahead does not put its released steps again.
+        whole_from = max(whole_from, new.first_from(max(nexts)))
     wanted = _first_wanted(stored_run, new, restart)
     if wanted < whole_from:
         way = "Add the edited input under a new name"

@@ -21,6 +21,7 @@ from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
+from gridlink.launch.redecompose.last_edit import stored_run_spec
 from gridlink.launch.redecompose.outline import outline
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, load_component
@@ -41,7 +42,7 @@ class StoredRun:
             except (ConfigError, StoreUnavailable) as error:
                 raise ConfigError(str(error).replace(scratch, str(folder.path))) from None
         self.ballot = records.get(LEADER)
-        self.view = ClusterMetadata(folder.manifest().run)
+        self.view = ClusterMetadata(stored_run_spec(folder, records.get))
         self.view.apply(records)
         components = (value for key, value in records.items() if key.startswith("ranks/"))
         lives = (max(msgspec.msgpack.decode(value, type=Ranks).lives) for value in components)

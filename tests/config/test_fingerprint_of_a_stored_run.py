@@ -1,0 +1,24 @@
+"""A new machine stores the run file as it reads it, and the others what they have made of it."""
+
+import pytest
+
+from gridlink.config.edits import with_settings
+from gridlink.config.fingerprint import fingerprint
+from gridlink.config.runfile import parse
+
+RUN = """
+[components.ocean]
+ranks = 1
+outputs.s = { every = 1, fields = ["u", "v"] }
+[components.air]
+ranks = 1
+inputs.i = { from = "ocean.s" }
+"""
+
+
+@pytest.mark.parametrize(
+    "edit", [('"u", "v"', '"v", "u"'), ('"ocean.s"', '"ocean.s", vectors = [["u", "v"]]')]
+)
+def test_both_agree_after_an_edit_that_any_machine_can_make(edit):
+    edited = parse(RUN.replace(*edit))
+    assert fingerprint(with_settings(parse(RUN), edited)) == fingerprint(edited)
