@@ -22,3 +22,10 @@ inputs.i = { from = "ocean.s" }
 def test_both_agree_after_an_edit_that_any_machine_can_make(edit):
     edited = parse(RUN.replace(*edit))
     assert fingerprint(with_settings(parse(RUN), edited)) == fingerprint(edited)
+
+
+@pytest.mark.xfail(strict=True, reason="a new machine would order the stored totals otherwise")
+def test_both_agree_after_a_mean_has_gained_vectors():
+    mean = RUN.replace('"ocean.s"', '"ocean.s", every = 2, reduce = "mean"')
+    edited = parse(mean.replace('"mean"', '"mean", vectors = [["u", "v"]]'))
+    assert fingerprint(with_settings(parse(mean), edited)) == fingerprint(edited)

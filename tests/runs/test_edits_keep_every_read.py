@@ -19,6 +19,9 @@ TWO = {"ranks": 2}
 CUTS = {"ranks": 2, "checkpoint_every": 80}
 COAST = globe(6, 4, mask=INDEX < 6)
 """It needs no cell of the north."""
+TURNED = gridlink.Grid.rectilinear(
+    np.linspace(0, 360, 7), np.linspace(-90, 90, 5), angle=np.full(INDEX.shape, 30.0)
+)
 
 
 def test_a_join_that_a_power_cut_undid_leaves_its_carryover(story):
@@ -264,15 +267,13 @@ def test_a_budget_over_a_fraction_is_not_added_within_a_window(story):
 
 
 def test_a_field_that_could_not_be_planned_goes_when_it_is_taken_out(story):
-    lon, lat = np.linspace(0, 360, 7), np.linspace(-90, 90, 5)
-    turned = gridlink.Grid.rectilinear(lon, lat, angle=np.full(INDEX.shape, 30.0))
     run = story(winds('["sea", "u"]'))
     air = run.link("air")
-    blow(run, 0, 80, grid=turned)
+    blow(run, 0, 80, grid=TURNED)
     with pytest.raises(gridlink.ConfigError, match="one component of a vector"):
         air.get("ocean", 50)
     run.down()
-    resume(run, winds('["sea"]')).link("ocean", grid=turned)
+    resume(run, winds('["sea"]')).link("ocean", grid=TURNED)
     frame = run.link("air").get("ocean", 50)
     assert list(frame) == ["sea"]
     np.testing.assert_allclose(frame["sea"].filled(0), 1)

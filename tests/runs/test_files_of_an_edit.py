@@ -9,7 +9,7 @@ from gridlink.config.runfile import parse
 from gridlink.launch.rewind import rewind
 from gridlink.wire.folder import FORMAT, RunFolder
 from tests.runs import stored
-from tests.runs.stories import NORTH, SOUTH, pair, read, values
+from tests.runs.stories import NORTH, SOUTH, check, pair, read, values
 from tests.runs.test_redecompose import halves, refused, resume
 
 
@@ -85,3 +85,9 @@ def test_a_rewind_leaves_no_run_in_the_format_of_an_earlier_release(tmp_path):
     stored.unpack(stored.HERE / "released_0.3.0.tar.xz", tmp_path)
     rewind(folder := RunFolder(tmp_path / "run"), 0)
     assert folder.manifest().format == FORMAT
+
+
+@pytest.mark.xfail(strict=True, raises=gridlink.Timeout, reason="only its join brings them back")
+def test_saved_steps_are_read_without_their_producer(story):
+    run = resume(halves(story, 0), pair({"ranks": 2}, delivery="bundled"))
+    check(run.link("air").get("ocean", 0, timeout=3), 0)

@@ -99,9 +99,18 @@ def with_versions(
 def _all_versions(old: Coupling, unput: int, refused: set[str]) -> list[Version]:
     """No frame ever had the `refused` fields, and with them none could be built."""
 
+    put = old.output.fields.keys()
+    halves = {name for pair in old.output.vectors if not put >= {*pair} for name in pair}
+
+    def marked(field: ReadField) -> ReadField:
+        alone = halves.intersection(_operands(field, old.output.fields) or ())
+        return replace(field, scalar=True) if alone else field
+
     def left(version: Version) -> Version:
         fields = {
-            n: f for n, f in version.fields.items() if version.served.get(n, n) not in refused
+            n: marked(f)
+            for n, f in version.fields.items()
+            if version.served.get(n, n) not in refused
         }
         vectors = tuple(pair for pair in version.vectors if fields.keys() >= {*pair})
         return Version(min(version.until, unput), fields, vectors)
@@ -200,8 +209,12 @@ def _named(versions: Sequence[Version], parts: Sequence[Coupling], number: int) 
 
 
 def _is_put(field: ReadField, put: Mapping[str, FieldSpec]) -> bool:
+    names = _operands(field, put)
+    return names is not None and {*names, field.weight_by} - {""} <= put.keys()
+
+
+def _operands(field: ReadField, put: Mapping[str, FieldSpec]) -> list[str] | None:
     try:
-        names = operands(parse(field.source, put)) if field.derived else [field.source]
+        return [*operands(parse(field.source, put))] if field.derived else [field.source]
     except ValueError:
-        return False
-    return {*names, field.weight_by} - {""} <= put.keys()
+        return None

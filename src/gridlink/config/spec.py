@@ -86,6 +86,8 @@ class ReadField(Struct, frozen=True, kw_only=True):
     conversion: Conversion | UnsetType = UNSET
     fill: Fill | UnsetType = UNSET
     """If it is not the input's."""
+    scalar: bool | UnsetType = UNSET
+    """Of an earlier version: its source was put without the other component that it has now."""
 
     def sent(self, output: OutputSpec) -> FieldSpec:
         """The field before any conversion."""

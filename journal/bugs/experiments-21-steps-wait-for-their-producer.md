@@ -1,0 +1,17 @@
+# After an edit, saved steps wait for their producer to join
+
+`experiments/21`
+
+**Found by** an independent tester (a model) of long experiments.
+
+**How it showed.** A reader that was started alone raised `PeerStalled`, naming the producer.
+
+**Cause.** An edit moves every component's steps into carryovers, which only its own ranks' joins bring back.
+
+**Fix.** Not fixed. `check --dir` and the manual now say so. Nothing is lost: a `join` and a `close` of each producer rank is
+enough. Joining on their behalf was considered and not built: the launcher's ranks would then have to be closed or lost, and
+either tells a reader something untrue about a model that is only slow to start.
+
+**Cost.** None.
+
+**Test.** `test_saved_steps_are_read_without_their_producer` in tests/runs/test_files_of_an_edit.py, which is expected to fail.
