@@ -14,7 +14,7 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_file import Record, read_log
-from gridlink.cluster.admission import why_later
+from gridlink.cluster.admission import why_old
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.store.interface import StoreUnavailable
@@ -133,8 +133,9 @@ class StoredRun:
 
     def _log(self, disk: FolderDisk, shard: str, files: dict[str, dict[int, int]]) -> list[Record]:
         log = read_log(disk, shard, files.get(shard, {})) or []
-        epochs = {shard: log[-1].state.stamp[0]} if log else {}
-        if refusal := why_later(epochs, self.view.placements, self.folder.data_dir("")):
+        if log and (
+            refusal := why_old(self.view, {shard: log[-1].state}, self.folder.data_dir(""))
+        ):
             raise ConfigError(refusal)
         return log
 
