@@ -19,7 +19,7 @@ checkpoint_every = 2
 outputs.out = {{ every = 1, fields = {{ {put} }} }}
 [components.archiver]
 ranks = 1
-inputs.sea = {{ from = "ocean.out"{more} }}
+inputs.sea = {{ from = "ocean.out", max_behind = 9{more} }}
 """
 
 
