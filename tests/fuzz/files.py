@@ -275,6 +275,8 @@ def heirs(folder):
     run.create(run.manifest())
     spec = run.manifest().run
     carry_over(spec, run, new_cells=True)
+    for copy in run.inheritance_dir.glob("*/*.copy"):  # Or any damage would be passed over.
+        copy.unlink()
     ocean = spec.components["ocean"]
 
     def rank_carryover(place, cells):
