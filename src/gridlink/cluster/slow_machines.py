@@ -30,7 +30,7 @@ _MOST_DOUBTS = 12
 _DISK_LAG = 2.0
 _REST, _LONGEST_REST = 15.0, 600.0
 """Before a slow machine is tested again. It doubles each time that the machine is named."""
-_HALF_LIFE, _STEP = 120.0, 0.2
+_FIRST_HALF_LIFE, _HALF_LIFE, _STEP = 4.0, 120.0, 0.2
 _TRUCE_TICKS = 10
 """After an acquittal."""
 _SHARE = 4
@@ -38,18 +38,25 @@ _SHARE = 4
 
 
 class Bar:
-    """How late a put must be, to be worth looking into. It sinks by itself."""
+    """How late a put must be, to be worth looking into. It sinks by itself.
+
+    It sinks fast at first, so that one wrong acquittal does not hide a slow machine for minutes.
+    """
 
     def __init__(self, now: Callable[[], float]) -> None:
         self._now, self._height, self._lifted = now, 0.0, now()
+        self._half_life = _FIRST_HALF_LIFE
 
     @property
     def height(self) -> float:
-        return float(self._height * 0.5 ** ((self._now() - self._lifted) / _HALF_LIFE))
+        return float(self._height * 0.5 ** ((self._now() - self._lifted) / self._half_life))
 
     def lift(self, seconds: float) -> None:
         """One long pause must not hide all that follows it, so the bar rises in steps."""
-        self._height = min(1.5 * seconds, self.height + _STEP)
+        height = self.height
+        again = height > seconds / 4
+        self._half_life = min(2 * self._half_life, _HALF_LIFE) if again else _FIRST_HALF_LIFE
+        self._height = min(1.5 * seconds, height + _STEP)
         self._lifted = self._now()
 
 

@@ -47,7 +47,10 @@ class SpeedTester:
 
 
 class _Test:
-    """All that the machine's network carries counts, so a link that is only busy passes."""
+    """All that the machine's network carries counts, so a link that is only busy passes.
+
+    It watches the clock to the end: a starved broker may reach its goal in one turn on a core.
+    """
 
     def __init__(self, context: Context, order: m.TestSpeed, carried: Callable[[], int]) -> None:
         self._context, self._env, self._order = context, context.env, order
@@ -55,6 +58,8 @@ class _Test:
         self._carried, self._before = carried, carried()
         self._began = self._looked = self._env.now()
         self._echoed, self._late = 0, 0.0
+        self._result: tuple[int, float] | None = None
+        self._over = False
         self._peers = [self._env.dial(address) for address in order.addresses]
         for peer in self._peers * _IN_FLIGHT:
             peer.send(m.Echo(), self._filler)
@@ -66,9 +71,13 @@ class _Test:
             if self._echoed < self._order.goal:
                 peer.send(m.Echo(), self._filler)
             else:
-                self._report(self._moved())
+                self._measure()
 
     def end(self) -> None:
+        self._over = True
+        self._hang_up()
+
+    def _hang_up(self) -> None:
         peers, self._peers = self._peers, []
         for peer in peers:
             peer.close()
@@ -77,18 +86,20 @@ class _Test:
         return max(self._echoed, self._carried() - self._before)
 
     def _look(self) -> None:
-        if not self._peers:
+        if self._over:
             return
-        now, moved = self._env.now(), self._moved()
+        now = self._env.now()
         self._late += now - self._looked - _LOOK
         self._looked = now
-        if moved >= self._order.goal or now - self._began >= TEST_SECONDS:
-            self._report(moved)
-        else:
-            self._env.later(_LOOK, self._look)
+        if now - self._began < TEST_SECONDS:
+            if self._moved() >= self._order.goal:
+                self._measure()
+            return self._env.later(_LOOK, self._look)
+        starved = self._late > (now - self._began) / 2
+        self._context.tell(m.TestSpeedReply(self._order.number, *self._measure(), starved))
 
-    def _report(self, moved: int) -> None:
-        self.end()
-        seconds = self._env.now() - self._began
-        starved = self._late > seconds / 2
-        self._context.tell(m.TestSpeedReply(self._order.number, moved, seconds, starved))
+    def _measure(self) -> tuple[int, float]:
+        """The bytes and the seconds, as they first were."""
+        self._result = self._result or (self._moved(), self._env.now() - self._began)
+        self._hang_up()
+        return self._result
