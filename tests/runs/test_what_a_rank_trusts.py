@@ -149,3 +149,13 @@ def test_a_commit_s_record_is_never_written_past_its_slot():
     segment.memory.write(second, b"\1" * 128)
     assert not segment.commit(m.Put("o" * 200, 0, slot=first, extent=64))
     assert bytes(segment.memory.read(second, 128)) == b"\1" * 128
+
+
+def test_no_rank_of_an_earlier_job_is_dialled(story):
+    run = story(pair(delivery="direct"))
+    old = run.link("ocean")
+    put(old, 0, 10)
+    run.down(), run.up()
+    air = run.link("air")
+    read(air, 0, 10)
+    assert [route.life for route in air._inputs["ocean"]._direct._routes.values()] == [0]

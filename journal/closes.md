@@ -1,0 +1,30 @@
+# What a close means under a supervisor
+
+A close was final. Readers got `EndOfStream`, and the rank's own subscriptions ended at the next put that they would have
+held. But models close in `finally`, or on the SIGTERM by which `gridlink run` restarts them.
+
+| Option | Verdict |
+| --- | --- |
+| A close counts only once the process has exited with 0 | No. A producer may close and then wait for its reader, so a real end must be told at once |
+| Each close asks the coordinator whether its life is replaced | No. It misses a close that comes before the crash, and makes every close need a quorum |
+| Clear `closed` at every cold start | No. A finished producer would look lost |
+| A close with an exception in flight is an abort | No. `except KeyboardInterrupt: link.close()` is a real end |
+| Restart every reader whenever a producer restarts | No. A reader that chose to stop early would run again |
+| **The supervisor says which lives it replaces, and which have exited well** | Built |
+
+`broker/exchange/closes.py` is the one place that decides.
+
+| The close | Readers get `EndOfStream` | A further put may end its subscriptions |
+| --- | --- | --- |
+| Has no supervisor | At once | At once |
+| Is of a replaced life, or of an earlier job | Never | Never |
+| Is plain | At once | After a clean exit, or `lost` |
+| Was made with an exception in flight, or in an earlier generation | After a clean exit, or `lost` | The same |
+
+Because a consumer's close waits for the exit, it does not matter whether it or the supervisor's word reaches a broker
+first. The limit of `lost` is for a rank that closes and then waits in MPI for another, which needs the held put.
+
+A producer that closes plainly and then crashes has already told its readers. The supervisor restarts those, or fails the run.
+
+A supervisor's requests are numbered, since a late copy would void the close of the next life. What it has said of exits
+holds only within a generation: after a cold start, the next job's supervisor on that machine may not have spoken yet.
