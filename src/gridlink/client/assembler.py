@@ -18,6 +18,7 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
+from gridlink.regrid.float_mode import in_standard_mode
 from gridlink.regrid.sparse_operator import Pick, Program, SparseOperator
 
 Masks = tuple[bytes, bytes] | None
@@ -96,12 +97,18 @@ class FieldGroupAssembler:
         inbox: list[Buffer],
         fields: dict[str, Field],
         converted: bool = True,
+        any_put: bool = False,
     ) -> Masks:
-        """Adds its fields to `fields`, and returns their masks as the kernel gave them."""
+        """Adds its fields to `fields`, and returns their masks as the kernel gave them.
+
+        With `any_put`, a staged source that was valid at any put counts as valid at all of them.
+        """
         program, conversion = self.programs[layout], self.conversion if converted else None
         if self.summing is not None and self._finish.stages is not None:
             rows = blocks.read(_apply.combine(program, inbox))
             entries = self._finish.stages.apply(rows, self.field_group.arithmetic.extreme)
+            if any_put and entries.counts is not None:
+                entries = entries._replace(counts=(entries.counts != 0) * float(entries.steps))
             program, inbox = self.summing, [blocks.write(entries)]
         buffer = self.pool.take()
         fields.update(buffer.fields)
@@ -114,14 +121,15 @@ class FieldGroupAssembler:
         numbers = blocks.mask_numbers(masks[0])
         return {name: numbers[planes].tobytes() for name, planes in self.planes.items()}
 
+    @in_standard_mode
     def fraction(self, masks: Masks, name: str) -> Floats:
         cover, steps = self._finish.cover, self.field_group.arithmetic.steps
         spec = self.field_group.fields[name]
-        if masks is None:
+        if masks is None or not len(cover):
             fraction = np.tile(cover, planes_of(spec))
         else:
             numbers = blocks.mask_numbers(masks[0])[self.planes[name]]
-            counts = np.frombuffer(masks[1]).reshape(-1 if masks[1] else 0, len(cover))
+            counts = np.frombuffer(masks[1]).reshape(-1, len(cover))
             fraction = cover * (blocks.counts_of(numbers, counts, steps) / steps)
         return fraction.reshape(field_shape(spec, self._cells))
 
@@ -183,6 +191,7 @@ class FrameAssembler:
         """As the model gets it. Its own arrays are written only now that the read is made."""
         return copy_out(frame, out)
 
+    @in_standard_mode
     def _frame(self, t: int, layout: Layout, inboxes: list[list[Buffer]]) -> Frame:
         """Budgets are of the values before their conversion, which are then made again."""
         fields, budgets, plain = self._no_fields.copy(), {}, not self._coupling.input.budget
@@ -198,9 +207,12 @@ class FrameAssembler:
                 continue
             sent = assembler.totals(layout, inbox)
             k = field_group_of[next(iter(assembler.planes))]
-            kinds = assemblers[k].kinds(masks[k])
+            counted = masks[k]
+            if counted and assemblers[k].field_group.budgeted_extreme:
+                counted = assemblers[k].fill(layout, inboxes[k], {}, any_put=True)
+            kinds, share = assemblers[k].kinds(counted), partial(assemblers[k].fraction, counted)
             assert self._areas is not None
-            received = integrals(self._coupling, self._areas, fields, fraction, kinds)
+            received = integrals(self._coupling, self._areas, fields, share, kinds)
             for name, planes in assembler.planes.items():
                 budgets[name] = budget(self._specs[name], sent[planes], received[name])
         for assembler, inbox in () if plain else zip(assemblers, inboxes, strict=True):

@@ -41,10 +41,10 @@ def integrals(
         spec = coupling.input.fields[name].sent(coupling.output)
         shape = spec.levels or 1, len(areas)
         if (shape, kind) != last:
-            if spec.extensive:
-                area = np.sign(areas)
-            else:
-                area = areas * (1 if by_cell else fraction(name).reshape(shape))
+            share = fraction(name).reshape(shape)
+            if by_cell or spec.extensive:  # A filled cell has no fraction, and received nothing.
+                share = np.sign(np.abs(share))
+            area = share * (np.sign(areas) if spec.extensive else areas)
             counted = (area != 0) & ~fields[name].mask.reshape(shape)
             amounts, last = np.zeros(shape), (shape, kind)
         values = np.asarray(fields[name]).reshape(shape)

@@ -25,6 +25,7 @@ from gridlink.plan.registration import LocalCells, Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.blocks import Buffer
+from gridlink.regrid.float_mode import in_standard_mode
 from gridlink.regrid.sparse_operator import Arithmetic, Pick, Program, SparseOperator
 
 Arrays = dict[str, NDArray[Any]]
@@ -150,6 +151,7 @@ class Merger:
         """Those that the blends, and each batch's program, are of."""
         self._lag, self._span = coupling.input.lag, coupling.span
 
+    @in_standard_mode
     def merge(self, time: int) -> Frame:
         """Of the frames that the parts last made."""
         if (masks := [each for part in self._parts for each in part.masks()]) != self._masks:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType, structs
@@ -22,7 +22,7 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
     shape: tuple[int, ...]
     """The whole grid's."""
     index: Ints
-    """Global, ascending and without repeats."""
+    """Global and ascending. Only in `versions` may one come twice."""
     mask: Bools
     lon: Floats
     """In degrees: the whole grid's edges if it is rectilinear, or else (cells, corners)."""
@@ -87,6 +87,30 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
         }
         return structs.replace(parts[0], **merged)
 
+    @staticmethod
+    def versions(parts: Sequence["Cells"]) -> tuple["Cells", list[Ints]]:
+        """The union, in which copies that differ are all kept; and the places of each part in it.
+
+        Ranks that give only their own corners may disagree about a halo's. So an index may repeat.
+        """
+        if len(parts) == 1:
+            return parts[0], [np.arange(len(parts[0]))]
+        joined = {
+            name: _concatenate([getattr(part, name) for part in parts])
+            for name in parts[0]._per_cell()
+        }
+        _, first, each = np.unique(joined["index"], return_index=True, return_inverse=True)
+        stands, own = first[each], np.arange(len(each))
+        later = own[stands != own]
+        for values in joined.values():
+            differs = (values[later] != values[stands[later]]).any(axis=(1,) * (values.ndim - 1))
+            stands[later[differs]] = later[differs]
+        kept = own[stands == own]
+        kept = kept[np.argsort(each[kept], kind="stable")]
+        own[kept] = np.arange(len(kept))
+        union = structs.replace(parts[0], **{name: values[kept] for name, values in joined.items()})
+        return union, np.split(own[stands], np.cumsum([len(part) for part in parts[:-1]]))
+
     def _per_cell(self) -> dict[str, Any]:
         names = _PER_CELL if self.rectilinear else _PER_CELL + _PER_POLYGON
         return {name: value for name in names if (value := getattr(self, name)) is not None}
@@ -100,17 +124,26 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
             return edges.areas(self.lon, self.lat, *self.rows_and_columns())
         return self.measures.area.copy()
 
+    def source_area(self) -> Floats:
+        """The area that counts as a source: less what lies past a full turn and is no repeat."""
+        if not self.rectilinear:
+            return self.area()
+        west, east = edges.source_columns(self.lon)
+        return self.area() * ((east - west) / np.abs(np.diff(self.lon)))[self.rows_and_columns()[1]]
+
     def area_by(self, areas: str) -> Floats:
         """The areas by which an input with this `areas` setting conserves."""
-        return self.model_area if areas == "model" and self.model_area is not None else self.area()
+        is_own = areas == "model" and self.model_area is not None
+        return cast(Floats, self.model_area) if is_own else self.source_area()
 
-    def moments(self) -> Floats:
-        """The integral of the position vector over each cell: (cells, 3)."""
+    def moments(self, as_source: bool = False) -> Floats:
+        """The integral of the position vector over each cell, or its source area: (cells, 3)."""
         if not self.rectilinear:
             return self.measures.moment
         row, column = self.rows_and_columns()
         upward = edges.upward(*edges.intervals(self.lat))
-        return upward[row] * edges.across(*edges.intervals(self.lon))[column]
+        columns = (edges.source_columns if as_source else edges.intervals)(self.lon)
+        return upward[row] * edges.across(*columns)[column]
 
     def corner_degrees(self) -> tuple[Floats, Floats]:
         """Longitudes and latitudes: (cells, corners)."""
@@ -199,20 +232,20 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
 
     def repeats(self) -> Bools:
         """For each cell: is it an unmasked copy of an unmasked cell here with a lower index?"""
-        return self._repeats
+        return np.asarray(self.originals != np.arange(len(self)))
 
     @cached_property
-    def _repeats(self) -> Bools:
+    def originals(self) -> Ints:
+        """For each cell, the place of the one that it repeats, or else its own."""
         if not self.rectilinear:
-            return polygons.repeats(self.lon, self.lat, self.measures, self.mask)
-        repeats = np.zeros(len(self), bool)
-        original = edges.originals(self.lon)
+            return polygons.originals(self.lon, self.lat, self.measures, self.mask)
+        places, original = np.arange(len(self)), edges.originals(self.lon)
         if (np.diff(original) != 1).any():
             row, column = self.rows_and_columns()
-            place = np.where(self.mask, row * len(original) + original[column], -1)
-            repeats[self.mask] = True
-            repeats[np.unique(place, return_index=True)[1]] = False
-        return repeats
+            where = np.where(self.mask, row * len(original) + original[column], -1 - places)
+            _, first, each = np.unique(where, return_index=True, return_inverse=True)
+            return first[each]
+        return places
 
     def counted(self) -> "Cells":
         """The cells that count as sources: unmasked, and each repeated one once."""

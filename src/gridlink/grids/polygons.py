@@ -119,8 +119,8 @@ def tolerance(area: Floats, diameter: Floats) -> Floats:
     return np.asarray(np.minimum(width / 100, np.radians(SINGLE_PRECISION)))
 
 
-def repeats(lon: Floats, lat: Floats, measures: Measures, mask: Bools) -> Bools:
-    """For each cell: is it unmasked, with the corners of an earlier unmasked one in any order?"""
+def originals(lon: Floats, lat: Floats, measures: Measures, mask: Bools) -> Ints:
+    """For each unmasked cell, the first unmasked one with its corners in any order; else itself."""
     near, centroids = np.empty(len(lon)), np.empty((len(lon), 3))
 
     def prepare(at: slice) -> None:
@@ -133,6 +133,6 @@ def repeats(lon: Floats, lat: Floats, measures: Measures, mask: Bools) -> Bools:
     these, those = (vectors(lon[at], lat[at]) for at in (later, first[later]))
     apart = these[:, :, None] - those[:, None]
     same: Any = dot(apart, apart) <= near[later, None, None] ** 2
-    repeated = np.zeros(len(first), bool)
-    repeated[later] = same.any(axis=1).all(axis=1) & same.any(axis=2).all(axis=1)
-    return repeated
+    unlike = later[~(same.any(axis=1).all(axis=1) & same.any(axis=2).all(axis=1))]
+    first[unlike] = unlike
+    return first

@@ -48,6 +48,13 @@ def target_shares(coupling: Coupling, targets: Mapping[int, Registration]) -> di
     return {rank: targets[rank].grids[coupling.input.grid] for rank in sorted(targets)}
 
 
+def target_cells(shares: Mapping[int, LocalCells]) -> tuple[Cells, dict[int, Ints]]:
+    """The cells of these ranks, as each has them; and for each rank and position, its place."""
+    target, places = Cells.versions([share.cells for share in shares.values()])
+    each = zip(shares.items(), places, strict=True)
+    return target, {rank: own[share.places.ravel()] for (rank, share), own in each}
+
+
 def query(
     coupling: Coupling, targets: Mapping[int, Registration], producers: Mapping[str, Footprint]
 ) -> dict[str, Query]:
@@ -58,13 +65,16 @@ def query(
     if read.budget and BUDGET_RANK in targets:
         return _put_to(patches, Query())
     shares = list(target_shares(coupling, targets).values())
-    cells = Cells.merge([share.cells for share in shares]).unmasked()
+    cells = Cells.versions([share.cells for share in shares])[0].unmasked()
     if not patches or not len(cells):
         return {}
+    linked = None
     if read.weights:
         from gridlink.regrid import mapfile
 
-        return _put_to(patches, Query(cells=mapfile.needed(read.weights, cells)))
+        linked = mapfile.needed(read.weights, cells)
+        if not read.fills_nearest:
+            return _put_to(patches, Query(cells=linked))
 
     offered = {shard: expand(patch.cover) for shard, patch in patches.items()}
     across = max(patch.diameter for patch in patches.values()), cells.diameter()
@@ -81,7 +91,7 @@ def query(
         bins |= _catchment(sources, cells, shares[0].whole_grid(), across[0])
     coarse = bins.reshape(COARSE, rows // COARSE, 2 * COARSE, -1).any(axis=(1, 3))
     near = [shard for shard, theirs in offered.items() if (theirs & coarse).any()]
-    return _put_to(near, Query(rows, squeeze(bins)))
+    return _put_to(patches if read.weights else near, Query(rows, squeeze(bins), linked))
 
 
 def _put_to(shards: Collection[str], query: Query) -> dict[str, Query]:
@@ -133,13 +143,13 @@ class CellIndex:
 
     def _wanted(self, query: Query) -> Bools:
         cells, rows = self._cells, query.rows
-        if query.cells is not None:
-            return np.isin(cells.index, query.cells)
+        listed = cells.mask if query.cells is None else np.isin(cells.index, query.cells)
         if not (rows and len(cells)):
-            return cells.mask
+            return listed
         if rows not in self._lookups:
             self._lookups[rows] = cover.Lookup(cells.boxes(), rows)
-        return self._lookups[rows].touching(expand(query.cover, rows))
+        touching = self._lookups[rows].touching(expand(query.cover, rows))
+        return touching if query.cells is None else touching | listed
 
 
 def answer(coupling: Coupling, query: Query, ranks: Mapping[int, Registration]) -> SourceCells:

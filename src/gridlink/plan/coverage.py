@@ -8,8 +8,7 @@ from msgspec import structs
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import FieldSpec, InputSpec, ReadField
 from gridlink.grids.arrays import Floats
-from gridlink.grids.cells import Cells
-from gridlink.plan.cell_query import SourceCells, target_shares
+from gridlink.plan.cell_query import SourceCells, target_cells, target_shares
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
 from gridlink.plan.sources import Sources
@@ -38,12 +37,9 @@ def coverage(
 ) -> dict[int, Floats]:
     """For each rank and position, of a `plain` coupling."""
     shares = target_shares(coupling, targets)
-    target = Cells.merge([share.cells for share in shares.values()])
+    target, places = target_cells(shares)
     cover = np.zeros(len(target))
     if source_cells:
         source, share = Sources(coupling, source_cells).cells, shares[min(shares)]
         cover = weighting(coupling, field_groups(coupling)[0], source, target, share).cover
-    return {
-        rank: cover[np.searchsorted(target.index, share.cells.index)[share.places.ravel()]]
-        for rank, share in shares.items()
-    }
+    return {rank: cover[own] for rank, own in places.items()}

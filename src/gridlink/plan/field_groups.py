@@ -49,11 +49,14 @@ class FieldGroup:
     arithmetic: Arithmetic
     budget: bool = False
     """This field group carries not cells but the producer's integrals of its fields."""
+    budgeted_extreme: bool = False
+    """Its budget needs to know which source cells were valid at any put, which no fraction says."""
 
     @property
     def staged(self) -> bool:
         """Is there more to a cell than a weighted sum? Then only the consumer can finish it."""
-        return not self.budget and (self.vector or self.extensive or self.method == "conservative2")
+        own_values = self.vector or self.extensive or self.method == "conservative2"
+        return not self.budget and (own_values or self.budgeted_extreme)
 
     @property
     def passing(self) -> list[Pick]:
@@ -239,7 +242,9 @@ class _Sorter:
         )
         needed = derivation or preparation.weighing or preparation.recounts or preparation.rescales
         fields = {name: self._spec(name) for name in names}
-        return FieldGroup(*kind, fields, preparation if needed else None, packing, arithmetic)
+        extreme = bool(read.budget) and arithmetic.extreme and not arithmetic.by_cell
+        prepared = preparation if needed else None
+        return FieldGroup(*kind, fields, prepared, packing, arithmetic, budgeted_extreme=extreme)
 
     def _budget(self, kind: _Kind, names: list[str]) -> FieldGroup:
         over = self._read.budget

@@ -54,7 +54,7 @@ def footprint(spec: ComponentSpec, ranks: Mapping[int, Registration]) -> Footpri
 
 def _patch(shares: list[LocalCells]) -> Patch:
     digests = sorted({share.digest for share in shares})
-    cells = Cells.merge([share.cells for share in shares if share.digest == digests[0]])
+    cells = Cells.versions([share.cells for share in shares if share.digest == digests[0]])[0]
     return Patch(
         tuple(digests[:2]),
         squeeze(cells.cover(COARSE)),

@@ -12,7 +12,15 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints, distinct, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.plan import path_choice
-from gridlink.plan.cell_query import BUDGET_RANK, Query, SourceCells, answer, query, target_shares
+from gridlink.plan.cell_query import (
+    BUDGET_RANK,
+    Query,
+    SourceCells,
+    answer,
+    query,
+    target_cells,
+    target_shares,
+)
 from gridlink.plan.field_groups import FieldGroup, field_groups
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.plan.routing import Inbox, Router
@@ -41,12 +49,12 @@ def build(
     cores: float = np.inf,
 ) -> ShardSchedule:
     shares = target_shares(coupling, targets)
-    target = Cells.merge([share.cells for share in shares.values()])
+    target, places = target_cells(shares)
     if not source_cells:
         parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
         return ShardSchedule(False, {}, parts, int(target.mask.sum()))
     sources = Sources(coupling, source_cells)
-    demands = _demands(coupling, sources, target, shares)
+    demands = _demands(coupling, sources, target, shares, places)
 
     direct = path_choice.may_be_direct(coupling)
     direct = direct and path_choice.is_direct(coupling, _traffic(demands, sources), cores)
@@ -76,13 +84,13 @@ def build(
 
 
 def _demands(
-    coupling: Coupling, sources: Sources, target: Cells, shares: dict[int, LocalCells]
+    coupling: Coupling,
+    sources: Sources,
+    target: Cells,
+    shares: dict[int, LocalCells],
+    cells: dict[int, Ints],
 ) -> list[_Demand]:
-    cells = {
-        rank: np.searchsorted(target.index, share.cells.index)[share.places.ravel()]
-        for rank, share in shares.items()
-    }
-    known: dict[tuple[Method, bool, bool], Weighting] = {}
+    known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
     demands = []
     for field_group in field_groups(coupling):
         if field_group.budget:
@@ -92,7 +100,8 @@ def _demands(
                 _Demand(field_group, Router(field_group, sources, target, totals), wanted)
             )
             continue
-        kind = field_group.method, field_group.extensive, field_group.filled
+        by_map_and_cover = field_group.weighted and bool(coupling.input.weights)
+        kind = field_group.method, field_group.extensive, field_group.filled, by_map_and_cover
         try:
             if kind not in known:
                 known[kind] = weighting(

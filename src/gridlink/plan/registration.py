@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -95,6 +95,19 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
 
 class Registration(Struct, frozen=True, eq=False):
     grids: dict[str, LocalCells]
+
+
+def as_owned(shares: Sequence[LocalCells]) -> Cells:
+    """All these ranks' cells, each as its owner has it rather than as a halo does."""
+    own = [
+        share.cells.take(np.unique(share.places.ravel()[~share.halo]))
+        if share.halo is not None
+        else share.cells
+        for share in shares
+        if share.partial
+    ]
+    unmasked = [cells.unmasked() for cells in own]
+    return Cells.merge([*unmasked, *own, *(share.cells for share in shares)])
 
 
 def register(

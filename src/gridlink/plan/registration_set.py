@@ -10,11 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.errors import ConfigError
-from gridlink.grids.cells import Cells
 from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
-from gridlink.plan.registration import Registration, grid_label
+from gridlink.plan.registration import Registration, as_owned, grid_label
 from gridlink.regrid.blocks import Buffer
 
 
@@ -31,7 +30,7 @@ def whole_grid(ranks: Sequence[Registration], name: str) -> Grid:
     """Cells that no rank has are masked, and as polygons have 0 for every coordinate."""
     if name not in ranks[0].grids:
         raise ConfigError(f"The component has not registered {grid_label(name)}.")
-    cells = Cells.merge([registration.grids[name].cells for registration in ranks])
+    cells = as_owned([registration.grids[name] for registration in ranks])
 
     def on_grid(values: NDArray[Any]) -> NDArray[Any]:
         whole = np.zeros((math.prod(cells.shape), *values.shape[1:]), values.dtype)

@@ -6,9 +6,8 @@ import numpy as np
 from msgspec import structs
 
 from gridlink.config.coupling import Coupling
-from gridlink.grids.cells import Cells
 from gridlink.plan.footprint import Footprint, expand
-from gridlink.plan.registration import Registration
+from gridlink.plan.registration import Registration, as_owned
 
 
 def may_hold_originals(
@@ -28,7 +27,7 @@ def may_hold_originals(
 def with_repeats(
     grid: str, targets: Mapping[int, Registration], others: Iterable[Registration]
 ) -> dict[int, Registration]:
-    around = Cells.merge([each.grids[grid].cells for each in (*targets.values(), *others)])
+    around = as_owned([each.grids[grid] for each in (*targets.values(), *others)])
     marked = {}
     for rank, each in targets.items():
         share = each.grids[grid]

@@ -47,7 +47,7 @@ class Router:
         self._span = len(sources) + len(rows) + 1
         self.counts = np.diff(rows.starts)
         self._signed = bool((rows.weights < 0).any()) and not field_group.budget
-        self._staged = field_group.staged or self._signed
+        self._staged = field_group.staged or self._signed or self._area_ratios is not None
 
         # A cell with one source takes its value as it is: no rounding, and no arithmetic.
         weights = rows.weights.copy()

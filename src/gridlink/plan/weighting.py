@@ -8,6 +8,7 @@ from msgspec import UNSET, structs
 from gridlink.config.coupling import Coupling
 from gridlink.config.measures import whole_in
 from gridlink.errors import ConfigError
+from gridlink.grids import edges
 from gridlink.grids.arrays import Floats, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.plan.field_groups import CONSERVING, FieldGroup
@@ -31,7 +32,10 @@ class Weighting(NamedTuple):
     the consumer learns whose source is nearest.
     """
     area_ratios: Floats | None = None
-    """For an extensive field: for each entry, its target's area over its source's."""
+    """A factor for each entry's value. For an extensive field, its target's area over its source's.
+
+    For a second-order map that is not divided by its rows' sums, it also carries the signs.
+    """
 
 
 def weighting(
@@ -39,12 +43,20 @@ def weighting(
 ) -> Weighting:
     """`share` is that of any one of the target ranks."""
     read, method = coupling.input, field_group.method
+    by_cell, ratios = field_group.arithmetic.by_cell, None
+    if field_group.extensive or (read.budget and method in CONSERVING):
+        _refuse_overruns(source, target, field_group.extensive)
     if read.weights:
         from gridlink.regrid import mapfile
 
-        if read.normalize == "covered" and not field_group.extensive:
+        if not by_cell:
             mapfile.refuse_local(read.weights)
-        rows = mapfile.read_rows(read.weights, source, target)
+        signed = (by_cell or field_group.weighted) and mapfile.is_second_order(read.weights)
+        rows = mapfile.read_rows(read.weights, source, target, undivided=signed)
+        if signed and by_cell:
+            rows, ratios = mapfile.without_signs(read.weights, rows, target)
+        elif signed:  # Its slopes would not conserve between unlike covers.
+            rows = mapfile.first_order(rows, source, target)
     else:
         rows = weights(method, source, target)
         if method in CONSERVING:
@@ -63,14 +75,17 @@ def weighting(
         if read.normalize == "cell" and not field_group.extensive:
             rows = _at_most_whole(coupling, field_group, rows)
     if field_group.extensive:
-        return Weighting(rows, cover, _area_ratios(read.weights, rows, source, target))
+        ratios = _area_ratios(read.weights, rows, source, target) * (
+            1 if ratios is None else ratios
+        )
     if field_group.filled and len(source):
         bare = np.flatnonzero((np.diff(rows.starts) == 0) & target.mask)
         nearest, degrees = closest(target.take(bare), source)
+        ratios = None if ratios is None else np.insert(ratios, rows.starts[bare], 1)
         rows = with_entries(rows, bare, nearest, np.ones(len(bare)))
         if read.merge_begins is not UNSET:
             cover[bare] = -1 - degrees
-    return Weighting(rows, cover)
+    return Weighting(rows, cover, ratios)
 
 
 def budget_areas(coupling: Coupling, share: LocalCells) -> Floats | None:
@@ -81,6 +96,23 @@ def budget_areas(coupling: Coupling, share: LocalCells) -> Floats | None:
         1 if share.repeats is None else ~share.repeats
     )
     return np.where(share.owned, counted[share.places.ravel()], 0)
+
+
+def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
+    """No total can be shared out from no area, or be added up over cells that overlap."""
+    for role, cells in (("producer", source), ("consumer", target)):
+        if not cells.rectilinear:
+            continue
+        west, east = edges.source_columns(cells.lon)
+        wrong = np.abs(np.diff(cells.lon)) - (east - west) > edges.SINGLE_PRECISION
+        if role == "producer":
+            wrong = extensive & (east - west <= edges.ROUND_OFF)
+        if wrong[cells.unmasked().rows_and_columns()[1]].any():
+            raise ConfigError(
+                f"the {role}'s lon_edges run from {cells.lon[0]:g} to {cells.lon[-1]:g}, so its "
+                "last columns overlap its first without repeating them, and no total can be kept. "
+                "End the edges after 360 degrees, or mask those columns."
+            )
 
 
 def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows) -> Rows:
@@ -102,7 +134,7 @@ def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows) -> R
 
 def _area_ratios(map_file: str, rows: Rows, source: Cells, target: Cells) -> Floats:
     """What turns an overlap's share of its target into its share of its source."""
-    theirs, ours = source.area(), target.area()
+    theirs, ours = source.source_area(), target.area()
     if map_file:
         from gridlink.regrid import mapfile
 
@@ -118,7 +150,8 @@ def _in_model_areas(rows: Rows, source: Cells, target: Cells) -> Rows:
         )
     scaled = rows.weights
     if source.model_area is not None:
-        scaled = scaled * (source.model_area / source.area())[locate(source.index, rows.sources)[0]]
+        place = locate(source.index, rows.sources)[0]
+        scaled = scaled * (source.model_area[place] / source.source_area()[place])
     if target.model_area is not None:
         row = rows.targets()
         scaled = scaled * (target.area()[row] / target.model_area[row])

@@ -276,6 +276,16 @@ static PyObject *py_finish(PyObject *module, PyObject *const *args, Py_ssize_t c
     return masks;
 }
 
+/* Kernels that the function calls use `own_mode` too, so the model's is kept here meanwhile. */
+static PyObject *py_in_standard_mode(PyObject *module, PyObject *function) {
+    enter_standard_mode();
+    __typeof__(own_mode) of_the_model = own_mode;
+    PyObject *result = PyObject_CallNoArgs(function);
+    own_mode = of_the_model;
+    leave_standard_mode();
+    return result;
+}
+
 #include "fingerprint.h"
 #include "piece.h"
 
@@ -285,6 +295,7 @@ static PyMethodDef methods[] = {
     {"combine_each", py_combine_each, METH_O, NULL},
     {"finish", (PyCFunction)py_finish, METH_FASTCALL, NULL},
     {"fingerprint", py_fingerprint, METH_O, NULL},
+    {"in_standard_mode", py_in_standard_mode, METH_O, NULL},
     {"write", (PyCFunction)py_write, METH_FASTCALL, NULL},
     {NULL},
 };

@@ -1,8 +1,10 @@
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 from numpy.typing import NDArray
 
 _Array = NDArray[Any]
+_T = TypeVar("_T")
 
 def compile(
     sizes: _Array,
@@ -35,6 +37,7 @@ def finish(
     """`conversion` holds a factor and an offset for each plane."""
 
 def fingerprint(fields: dict[str, Any], /) -> int: ...
+def in_standard_mode(function: Callable[[], _T], /) -> _T: ...
 def write(
     program: object,
     fields: list[Any],

@@ -3,14 +3,19 @@
 import numpy as np
 
 from gridlink.grids import edges, polygons
-from gridlink.grids.arrays import Floats, Ints, distinct, dot, locate, sums
+from gridlink.grids.arrays import Floats, Ints, distinct, dot, locate, sums, unit
 from gridlink.grids.cells import Cells
-from gridlink.grids.search import BoxTree, enclose
+from gridlink.grids.search import BoxTree, coinciding, enclose
 from gridlink.regrid.adjacency import Vertices
+from gridlink.regrid.nearest import closest
 from gridlink.regrid.rows import Rows, collect
 
 _NEGLIGIBLE = 1e-11
 """A weight that only says that a target's centre lies a rounding error off a source's."""
+_COLLAPSED = 1e-6
+"""Centres that are closer than this share of their ring's longest side are at one point."""
+_NUDGE = 1e-7
+"""Such centres go round their ring in the order of their cells' centroids."""
 
 _Entries = tuple[Ints, Ints, Floats]
 """Places in the target, places in the source, and weights."""
@@ -83,10 +88,11 @@ def _bracket(line: Floats, x: Floats) -> tuple[Ints, Floats]:
 def _on_mesh(source: Cells, target: Cells) -> _Entries:
     """Within the ring of centres round a vertex of the source grid. The first ring found stands."""
     vertices, centres = Vertices(source), source.points()
+    ordering = centres + _NUDGE * unit(source.moments())
     lon, lat = target.centres()
     points, (east, north) = polygons.vectors(lon, lat), polygons.tangents(lon, lat)
-    left = np.arange(len(target))
-    found: list[_Entries] = [(left[:0], left[:0], np.zeros(0))]
+    found = [_on_shared_centres(source, target)]
+    left = np.setdiff1d(np.arange(len(target)), found[0][0], assume_unique=True)
     for count in distinct(vertices.counts[vertices.counts >= 3]):
         rings = vertices.rings(count)
         asked, ring = BoxTree(enclose(centres[rings])).meeting(enclose(points[left, None]))
@@ -95,7 +101,10 @@ def _on_mesh(source: Cells, target: Cells) -> _Entries:
         around = centres[rings]
         height = dot(around, points[cell, None])
         x, y = (dot(around, axis[cell, None]) / np.maximum(height, 1e-3) for axis in (east, north))
-        turn = np.argsort(np.arctan2(y - y.mean(1)[:, None], x - x.mean(1)[:, None]), axis=1)
+        u, v = (
+            dot(ordering[rings], a[cell, None]) / np.maximum(height, 1e-3) for a in (east, north)
+        )
+        turn = np.argsort(np.arctan2(v - v.mean(1)[:, None], u - u.mean(1)[:, None]), axis=1)
         weight = np.empty_like(x)
         shares = _wachspress(np.take_along_axis(x, turn, 1), np.take_along_axis(y, turn, 1))
         np.put_along_axis(weight, turn, shares, 1)
@@ -109,6 +118,16 @@ def _on_mesh(source: Cells, target: Cells) -> _Entries:
     return cell, place, weight
 
 
+def _on_shared_centres(source: Cells, target: Cells) -> _Entries:
+    """A target on a centre that several sources have, as a pole may be, takes the nearest."""
+    points = source.points()
+    first = coinciding(points, np.full(len(source), _NEGLIGIBLE))
+    shared = source.take(np.bincount(first, minlength=len(source))[first] > 1)
+    index, degrees = closest(target, shared)
+    cell = np.flatnonzero(np.radians(degrees) <= _NEGLIGIBLE)
+    return cell, np.searchsorted(source.index, index[cell]), np.ones(len(cell))
+
+
 def _wachspress(x: Floats, y: Floats) -> Floats:
     """The origin's coordinates in anticlockwise polygons, the largest scaled to 1; 0 if outside.
 
@@ -117,9 +136,13 @@ def _wachspress(x: Floats, y: Floats) -> Floats:
     """
     dx, dy = np.roll(x, -1, axis=1) - x, np.roll(y, -1, axis=1) - y
     size = np.maximum((dx * dx + dy * dy).max(axis=1, keepdims=True), 1e-40)
+    # Where two centres coincide, only the direction of the edge between them matters.
+    is_point = dx * dx + dy * dy < _COLLAPSED**2 * size
+    dx, dy = (np.where(is_point, np.roll(d, 1, 1) + np.roll(d, -1, 1), d) for d in (dx, dy))
     facing = (x * dy - y * dx) / size
     bend = (np.roll(dx, 1, axis=1) * dy - np.roll(dy, 1, axis=1) * dx) / size
     inside = (facing.min(axis=1) >= -_NEGLIGIBLE) & (facing.max(axis=1) > _NEGLIGIBLE)
+    inside &= (dx * dx + dy * dy >= _COLLAPSED**2 * size).all(axis=1)
     facing = np.where(facing > _NEGLIGIBLE, facing, 1e-30)
     weight = np.maximum(bend, _NEGLIGIBLE) / (facing * np.roll(facing, 1, axis=1))
     return np.asarray(weight / weight.max(axis=1, keepdims=True) * inside[:, None])

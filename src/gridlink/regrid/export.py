@@ -79,7 +79,7 @@ def _fill(
     with on_cores(cores), ThreadPoolExecutor(1) as writer:
         written = [writer.submit(_put_outline, file, source, "a", "src")]
         written.append(writer.submit(_put_outline, file, target, "b", "dst"))
-        area_a, area_b = source.area(), target.area()
+        area_a, area_b = source.source_area(), target.area()
         written.append(writer.submit(_put_centres, file, source, "a"))
         written.append(writer.submit(_put_centres, file, target, "b"))
         rows = weights(method, source, target)
@@ -89,9 +89,8 @@ def _fill(
         written.append(writer.submit(_put_rows, file, rows))
         if method == "conservative":
             refuse_overlaps(source, rows.sources, "the source grid")
-        delivered = sums(
-            rows.sources, rows.weights * np.repeat(area_b, np.diff(rows.starts)), len(source)
-        )
+        once = np.repeat(area_b * ~target.repeats(), np.diff(rows.starts))
+        delivered = sums(rows.sources, rows.weights * once, len(source))
         frac_a, frac_b = delivered / np.where(area_a > 0, area_a, 1), rows.sums()
     for step in written:
         step.result()
@@ -100,7 +99,7 @@ def _fill(
     _put(file, "frac_a", frac_a * (method == "conservative"), "n_a", units="unitless")
     _put(file, "frac_b", frac_b, "n_b", units="unitless")
 
-    counted = source.mask & ~source.repeats()
+    counted = source.mask & ~source.repeats() & (area_a > 0)
     frac_a, frac_b, sent = frac_a[counted], frac_b[target.mask], area_a[counted].sum()
     return Summary(
         len(rows.weights),

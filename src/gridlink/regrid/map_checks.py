@@ -1,5 +1,7 @@
 """Whether a map's weights can be right for the run's grids, whatever the map says of its own."""
 
+import re
+
 import numpy as np
 
 from gridlink.grids.arrays import dot, locate, sums
@@ -10,6 +12,7 @@ from gridlink.regrid.rows import Rows
 from gridlink.regrid.weights import weights
 
 REMAKE = "Make the map again for these grids, with `gridlink weights` for example."
+_OTHER_METHODS = "linear|bilin|cubic|nearest|patch|distance|invdist|gauss|delaunay"
 
 
 def refuse_double_counts(file: File, rows: Rows, source: Cells, target: Cells) -> None:
@@ -30,6 +33,15 @@ def refuse_double_counts(file: File, rows: Rows, source: Cells, target: Cells) -
             f"this map counts source cells twice, where they repeat in a halo or a fold: the "
             f"weights of target cell {target.index[row]} sum to {cover[row]:.3f}. {REMAKE}"
         )
+
+
+def other_method(file: File) -> str:
+    """The method that a map names, if it is one that does not conserve."""
+    for key in ("map_method", "ESMF_regrid_method", "method"):  # The last is TempestRemap's.
+        named = file.text(None, key)
+        if re.search(_OTHER_METHODS, named.lower()) and "conserv" not in named.lower():
+            return named
+    return ""
 
 
 def refuse_far_links(file: File, rows: Rows, source: Cells, target: Cells) -> None:

@@ -6,9 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from gridlink.grids import polygons
-from gridlink.grids.arrays import Floats, dot, unit
+from gridlink.grids.arrays import Bools, Floats, dot, unit
 from gridlink.grids.cells import Cells
+from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.netcdf import File
+from gridlink.grids.search import coinciding
 from gridlink.regrid.map_checks import REMAKE
 
 _ASTRAY = 0.25
@@ -64,6 +66,26 @@ def check_grid(file: File, side: Side, cells: Cells) -> None:
             f"run's has {size}, shaped {cells.shape}. Is it the map for the other direction?"
         )
     _check_places(file, side, cells.unmasked())
+
+
+def areas_of(file: File, side: Side) -> Floats | None:
+    """Of all its cells: as the map states them, or else from its corners."""
+    if side.area in file and ((stated := file.numbers(side.area).ravel()) > 0).any():
+        return stated
+    if side.corners[0] not in file:
+        return None
+    lon, lat = (_degrees(file, name, file.shape(side.corners[0])[0]) for name in side.corners)
+    polygons.tidy(lon, lat)
+    return polygons.measure(lon, lat).area
+
+
+def coincide(file: File, side: Side, cells: int) -> Bools:
+    """For each cell: has an earlier one the same centre?"""
+    if side.centres[0] not in file:
+        return np.zeros(cells, bool)
+    points = polygons.vectors(*(_degrees(file, name, cells)[:, 0] for name in side.centres))
+    first = coinciding(np.nan_to_num(points), np.full(cells, np.radians(SINGLE_PRECISION)))
+    return np.asarray(first != np.arange(cells))
 
 
 def has_places(file: File, side: Side) -> bool:

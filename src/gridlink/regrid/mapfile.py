@@ -7,11 +7,20 @@ import re
 
 import numpy as np
 
-from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, sums
+from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, spread, sums
 from gridlink.grids.cells import Cells
 from gridlink.grids.files.netcdf import File, open_file
-from gridlink.regrid.map_checks import REMAKE, refuse_double_counts, refuse_far_links
-from gridlink.regrid.map_grids import Side, check_grid, has_places, per_cell, side_of
+from gridlink.regrid.map_checks import REMAKE, other_method, refuse_double_counts, refuse_far_links
+from gridlink.regrid.map_grids import (
+    Side,
+    areas_of,
+    check_grid,
+    coincide,
+    has_places,
+    per_cell,
+    side_of,
+)
+from gridlink.regrid.overlaps import TWICE
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.weights import weights
 
@@ -37,8 +46,13 @@ def needed(path: str | os.PathLike[str], target: Cells) -> Ints:
         return distinct(_entries(file, target)[1])
 
 
-def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Rows:
-    """The rows of `target`'s cells, without the sources that are masked or not in `source`."""
+def read_rows(
+    path: str | os.PathLike[str], source: Cells, target: Cells, undivided: bool = False
+) -> Rows:
+    """The rows of `target`'s cells, without the sources that are masked or not in `source`.
+
+    With `undivided`, no value will be divided by the sum of its row, so negative weights stay.
+    """
     with open_file(path) as file:
         check_grid(file, side_of(file, "target"), target)
         check_grid(file, side_of(file, "source"), source)
@@ -46,13 +60,45 @@ def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Row
         if note := _unused(file):
             log.warning("%s: %s", path, note)
         rows = collect(len(target), cell, index, weight)
-        rows = _bounded(file, rows, locate(source.index[source.mask], rows.sources)[1], target)
+        rows = _bounded(
+            file, rows, locate(source.index[source.mask], rows.sources)[1], target, undivided
+        )
         if not all(has_places(file, side_of(file, role)) for role in ("source", "target")):
             refuse_far_links(file, rows, source, target)
         if _normalization(file) == _FRACTIONS_UNKNOWN:
             rows = _with_true_fractions(rows, source, target)
         refuse_double_counts(file, rows, source, target)
     return rows
+
+
+def is_second_order(path: str | os.PathLike[str]) -> bool:
+    """Whether it conserves, and needs negative weights to do so."""
+    with open_file(path) as file:
+        return bool((_weights(file) < -_SLIVER).any()) and not _why_unconserving(file)
+
+
+def without_signs(path: str | os.PathLike[str], rows: Rows, target: Cells) -> tuple[Rows, Floats]:
+    """Positive weights, by which to count how much of a cell is valid, and a factor for each value.
+
+    Their products are the true weights, so a total is kept whichever sources are absent.
+    """
+    with open_file(path) as file:
+        cell, _, weight = _entries(file, target)
+    total, size = (sums(cell, each, len(rows))[rows.targets()] for each in (weight, abs(weight)))
+    shares = abs(rows.weights) * np.where(total > 0, total / size, 1)
+    return Rows(rows.starts, rows.sources, shares), rows.weights / shares
+
+
+def first_order(rows: Rows, source: Cells, target: Cells) -> Rows:
+    """The same links, each weighted by its cells' overlap. Copies of a source count once."""
+    true, size = weights("conservative", source, target), math.prod(source.shape)
+    links = rows.targets() * size + _originals(rows, source)
+    links, once = np.unique(links, return_index=True)
+    place, overlaps = locate(true.targets() * size + true.sources, links)
+    kept = once[overlaps]
+    return collect(
+        len(rows), rows.targets()[kept], rows.sources[kept], true.weights[place[overlaps]]
+    )
 
 
 def refuse_local(path: str | os.PathLike[str]) -> None:
@@ -95,13 +141,10 @@ def conserved_areas(
 ) -> tuple[Floats, Floats]:
     """The areas of these cells by which the map conserves: its own, or else the grids'."""
     with open_file(path) as file:
-        method = file.text(None, "map_method")
-        if re.search("(?i)linear|cubic|nearest|patch|distance|gauss", method) and not re.search(
-            "(?i)conserv", method
-        ):
+        if reason := _why_unconserving(file):
             raise file.error(
-                f'a map of the method "{method}" would not keep the sum of an extensive field. '
-                "Use a conservative map, or none."
+                f"{reason} would not keep the sum of an extensive field. Use a conservative map, "
+                "or none."
             )
         names = side_of(file, "source").area, side_of(file, "target").area
         if all(name in file for name in names):
@@ -112,10 +155,34 @@ def conserved_areas(
             if (theirs > 0).any():
                 # A cell that the map does not use may have no area in it.
                 return np.where(theirs > 0, theirs, np.inf), ours
-    return source.area(), target.area()
+    return source.source_area(), target.area()
 
 
-def _bounded(file: File, rows: Rows, exists: Bools, target: Cells) -> Rows:
+def _why_unconserving(file: File) -> str:
+    """A map that names no method is judged by what its weights deliver of each source cell.
+
+    Less than all may be due to a coast or a rim, and more to a target that has copies of a cell.
+    """
+    if method := other_method(file):
+        return f'a map of the method "{method}"'
+    if "conserv" in file.text(None, "map_method").lower() or not len(weight := _weights(file)):
+        return ""
+    source, target = side_of(file, "source"), side_of(file, "target")
+    theirs, ours = areas_of(file, source), areas_of(file, target)
+    if theirs is None or ours is None:
+        return "a map that names no method, and gives no areas by which to check it, perhaps"
+    used = ~(abs(weight) < 1 / _ABSURD)
+    row = _addresses(file, target.address, used, len(ours))
+    column = _addresses(file, source.address, used, len(theirs))
+    delivered = sums(column, weight[used] * ours[row], len(theirs))
+    delivered[column[coincide(file, target, len(ours))[row]]] = 0
+    share = delivered / np.where(theirs > 0, theirs, np.inf)
+    if share.max() <= 1 + TWICE:
+        return ""
+    return f"this map delivers source cell {share.argmax()} {share.max():.3f} times, and so"
+
+
+def _bounded(file: File, rows: Rows, exists: Bools, target: Cells, undivided: bool) -> Rows:
     """The rows without their absent sources. One that had any also loses its negative weights.
 
     A cell is divided by the sum of its valid sources' weights, which must not come near 0.
@@ -128,7 +195,8 @@ def _bounded(file: File, rows: Rows, exists: Bools, target: Cells) -> Rows:
                 f"the weights of target cell {target.index[row]} sum to {total[row]:.3g}, which is "
                 f"no share of a cell. {REMAKE}"
             )
-        broken = (sums(cell, (~exists).astype(float), len(rows)) > 0) | (total <= 0)
+        lacks = sums(cell, (~exists).astype(float), len(rows)) > 0
+        broken = (lacks & (not undivided)) | (total <= 0)
         kept_share = np.divide(total, positive, out=np.ones(len(rows)), where=total > 0)
         weight = np.where(broken[cell], np.maximum(weight, 0) * kept_share[cell], weight)
     kept = exists & ((weight > 0) | (weight < -_ROUNDING))
@@ -136,14 +204,22 @@ def _bounded(file: File, rows: Rows, exists: Bools, target: Cells) -> Rows:
 
 
 def _with_true_fractions(rows: Rows, source: Cells, target: Cells) -> Rows:
-    """Scale rows that sum to 1 by the share of the cell that their sources overlap."""
-    true, size = weights("conservative", source, target), math.prod(source.shape)
-    cell, true_cell = rows.targets(), true.targets()
-    linked = locate(cell * size + rows.sources, true_cell * size + true.sources)[1]
-    fraction = sums(true_cell, true.weights * linked, len(rows))
+    """Scale rows that sum to 1 by the share of the cell that their sources overlap.
+
+    CDO weighs each copy of a cell in full, and such a row cannot show it. Only the first is kept.
+    """
+    links = rows.targets() * math.prod(source.shape) + _originals(rows, source)
+    once = np.unique(links, return_index=True)[1]
+    rows = collect(len(rows), rows.targets()[once], rows.sources[once], rows.weights[once])
+    cell, fraction = rows.targets(), first_order(rows, source, target).sums()
     weight = rows.weights * (fraction[cell] / rows.sums()[cell])
     real = weight != 0
     return collect(len(rows), cell[real], rows.sources[real], weight[real])
+
+
+def _originals(rows: Rows, source: Cells) -> Ints:
+    """For each entry, the global index of the first copy of its source."""
+    return source.index[source.originals[np.searchsorted(source.index, rows.sources)]]
 
 
 def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints, Ints, Floats]:
@@ -156,12 +232,14 @@ def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints
     weight = weight[used]
     row = _addresses(file, side.address, used, math.prod(target.shape))
     column = _addresses(file, side_of(file, "source").address, used, sources)
-    place, wanted = locate(target.index[target.mask], row)
+    index = target.index[target.mask]
+    first, last = (np.searchsorted(index, row, end) for end in ("left", "right"))
+    wanted, version = spread(last - first)
     weight = weight[wanted] * _rescaling(file, side, math.prod(target.shape))[row[wanted]]
     if (wrong := ~(abs(weight) < _ABSURD)).any():
         cell = row[wanted][wrong][0]
         raise file.error(f"a weight of target cell {cell} is missing or not finite. {REMAKE}")
-    return np.flatnonzero(target.mask)[place[wanted]], column[wanted], weight
+    return np.flatnonzero(target.mask)[first[wanted] + version], column[wanted], weight
 
 
 def _weights(file: File) -> Floats:

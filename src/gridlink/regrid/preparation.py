@@ -10,6 +10,7 @@ import numpy as np
 from gridlink.regrid import _fold, blocks
 from gridlink.regrid.blocks import Buffer, Column
 from gridlink.regrid.derivation import Derivation, derive
+from gridlink.regrid.float_mode import in_standard_mode
 
 Source = tuple[int, int]
 """A plane of a piece, and the plane that weights it or -1."""
@@ -72,6 +73,7 @@ class Preparation:
     def rescales(self) -> bool:
         return any(whole != 1 for _, whole in self.wholes)
 
+    @in_standard_mode
     @np.errstate(invalid="ignore", divide="ignore", over="ignore")
     def apply(self, block: Buffer) -> Buffer:
         if self.derivation:

@@ -19,15 +19,23 @@ from gridlink.regrid.rows import Rows, Slopes
 _FLAT = 0.1
 """A cell gets no slope if a corner's angle from the centroid has a smaller cosine than this."""
 
+_WIDE = 180 - 1e-3
+"""Nor does one that spans this many degrees of longitude, as a band does: it has no hull."""
+
+_WHOLE = 1e-13
+"""An overlap that is its source cell, to within this, has that cell's own value."""
+
 _COLLINEAR = 1e-3
 """Neighbours this nearly in a line, as along a strait, give a slope along that line only."""
 
 
-def with_slopes(rows: Rows, source: Cells) -> Rows:
+def with_slopes(rows: Rows, source: Cells, target: Cells) -> Rows:
     """From rows whose `offsets` are the overlaps' moments over their targets' areas."""
     assert rows.offsets is not None
     used, entry = np.unique(np.searchsorted(source.index, rows.sources), return_inverse=True)
-    centroids = unit(source.moments())
+    area = source.source_area()
+    centroids = unit(np.where(area[:, None] > 0, source.moments(as_source=True), source.moments()))
+    is_narrow = np.ptp(source.boxes()[:, :2], axis=1) < _WIDE if source.boxed else source.mask
     axes = np.stack(polygons.tangents(*polygons.degrees(centroids[used])), axis=1)
 
     vertices = Vertices(source)
@@ -38,7 +46,7 @@ def with_slopes(rows: Rows, source: Cells) -> Rows:
         height = dot(hull, centroids[own, None])
         corners = dot(hull[:, :, None], plane[:, None]) / np.maximum(height, _FLAT)[..., None]
         cell, other = vertices.neighbours(own)
-        flat_enough = (height.min(axis=1) > _FLAT)[cell]
+        flat_enough = ((height.min(axis=1) > _FLAT) & is_narrow[own])[cell]
         cell, other = cell[flat_enough], other[flat_enough]
         gradient = _least_squares(cell, dot(centroids[other, None], plane[cell]), len(own))
         return np.bincount(cell, minlength=len(own)), source.index[other], gradient, corners
@@ -49,6 +57,8 @@ def with_slopes(rows: Rows, source: Cells) -> Rows:
     offsets = dot(rows.offsets[:, None], axes[entry]) / rows.weights[:, None]
     # A sliver's centroid is a quotient of two roundings, and could fall outside its cell.
     offsets = np.clip(offsets, corners.min(axis=1)[entry], corners.max(axis=1)[entry])
+    overlap = rows.weights * target.area()[rows.targets()]
+    offsets[np.abs(overlap / area[used][entry] - 1) < _WHOLE] = 0
     return Rows(rows.starts, rows.sources, rows.weights, offsets, slopes)
 
 

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from gridlink.grids.arrays import Bools, Floats, spread, starts_of
 from gridlink.regrid import _apply
+from gridlink.regrid.float_mode import in_standard_mode
 
 Index = NDArray[np.int32]
 Program = object
@@ -90,6 +91,7 @@ class SparseOperator(Struct, frozen=True, eq=False):
     def followed_by(self, other: "SparseOperator") -> "SparseOperator":
         return SparseOperator.chained([self, other])
 
+    @in_standard_mode
     def compile(
         self,
         sizes: Sequence[int],

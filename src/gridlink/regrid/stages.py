@@ -85,7 +85,7 @@ class Stages(Struct, frozen=True, eq=False):
     stencil: Stencil | None
     turns: Turns | None
     area_ratios: Floats | None = None
-    """For an extensive field: for each entry, its target's area over its source's."""
+    """A factor for each entry's value, as `plan.weighting.Weighting` has it."""
     signed: Signed | None = None
 
     def apply(self, inbox: Planes, extremes: bool) -> Planes:

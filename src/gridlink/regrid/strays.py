@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec import structs
 
+from gridlink.grids import edges
 from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.grids.polygons import EARTH_RADIUS
@@ -22,15 +23,15 @@ def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: 
     if not len(source) or not target.mask.any():
         return rows
     near = whole.take(whole.touching(source.cover(180)))
-    loose = 1 - weights("conservative", near, source).sums()
+    loose = _uncovered(source, near)
     strays = source.take(loose > _STRAY)
-    lost = loose[loose > _STRAY] * strays.area()
+    lost = loose[loose > _STRAY] * strays.source_area()
     if rows.offsets is not None:  # With no slope, the parts of such a cell add up to its whole.
         level = locate(strays.index, rows.sources)[1]
         rows = structs.replace(rows, offsets=np.where(level[:, None], 0, rows.offsets))
     # Copies of a repeated target cell share its place, so all get what the first one gets.
     own = np.flatnonzero(target.mask)
-    first_copy = closest(target.take(own), whole)[0]
+    first_copy = whole.index[whole.originals[np.searchsorted(whole.index, target.index[own])]]
     goal, degrees = closest(strays, whole)
     goal[np.radians(degrees) * EARTH_RADIUS > within] = -1
     by_goal = np.argsort(goal, kind="stable")
@@ -38,6 +39,21 @@ def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: 
     cell, step = spread(end - begin)
     stray, row = by_goal[begin[cell] + step], own[cell]
     return with_entries(rows, row, strays.index[stray], lost[stray] / target.area()[row])
+
+
+def _uncovered(source: Cells, by: Cells) -> Floats:
+    """The share of each cell's source area."""
+    loose = 1 - weights("conservative", by, source).sums()
+    if source.rectilinear:
+        (west, east), column = edges.source_columns(source.lon), source.rows_and_columns()[1]
+        is_cut = east - west < np.abs(np.diff(source.lon))
+        loose[(east == west)[column]] = 0
+        for k in np.flatnonzero(is_cut & (east > west)):
+            lon = source.lon.copy()
+            lon[k : k + 2] = lon[k : k + 2].clip(west[k], east[k])
+            cut = structs.replace(source.take(column == k), lon=lon)
+            loose[column == k] = 1 - weights("conservative", by, cut).sums()
+    return loose
 
 
 def with_entries(rows: Rows, row: Ints, source: Ints, weight: Floats) -> Rows:

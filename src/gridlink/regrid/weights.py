@@ -20,7 +20,7 @@ def weights(method: Method, source: Cells, target: Cells) -> Rows:
     overlap = separable if source.rectilinear and existing.rectilinear else clipping
     rows: Rows = overlap.conservative(source, existing, moments=method == "conservative2")
     if method == "conservative2":
-        rows = second_order.with_slopes(rows, source)
+        rows = second_order.with_slopes(rows, source, existing)
     elif method != "conservative":
         covered = np.diff(rows.starts) > 0
         existing, rows = (

@@ -1,0 +1,23 @@
+# A second-order map lost its total beside invalid sources
+
+`reports/12`
+
+**Found by** an independent tester (a model) of other couplers' bug reports.
+
+**How it showed.** Runoff of 1000 that was missing away from the rivers arrived as 1094.
+
+**Cause.** Rows with an absent source dropped their negative weights. That bounds a value that is divided by its row's
+sum, but changes the columns' sums.
+
+**Fix.** Where nothing is divided, for extensive fields and `"cell"`, values keep the true weights, and validity is
+counted by their sizes. A field with `weight_by` under `"covered"` takes the same links as first order.
+
+**Cost.** One more pass over the map. Beside an absent source a value may have the other sign, as it does beside a 0.
+
+**Test.** `tests/plan/test_maps_keep_their_word.py`.
+
+**What is left.** An unweighted field under `"covered"` still drops the negative weights beside an absent source, and
+there conserves only nearly. To conserve, the slope of the source cell beside it must go in all of that cell's rows, and
+a matrix does not say which of its weights are whose slope. Keeping the sum and bounding the divisor would spoil a
+constant field. Filling the absent source with an estimate sends part of the total to cells that are missing. Refusing
+would stop states, such as temperatures, that are right as they are.

@@ -1,0 +1,134 @@
+"""Through a map file, totals are kept or the map is refused, and no value depends on the ranks."""
+
+import numpy as np
+import pytest
+
+from gridlink.config.spec import FieldSpec, ReadField
+from gridlink.errors import ConfigError
+from gridlink.grids.grid import Grid
+from gridlink.regrid.export import write_map
+from gridlink.regrid.weights import weights
+from tests.grids.gridfiles import quads, write
+from tests.plan.exchange import Exchange, bits, couple, dealt, globe
+
+RUNOFF = {"f": FieldSpec(extensive=True)}
+
+
+def saved(path, matrix, source, target, areas=True, **attributes):
+    row, column = matrix.nonzero()
+    variables = {
+        "row": ("n_s", row + 1),
+        "col": ("n_s", column + 1),
+        "S": ("n_s", matrix[row, column]),
+    }
+    for side, cells in ("a", source.cells()), ("b", target.cells()):
+        for axis, centres, corners in zip(
+            "xy", cells.centres(), cells.corner_degrees(), strict=True
+        ):
+            variables[f"{axis}c_{side}"] = (f"n_{side}", centres)
+            variables[f"{axis}v_{side}"] = (f"n_{side} four", corners)
+        variables[f"area_{side}"] = (f"n_{side}", cells.area() * areas)
+    return str(write(path / "map.nc", variables, **attributes))
+
+
+def dense(method, source, target):
+    rows, matrix = (
+        weights(method, source, target.cells()),
+        np.zeros((target.size, np.prod(source.shape))),
+    )
+    matrix[rows.targets(), rows.sources] = rows.weights
+    return matrix
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+def test_a_cell_that_the_map_leaves_bare_takes_the_nearest_source_of_all(tmp_path, seed):
+    lon, lat = np.meshgrid(np.arange(2, 360, 4), np.arange(-88, 90, 4))
+    is_sea = (lat > -20) & ((lon < 100) | (lon > 200) | (lat > 60))
+    source, target = (
+        globe(90, 45, is_sea),
+        Grid.rectilinear(np.arange(0.3, 361, 10), np.arange(-89, 90, 11)),
+    )
+    write_map(tmp_path / "map.nc", "conservative", source.cells(), target.cells(), 1)
+    coupling = couple(weights=str(tmp_path / "map.nc"), fill="nearest")
+    exchange = Exchange(coupling, source, target, dealt(source, 6), dealt(target, 8, seed), (1, 1))
+    found, fraction = exchange.read({"f": np.arange(source.size, dtype=float)})["f"]
+    closeness = np.where(is_sea.ravel(), target.cells().points() @ source.cells().points().T, -2)
+    assert (bare := fraction == 0).sum() > 200
+    assert found[bare].tolist() == closeness.argmax(axis=1)[bare].tolist()
+
+
+@pytest.mark.parametrize("polygons", [False, True])
+@pytest.mark.parametrize("fields", [None, RUNOFF])
+def test_a_map_of_cdo_that_weighs_both_copies_of_a_halo_conserves(tmp_path, polygons, fields):
+    edges = np.arange(-20, 381, 20.0), np.arange(-60, 61, 30.0)
+    source = (
+        Grid.polygons(*map(quads, np.meshgrid(*edges))) if polygons else Grid.rectilinear(*edges)
+    )
+    target = globe(7, 5)
+    matrix = sum(dense("conservative", source.cells([n]), target) for n in range(source.size))
+    matrix /= np.maximum(matrix.sum(axis=1, keepdims=True), 1e-300)
+    said = {"map_method": "Conservative remapping", "normalization": "fracarea", "CDO": "2.1"}
+    path = saved(tmp_path, matrix, source, target, **said)
+    values = {"f": np.random.default_rng(0).random((4, 18))[:, np.arange(20) % 18].ravel()}
+    found = Exchange(couple(fields, weights=path), source, target, targets=dealt(target, 5)).read(
+        values
+    )
+    true = Exchange(couple(fields), source, target).read(values)
+    np.testing.assert_allclose(found["f"][0].filled(0), true["f"][0].filled(0), 1e-12)
+    np.testing.assert_allclose(found["f"][1], true["f"][1], 1e-12)
+
+
+@pytest.mark.parametrize(
+    "said", [{"method": "bilin"}, {"method": "intbilin"}, {}, {"areas": False}]
+)
+@pytest.mark.parametrize("method", ["bilinear", "nearest"])
+def test_a_map_that_does_not_conserve_is_refused_for_a_total(tmp_path, method, said):
+    source, target = globe(24, 12), globe(40, 18)
+    path = saved(tmp_path, dense(method, source.cells(), target), source, target, **said)
+    Exchange(couple(weights=path), source, target)
+    with pytest.raises(ConfigError, match="would not keep the sum"):
+        Exchange(couple(RUNOFF, weights=path), source, target, targets=dealt(target, 9, 1))
+
+
+def test_a_map_that_conserves_need_not_say_so(tmp_path):
+    source, target = globe(24, 12), Grid.rectilinear(np.arange(0, 379, 9), np.linspace(-90, 90, 8))
+    path = saved(tmp_path, dense("conservative", source.cells(), target), source, target, method="")
+    found = Exchange(couple(RUNOFF, weights=path), source, target).read({"f": np.ones(288)})["f"][0]
+    assert found.reshape(target.shape)[:, :40].sum() == pytest.approx(288, 1e-12)
+
+
+def second_order(path, **said):
+    """Each half of a cell has that cell's value, and some of a centred slope."""
+    matrix = np.zeros((16, 8))
+    for half in range(16):
+        cell, slope = half // 2, (half % 2 - 0.5) / (3 + half // 2)
+        matrix[half, [cell, (cell + 1) % 8, cell - 1]] = 1, slope, -slope
+    return saved(path, matrix, globe(8, 1), globe(16, 1), **said), matrix
+
+
+@pytest.mark.parametrize("said", [{"map_method": "Conservative remapping"}, {}])
+@pytest.mark.parametrize("absent", ["invalid", "masked"])
+@pytest.mark.parametrize(("fields", "normalize"), [(RUNOFF, "covered"), (None, "cell")])
+def test_a_second_order_map_keeps_a_total_beside_absent_sources(
+    tmp_path, fields, normalize, absent, said
+):
+    path, matrix = second_order(tmp_path, **said)
+    values = np.ma.masked_equal([0, 0, 50, 900, 70, 0, 30, 0.0], 0)
+    source, target = globe(8, 1, ~values.mask[None] if absent == "masked" else None), globe(16, 1)
+    coupling = couple(fields, weights=path, normalize=normalize)
+    found = Exchange(coupling, source, target).read({"f": values})
+    true = matrix @ values.filled(0) / (2 if fields else 1)
+    np.testing.assert_allclose(found["f"][0].filled(0), true, 1e-12, 1e-12)
+    assert found["f"][1].min() >= 0 and found["f"][1].max() <= 1 + 1e-15
+    scattered = Exchange(coupling, source, target, dealt(source, 3), dealt(target, 5), (1, 1))
+    assert bits(scattered.read({"f": values})) == bits(found)
+
+
+def test_a_second_order_map_conserves_a_weighted_flux(tmp_path):
+    (path, matrix), fields = second_order(tmp_path), {"f": FieldSpec(), "c": FieldSpec(units="1")}
+    reads = {"f": ReadField(source="f", weight_by="c"), "c": ReadField(source="c")}
+    flux, cover = np.random.default_rng(0).random((2, 8))
+    exchange = Exchange(couple(fields, reads, weights=path), globe(8, 1), globe(16, 1))
+    found = exchange.read({"f": flux, "c": cover})
+    assert found["f"][0] @ found["f"][1] / 2 == pytest.approx(flux @ cover, 1e-12)
+    np.testing.assert_allclose(found["c"][0], matrix @ cover, 1e-12)
