@@ -246,6 +246,14 @@ def test_a_window_from_before_an_edit_keeps_its_half_of_a_vector(story, fields):
     np.testing.assert_allclose(frame.fraction("u"), 1)
 
 
+def test_a_field_that_gains_its_other_half_was_a_scalar_before(story):
+    run = story(winds('["u"]', output='["u", "sea"]'))
+    blow(run, 0, 40, grid=TURNED)
+    run.link("air"), run.down()
+    blow(resume(run, winds('["u", "v"]')), 40, 80, grid=TURNED)
+    np.testing.assert_allclose(run.link("air").get("ocean", 50)["u"].filled(0), 30)
+
+
 def test_a_budget_over_a_fraction_is_not_added_within_a_window(story):
     run = story(winds('["u"]', output='["u", "sea"]'))
     blow(run, 0, 40)

@@ -47,6 +47,7 @@ def lone_components(coupling: Coupling, names: Collection[str]) -> list[tuple[st
     return [
         (read.source, other.get(read.source, ""))
         for read in (coupling.input.fields[name] for name in names if name not in paired)
+        if not read.scalar
         if read.source in other
         or (read.derived and _turns_with_axes(parse(read.source, output.fields), output.vectors))
     ]
