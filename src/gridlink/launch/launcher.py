@@ -31,6 +31,8 @@ MAX_DEATHS_A_MINUTE = 10
 class Launcher(ABC):
     rest = 0.1
     """The longest that its supervisor sleeps."""
+    stagger = 0.0
+    """Seconds from one task's start to the next."""
     heir = False
     """Whether it takes over from a launcher that was lost, in the middle of a job."""
 

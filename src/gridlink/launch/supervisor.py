@@ -4,18 +4,18 @@ import logging
 import signal
 import time
 from collections.abc import Callable, Collection, Iterator
-from concurrent.futures import Future, wait
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from queue import Empty
-from threading import Thread, current_thread, main_thread
+from threading import current_thread, main_thread
 from typing import TypeVar
 
 from gridlink.client import admin
 from gridlink.cluster.rewinding import time_text
-from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
+from gridlink.errors import ConfigError, GridlinkError, RunStopped
 from gridlink.launch import locks, staying
+from gridlink.launch.asking import ask
 from gridlink.launch.crash_report import Crash, RunFailed, diagnosed, failure, root_cause
 from gridlink.launch.false_ends import FalseEnds, Misled
 from gridlink.launch.launcher import Launcher
@@ -84,20 +84,6 @@ def on_stop_signals(handler: Callable[[int], None]) -> Iterator[None]:
                     before = signal.signal(number, lambda heard, _: handler(heard))
                     restore.callback(signal.signal, number, before)
         yield
-
-
-def _in_background(job: Callable[[], T]) -> Future[T]:
-    """Unlike an executor's thread, this one does not keep the process from ending."""
-    future: Future[T] = Future()
-
-    def work() -> None:
-        try:
-            future.set_result(job())
-        except Exception as error:
-            future.set_exception(error)
-
-    Thread(target=work, daemon=True).start()
-    return future
 
 
 class _Leaving(Exception):
@@ -233,31 +219,14 @@ class _Supervisor:
         return bool(reason)
 
     def _ask(self, question: Callable[[], T]) -> T:
-        """Until it is answered, for as long as a rank with all its restarts would try to join.
+        """For as long as a rank with all its restarts would try to join."""
+        return ask(question, (1 + self._restarts) * self._patience, self._mind_the_run)
 
-        The coordinator may have died with the ranks, so its brokers are looked after meanwhile.
-        """
-        folder = self._launcher.folder
-        give_up = time.monotonic() + (1 + self._restarts) * self._patience
-        while True:
-            answer, asked_at = _in_background(question), time.monotonic()
-            while not wait([answer], TICK).done:
-                self._heed()
-                self._launcher.watch()
-                if folder.displacement() or folder.stopped_file.exists():
-                    raise STOPPED.error()
-            try:
-                return answer.result()
-            except (Timeout, PeerLost) as error:
-                if time.monotonic() > give_up:
-                    raise
-                if time.monotonic() - asked_at > self._launcher.run.lost / 2:
-                    log.warning("%s", error)
-            time.sleep(TICK)
-            self._heed()
-            self._launcher.watch()
-            if folder.stopped_file.exists():
-                raise STOPPED.error()
+    def _mind_the_run(self) -> None:
+        self._heed()
+        self._launcher.watch()
+        if self._launcher.folder.displacement() or self._launcher.folder.stopped_file.exists():
+            raise STOPPED.error()
 
     def _relaunch(self, tasks: Collection[Task], job: bool = False) -> None:
         """It comes before every signal and every start, so that no close meanwhile ends a read."""
@@ -291,7 +260,8 @@ class _Supervisor:
     def _start(self, tasks: list[Task]) -> None:
         for component in {task.component for task in tasks}:
             staying.marker(self._launcher.folder, component).unlink(missing_ok=True)
-        for task in tasks:
+        for index, task in enumerate(tasks):
+            time.sleep(self._launcher.stagger if index else 0)
             spec = self._launcher.run.components[task.component]
             cwd = Path(spec.cwd) if spec.cwd else self._cwd
             self._lives[task] = TaskProcess(task, self._launcher.folder, cwd, spec.env or {})

@@ -45,6 +45,8 @@ STOP_BEFORE = 180.0
 ASK_EVERY = 30.0
 _LISTEN_SECONDS = 0.25
 _PARTING_SECONDS = 2.0
+_SQUEUE_REST = 5.0
+"""Before a controller that has failed to answer is asked again."""
 _RESTART_SECONDS = 3.0
 """In which a broker that has crashed is back, if its node is."""
 _FAILED_TASK = re.compile(r"srun: error: \S+: tasks? (\d+)[\d,-]*: ")
@@ -52,6 +54,9 @@ _FAILED_TASK = re.compile(r"srun: error: \S+: tasks? (\d+)[\d,-]*: ")
 
 
 class Allocation(Launcher):
+    stagger = 0.25
+    """The slurmd of Slurm 22.05 can crash when two steps start on its node at once."""
+
     def __init__(
         self,
         run: RunSpec,
@@ -145,6 +150,7 @@ class Allocation(Launcher):
         try:
             self._ask_what_is_left()
         except GridlinkError as error:
+            time.sleep(_SQUEUE_REST)
             raise Timeout(str(error)) from None
 
     def ask_to_end(self, tasks: Collection[Task]) -> list[Task]:

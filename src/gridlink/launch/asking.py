@@ -1,0 +1,49 @@
+"""A supervisor's question to the coordinator, which may have died with the ranks."""
+
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, wait
+from threading import Thread
+from typing import TypeVar
+
+from gridlink.errors import PeerLost, Timeout
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+_REST = 0.1
+_QUIET_SECONDS = 5.0
+"""A question that fails sooner has only met a broker that is starting again."""
+
+
+def ask(question: Callable[[], T], seconds: float, meanwhile: Callable[[], None]) -> T:
+    """Repeat it for so long. `meanwhile` looks after the brokers, and may raise to give up."""
+    give_up = time.monotonic() + seconds
+    while True:
+        answer, asked_at = _in_background(question), time.monotonic()
+        while not wait([answer], _REST).done:
+            meanwhile()
+        try:
+            return answer.result()
+        except (Timeout, PeerLost) as error:
+            if time.monotonic() > give_up:
+                raise
+            if time.monotonic() - asked_at > _QUIET_SECONDS:
+                log.warning("%s", error)
+        time.sleep(_REST)
+        meanwhile()
+
+
+def _in_background(job: Callable[[], T]) -> Future[T]:
+    """Unlike an executor's thread, this one does not keep the process from ending."""
+    future: Future[T] = Future()
+
+    def work() -> None:
+        try:
+            future.set_result(job())
+        except Exception as error:
+            future.set_exception(error)
+
+    Thread(target=work, daemon=True).start()
+    return future
