@@ -134,5 +134,6 @@ def test_the_first_of_a_chain_of_models_keeps_the_cut_of_the_last(story):
 
     ends = {"a": 130, "b": 90, "c": 50, "d": 20}  # Each as far as it is let.
     results([Pending(step, links[name], end) for name, end in ends.items()])
+    links["d"].checkpoint(30)
     run.down()
-    assert "Rewound to t=20" in rewind(run)
+    assert "Rewound to t=30" in rewind(run)
