@@ -74,6 +74,22 @@ def test_a_spare_takes_over_a_node_whose_tasks_were_killed(start_run, submit):  
     assert "All components finished" in (run.path / "slurm-1.out").read_text()
 
 
+def test_a_spare_that_was_cut_off_for_a_moment_is_still_used(start_run, submit):  # noqa: F811
+    run = start_run(ONE_WAY.replace('"10s"', '"30s"'), up=False)
+    steer = f"""
+        {held(run, STEPS - 1)}
+        ip -n node3 link set ib0 down
+        until grep -q "It ran no ranks" slurm-1.out; do sleep 0.1; done
+        ip -n node3 link set ib0 up
+        until gridlink status --dir run | grep -q "Two copies for 8 of 8" &&
+            ! gridlink status --json --dir run | grep -q '"down"'; do sleep 0.1; done
+        {lose("node2", noticed=True)}
+        rm hold-viewer-{STEPS - 1}
+    """
+    submit(run, spares=1, steer=steer).result()
+    assert "node3 takes its place" in (run.path / "slurm-1.out").read_text()
+
+
 def test_the_loss_of_both_holders_leaves_the_run_to_the_next_job(start_run, submit):  # noqa: F811
     text = ONE_WAY.replace("ranks = 4", "ranks = 4\ncheckpoint_every = 4")
     run = start_run(text, up=False)
