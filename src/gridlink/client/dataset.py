@@ -16,22 +16,28 @@ def to_dataset(
     window: tuple[int, int],
     fraction: Callable[[str], Floats],
     specs: Mapping[str, FieldSpec] | None,
+    roles: tuple[str, ...],
 ) -> xarray.Dataset:
-    """NaN where missing, and each field's fraction as a coordinate."""
+    """NaN where missing, and each field's fraction as a coordinate. `roles` are the cells' axes."""
+
+    def unused(name: str) -> str:
+        """A field keeps its name."""
+        return unused(f"{name}_") if name in frame else name
+
     dataset = xarray.Dataset(attrs={"window": list(window)})
     levels = dimension_names((specs or {}).values())
     for name in frame:
         spec, values = (specs or {}).get(name, FieldSpec()), frame[name]
-        dims = _cell_dims(values.ndim - bool(spec.levels))
+        dims = _cell_dims(values.ndim - bool(spec.levels), roles)
         if spec.levels:
-            dims = (levels[axis_of(spec)], *dims)
+            dims = (unused(levels[axis_of(spec)]), *dims)
         if along := spec.coordinate:
             dataset.coords[dims[0]] = dims[0], list(along.values), attributes(along)
         labels = {key: getattr(spec, key) for key in ("units", "standard_name", "long_name")}
         dataset[name] = dims, values.filled(np.nan), {k: v for k, v in labels.items() if v}
-        dataset.coords[f"{name}_fraction"] = dims, fraction(name)
+        dataset.coords[unused(f"{name}_fraction")] = dims, fraction(name)
     return dataset
 
 
-def _cell_dims(count: int) -> tuple[str, ...]:
-    return {1: ("cell",), 2: ("y", "x")}.get(count) or tuple(f"dim_{n}" for n in range(count))
+def _cell_dims(count: int, roles: tuple[str, ...]) -> tuple[str, ...]:
+    return {1: ("cell",), 2: roles}.get(count) or tuple(f"dim_{n}" for n in range(count))

@@ -19,6 +19,8 @@ def viewed(array: Any, what: str) -> Any:
     try:
         if array.__dlpack_device__()[0] not in _ON_THE_HOST:
             raise BufferError("it is not in the CPU's memory")
+        if _is_negated(array):
+            array = array.resolve_neg()
         return np.from_dlpack(array.detach() if hasattr(array, "detach") else array)
     except (BufferError, RuntimeError, TypeError, ValueError) as error:
         raise UsageError(
@@ -33,4 +35,12 @@ def viewed_out(out: Any) -> Any:
         return out
     if not isinstance(out, Mapping):
         return out
+    for name, array in out.items():
+        if _is_negated(array):
+            raise UsageError(f'out["{name}"] is a negated view. Give its resolve_neg() instead.')
     return {name: viewed(array, f'out["{name}"]') for name, array in out.items()}
+
+
+def _is_negated(array: Any) -> bool:
+    """PyTorch may keep a minus sign as a flag, as in `z.conj().imag`. DLPack does not carry it."""
+    return hasattr(array, "is_neg") and bool(array.is_neg())

@@ -1,6 +1,7 @@
 """What a get returns."""
 
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -9,9 +10,11 @@ from numpy.typing import NDArray
 from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame_pool import Field as Field
 from gridlink.client.frame_pool import handed_over
+from gridlink.client.overlap import check_apart
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
+from gridlink.grids.dimensions import Tile
 
 if TYPE_CHECKING:
     import xarray
@@ -50,6 +53,8 @@ class Frame(Mapping[str, Field]):
         self._budgets = budgets
         self._specs = specs
         self._parts = parts
+        self._tile: Callable[[], Tile] | None = None
+        """Which way the rank's cells run. The link says so, as it hands the frame over."""
 
     def __getitem__(self, name: str) -> Field:
         try:
@@ -71,7 +76,8 @@ class Frame(Mapping[str, Field]):
             return {name: self.fraction(name, part) for name in self}.__getitem__
 
         rest = kept(None), self._budgets, self._specs, {p: kept(p) for p in self._parts or ()}
-        return Frame, (self.time, self.window, self._fields, *rest)
+        state = {"_tile": self._tile and partial(Tile, *self._tile())}
+        return Frame, (self.time, self.window, self._fields, *rest), state
 
     def fraction(self, name: str, part: str | None = None) -> Floats:
         """The valid share of each cell's area and window; 0 where the cell is missing.
@@ -105,13 +111,15 @@ class Frame(Mapping[str, Field]):
     def to_xarray(self) -> "xarray.Dataset":
         from gridlink.client.dataset import to_dataset
 
-        return to_dataset(self, self.window, self.fraction, self._specs)
+        roles = self._tile().roles if self._tile else ("y", "x")
+        return to_dataset(self, self.window, self.fraction, self._specs, roles)
 
 
 def check_out(out: Out, forms: Mapping[str, tuple[tuple[int, ...], np.dtype[Any]]]) -> None:
-    """Raises UsageError unless each array has the shape and dtype of its field."""
+    """Raises UsageError unless each array has its field's shape and dtype, and its own memory."""
     if not isinstance(out, Mapping):
         raise UsageError(f"out must map field names to arrays, not be {type(out).__name__}.")
+    written: dict[str, NDArray[Any]] = {}
     for name, array in out.items():
         if name not in forms:
             raise UsageError(f'out has "{name}", but the fields are {list(forms)}.')
@@ -135,6 +143,12 @@ def check_out(out: Out, forms: Mapping[str, tuple[tuple[int, ...], np.dtype[Any]
             raise UsageError(
                 f'out["{name}"] must be a writable {dtype} array of shape {shape}, but is {found}.'
             )
+        written[f'out["{name}"]'] = array
+        if isinstance(mask := np.ma.getmask(array), np.ndarray):
+            if not mask.flags.writeable:
+                raise UsageError(f'the mask of out["{name}"] is read-only, but a get sets it.')
+            written[f'the mask of out["{name}"]'] = mask
+    check_apart(written)
 
 
 def copy_out(frame: Frame, out: Out | None) -> Frame:

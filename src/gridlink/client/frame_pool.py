@@ -42,7 +42,9 @@ def handed_over(field: Field, array: NDArray[Any]) -> Field:
     values, missing = np.asarray(array), vars(field)["_mask"]
     values[...] = field.data
     if isinstance(array, np.ma.MaskedArray):
-        array.mask = missing
+        if np.ma.getmask(array) is np.ma.nomask:
+            array.mask = False
+        np.copyto(np.ma.getmaskarray(array), missing)  # `array.mask =` only adds to a hard one.
     return _masked(values.view(_Bare), missing)
 
 

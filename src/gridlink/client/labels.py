@@ -2,18 +2,20 @@
 
 import sys
 from collections.abc import Mapping
-from functools import partial
+from functools import cache, partial
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from gridlink.client.dlpack import viewed
+from gridlink.client.frame import Frame
+from gridlink.client.gathering import gathered, is_sequence
 from gridlink.client.level_check import REORDERED, is_reordered
 from gridlink.client.stamps import Stamps
 from gridlink.config.meaning import component_of, disagreement, put_vectors
 from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.errors import UsageError
+from gridlink.grids.dimensions import tile_of
 from gridlink.grids.labelled import Arranger
 from gridlink.plan.registration import Registration
 
@@ -34,6 +36,15 @@ class Labels:
         self._vectors = {name: put_vectors(run, component, name) for name in shares}
         self._stamps = Stamps(run)
         self._arrangers = {name: Arranger(s.cells, s.places) for name, s in shares.items()}
+        self._tiles = {
+            name: cache(partial(tile_of, share.cells, share.places))
+            for name, share in registration.grids.items()
+        }
+
+    def named(self, frame: Frame, grid: str) -> Frame:
+        """Lets a frame on this grid name its dimensions as a put will understand them."""
+        frame._tile = self._tiles[grid]
+        return frame
 
     def plain(self, output: str, fields: object, t: int) -> Mapping[str, ArrayLike]:
         """The fields of a put, in the order of the rank's cells."""
@@ -53,12 +64,9 @@ class Labels:
         spec = self._outputs[output].fields.get(name)
         if spec is None:
             return values  # The writer names the fields that there are.
-        if (
-            spec.levels
-            and isinstance(values, list | tuple)
-            and any(hasattr(v, "dims") or hasattr(v, "__dlpack__") for v in values)
-        ):
-            return [self._array(output, name, level, 0) for level in values]
+        if spec.levels and is_sequence(values):
+            levels = [self._array(output, name, level, 0) for level in values]
+            return gathered(levels, f'field "{name}"')
         return self._array(output, name, values, spec.levels)
 
     def _array(self, output: str, name: str, values: Any, levels: int) -> Any:
@@ -74,7 +82,7 @@ class Labels:
         if component := component_of(standard_name):
             self._check_component(output, name, component)
         if array is None:
-            return viewed(getattr(values, "magnitude", values), f'field "{name}"')
+            return gathered(getattr(values, "magnitude", values), f'field "{name}"')
         if hasattr(quantity, "magnitude"):
             array = array.copy(data=quantity.magnitude)
         try:

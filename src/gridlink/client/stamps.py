@@ -12,18 +12,23 @@ if TYPE_CHECKING:
 
 _DAY = 86400
 _YEAR = 365 * _DAY
+_UNEVEN = 5 * _DAY
+"""Records this far apart follow the calendar, so one may last longer than any before it."""
 
 
 class Stamps:
     """A date that never moves may be left over from the model's first state, and says nothing.
 
     One that moves is that of a record. A record may be held until the next, be dated at either end
-    of its interval, or be a climatology's, of another year. Further off, it is another step's.
+    of its interval, or be a climatology's, of another year. Further off, it is another step's,
+    even if it has since stopped moving.
     """
 
     def __init__(self, run: RunSpec) -> None:
         self._run = run
         self._last: dict[tuple[str, str], int] = {}
+        self._spacings: dict[tuple[str, str], int] = {}
+        """The longest time between two records, leaving out a climatology's jump to its start."""
 
     def check(self, output: str, name: str, array: "xarray.DataArray", t: int, every: int) -> None:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
@@ -35,13 +40,19 @@ class Stamps:
             stamp = model_time(self._run, date.values[()])
         except UsageError:
             return  # A climatology's, in another calendar.
-        step = abs(stamp - self._last.setdefault((output, name), stamp))
-        if step and not self._is_near(stamp, t, max(step, every)):
+        key = output, name
+        step, spacing = abs(stamp - self._last.setdefault(key, stamp)), self._spacings.get(key, 0)
+        allowed = step or spacing
+        if not step and spacing >= _UNEVEN:
+            allowed += spacing // 4
+        if allowed and not self._is_near(stamp, t, max(allowed, every)):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '
                 f'Select the record of that time; if this is meant, use .drop_vars("{dates[0]}").'
             )
-        self._last[output, name] = stamp
+        self._last[key] = stamp
+        if step and (step < _YEAR // 2 or not spacing):
+            self._spacings[key] = max(step, spacing) if spacing < _YEAR // 2 else step
 
     def _is_near(self, stamp: int, t: int, allowed: int) -> bool:
         if abs(stamp - t) < _YEAR // 2:
@@ -51,5 +62,4 @@ class Stamps:
         return bool(min(apart, _YEAR - apart) <= allowed + _DAY)
 
     def _date(self, t: int) -> Any:
-
         return start_date(self._run) + datetime.timedelta(seconds=t)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import product
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -178,6 +179,10 @@ class Joined:
             if given[0] not in specs:
                 raise UsageError(f'there is no field "{given[0]}". There are: {", ".join(specs)}.')
             self._add(bundle, given, specs[given[0]], self.link.cell_shapes[grid])
+        if not output:  # The link checks those that it fills itself.
+            for name, other in product(bundle.copied, bundle.values):
+                if name != other and np.shares_memory(bundle.values[name], bundle.values[other]):
+                    raise UsageError(f'fields "{name}" and "{other}" share memory.')
         return bundle
 
     def _add(self, bundle: _Bundle, given: Field, spec: FieldSpec, cells: tuple[int, ...]) -> None:

@@ -1,0 +1,22 @@
+# A get filled arrays that shared memory
+
+`clients1/13`, `clients1/18`
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** Two masked arrays made from one land mask both got the last field's mask. Two fields read into one
+array both had the last one's values, and an array with a stride of 0 kept one row. A hard mask was only added to.
+
+**Cause.** `check_out` looked at each array alone, and only at its shape and dtype.
+
+**Fix.** Arrays and masks of one get that overlap one another, or themselves, are refused before the read is made. So is
+a read-only mask. A hard mask is set like any other.
+
+**Cost.** A get with several `out` arrays sorts their addresses. A model that read unwanted fields into one scratch
+array must leave them out.
+
+**Test.** `tests/bindings/test_arrays_as_meant.py`, `test_a_get_fills_only_arrays_that_can_hold_their_fields`.
+
+**Not done.** Giving each array a new mask would spare the model's land mask, but a view such as `big[1:-1]` must write
+through to its parent's, and numpy does not tell the two apart. So a mask that is shared between two gets is still
+overwritten, as the manual says.

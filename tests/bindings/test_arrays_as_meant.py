@@ -1,0 +1,180 @@
+"""A labelled or foreign array arrives as it was meant, or is refused."""
+
+from collections import deque
+from itertools import permutations
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from gridlink import Grid, UsageError
+from tests.bindings.test_dates_and_zeros import put_dated
+from tests.bindings.test_dlpack import Tensor
+
+GRID = Grid.rectilinear(np.linspace(0, 360, 11), np.linspace(-80, 80, 5))
+TRUTH = 1.0 * GRID.index
+DEEP = TRUTH + 100 * np.arange(4)[:, None, None]
+TILES = [np.s_[:, :4], np.s_[:, 4:9], np.s_[:1, 9:], np.s_[1:, 9:]]
+"""A square, an oblong, one cell and one column."""
+
+
+def run_of(start_run, fields, ranks=1):
+    return start_run(f"""
+        [components.a]
+        ranks = {ranks}
+        outputs.out = {{ every = 1, fields = {fields} }}
+        [components.b]
+        ranks = 1
+        inputs.in = {{ from = "a.out", max_behind = 99 }}
+    """)
+
+
+def curvilinear():
+    lon, lat = np.meshgrid(np.linspace(0, 100, 11), np.linspace(-40, 40, 5))
+    corners = [np.stack([c[:-1, :-1], c[:-1, 1:], c[1:, 1:], c[1:, :-1]], -1) for c in (lon, lat)]
+    return Grid.polygons(*corners)
+
+
+def join_tiles(run, grid, turn=lambda cells: cells):
+    return [
+        run.join("a", rank=n, grid=grid, cells=turn(GRID.index[t])) for n, t in enumerate(TILES)
+    ]
+
+
+@pytest.mark.parametrize("turn", [np.asarray, np.transpose], ids=["rows first", "columns first"])
+def test_names_order_every_tile_alike(start_run, turn):
+    run = run_of(start_run, "{ t.levels = 4 }", len(TILES))
+    links, b, t = join_tiles(run, GRID, turn), run.join("b", grid=GRID), 0
+    for dims in [("nc", "nj", "ni"), ("z_t", "nlat", "nlon"), ("k", "yh", "xh"), ("lev", "a", "x")]:
+        for order in permutations(dims):
+            for link, tile in zip(links, TILES, strict=True):
+                field = xr.DataArray(DEEP[:, *tile], dims=dims).transpose(*order)
+                link.put("out", t, {"t": field})
+            np.testing.assert_allclose(b.get("in", t)["t"].data, DEEP, err_msg=str(order))
+            t += 1
+    for link in [*links, b]:
+        link.close()
+
+
+@pytest.mark.parametrize(
+    ("grid", "dims"), [(GRID, ("b", "a")), (GRID, ("i", "j")), (curvilinear(), ("nlon", "nlat"))]
+)
+def test_a_transposed_array_that_names_do_not_settle_is_refused_by_every_rank(
+    start_run, grid, dims
+):
+    run = run_of(start_run, '["t"]', len(TILES))
+    for link, tile in zip(join_tiles(run, grid), TILES, strict=True):
+        if TRUTH[tile].size > 1:
+            with pytest.raises(UsageError, match=r"order is unclear.*\(y, x\)"):
+                link.put("out", 0, {"t": xr.DataArray(TRUTH[tile].T, dims=dims)})
+        for t, sound in enumerate([("y", "x"), ("j", "i"), ("nlat", "nlon"), None]):
+            link.put("out", t, {"t": xr.DataArray(TRUTH[tile], dims=sound)})
+        link.close()
+    with run.join("b", grid=grid) as b:
+        for t in range(4):
+            np.testing.assert_allclose(b.get("in", t)["t"].data, TRUTH, atol=1e-9)
+
+
+def test_levels_that_cannot_be_told_from_rows_are_refused(start_run):
+    with run_of(start_run, "{ t.levels = 4 }").join("a", grid=GRID) as a:
+        lon = {"lon": np.linspace(18, 342, 10)}
+        for coords in (None, lon):
+            field = xr.DataArray(DEEP, coords, ("p", "q", "lon")).transpose("q", "lon", "p")
+            with pytest.raises(UsageError, match="order is unclear"):
+                a.put("out", 0, {"t": field})
+
+
+@pytest.mark.parametrize("name", ["y", "yh"])
+def test_an_axis_is_checked_whatever_came_before(start_run, name):
+    bare = xr.DataArray(TRUTH, dims=(name, "x"))
+    with run_of(start_run, '["t", "u"]').join("a", grid=GRID) as a:
+        with pytest.raises(UsageError, match=f'"u" has "{name}" in another order'):
+            a.put("out", 0, {"t": bare, "u": bare.assign_coords({name: [60, 20, -20, -60]})})
+        a.put("out", 0, {"t": bare, "u": bare.assign_coords({name: [-60, -20, 20, 60]})})
+
+
+def test_a_field_keeps_its_name_in_a_dataset(start_run):
+    levels = "{ levels = { values = [5, 15], units = 'm' } }"
+    run = run_of(start_run, f'{{ snow_fraction = "1", snow = "m", level_2 = "1", z = {levels} }}')
+    put = {"snow_fraction": TRUTH / 40, "snow": TRUTH, "level_2": -TRUTH, "z": DEEP[:2]}
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, put)
+        dataset = b.get("in", 0).to_xarray()
+    for name, values in put.items():
+        np.testing.assert_allclose(dataset.data_vars[name], values)
+    np.testing.assert_allclose(dataset.snow_fraction_, 1)
+    assert dataset.z.level_2_.values.tolist() == [5, 15]
+
+
+def test_masks_survive_in_lazy_and_nested_fields(start_run):
+    dask = pytest.importorskip("dask.array")
+    level = np.ma.masked_equal(np.where(TRUTH < 7, 1e20, TRUTH), 1e20)
+    lazy = dask.ma.masked_equal(dask.from_array(level.data, chunks=2), 1e20)
+    cells = [[level[j, i] for i in range(10)] for j in range(4)]
+    ways = [dask.stack([lazy] * 2), [lazy] * 2, deque([level] * 2), [list(level)] * 2, [cells] * 2]
+    run = run_of(start_run, "{ t.levels = 2 }")
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        for t, field in enumerate(ways):
+            a.put("out", t, {"t": field})
+            assert b.get("in", t)["t"].round(9).tolist() == [level.tolist()] * 2, t
+
+
+def test_a_date_that_has_moved_may_not_stay_behind(start_run):
+    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 04"):
+        put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2])
+
+
+def test_a_record_may_be_held_through_a_longer_month(start_run):
+    run = start_run("""
+        run.start = "2001-02-01"
+        [components.a]
+        ranks = 1
+        outputs.out = { every = "1d", fields = ["t"] }
+    """)
+    field, days = xr.DataArray(TRUTH), np.arange("2001-02-01", "2001-06-01", dtype="M8[D]")
+    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2001-05-10"):
+        for day in days:
+            month = min(day.astype("M8[M]"), np.datetime64("2001-04"))
+            a.put("out", day, {"t": field.assign_coords(time=month.astype("M8[ns]"))})
+
+
+class Negated(Tensor):
+    """As PyTorch's `z.conj().imag`, whose memory holds the opposite of its values."""
+
+    def is_neg(self):
+        return True
+
+    def resolve_neg(self):
+        return Tensor(-self.values)
+
+
+def test_a_negated_view_keeps_its_sign(start_run):
+    run = run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": Negated(TRUTH)})
+        with pytest.raises(UsageError, match="negated view"):
+            b.get("in", 0, out={"t": Negated(TRUTH)})
+        np.testing.assert_allclose(b.get("in", 0)["t"].data, -TRUTH)
+
+
+def test_a_get_fills_only_arrays_that_can_hold_their_fields(start_run):
+    land, both = np.zeros((4, 10), bool), np.ma.masked_all((5, 10, 2))
+    spread = np.lib.stride_tricks.as_strided(np.zeros(10), (4, 10), (0, 8))
+    unsound = [
+        ({name: np.ma.array(0 * TRUTH, mask=land) for name in "tu"}, "mask of .* share memory"),
+        (dict.fromkeys("tu", 0 * TRUTH), "share memory"),
+        ({"t": both.data[1:, :, 0], "u": both.data[:4, :, 0]}, "share memory"),
+        ({"t": spread}, "cells that share memory"),
+        ({"t": np.ma.array(0 * TRUTH, mask=np.broadcast_to(False, (4, 10)))}, "read-only"),
+    ]
+    run = run_of(start_run, '["t", "u"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": TRUTH, "u": np.ma.masked_less(TRUTH, 7)})
+        for out, message in unsound:
+            with pytest.raises(UsageError, match=message):
+                b.get("in", 0, out=out)
+        both.harden_mask()
+        b.get("in", 0, out={"t": both[1:, :, 0], "u": both[:0:-1, :, 1]})
+    assert not land.any() and both.mask[0].all()
+    assert both[1:, :, 0].round(9).tolist() == TRUTH.tolist()
+    assert both[:0:-1, :, 1].round(9).tolist() == np.ma.masked_less(TRUTH, 7).tolist()
