@@ -16,3 +16,6 @@ source. This holds on a fold too.
 **Cost.** One search for shared centres.
 
 **Test.** `tests/plan/test_poles_bands_and_seams.py`.
+
+The published grids, all but MOM6's, were regridded to 3° by all four methods, with 0.4.0 and with these fixes. Only `bilinear`
+from LMDZ differs by more than 1e-12: in 120 polar cells, where the error falls from 1.1e-2 to 3.7e-4.

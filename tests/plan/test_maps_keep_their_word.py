@@ -132,3 +132,11 @@ def test_a_second_order_map_conserves_a_weighted_flux(tmp_path):
     found = exchange.read({"f": flux, "c": cover})
     assert found["f"][0] @ found["f"][1] / 2 == pytest.approx(flux @ cover, 1e-12)
     np.testing.assert_allclose(found["c"][0], matrix @ cover, 1e-12)
+
+
+@pytest.mark.xfail(strict=True, reason="the negative weights are dropped, to keep values bounded")
+def test_a_second_order_map_conserves_value_times_fraction_beside_invalid_sources(tmp_path):
+    flux = np.ma.masked_equal([0, 0, 50, 900, 70, 0, 30, 0.0], 0)
+    exchange = Exchange(couple(weights=second_order(tmp_path)[0]), globe(8, 1), globe(16, 1))
+    values, fractions = exchange.read({"f": flux})["f"]
+    assert values.filled(0) @ fractions / 2 == pytest.approx(flux.sum(), 1e-12)
