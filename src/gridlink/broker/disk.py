@@ -85,8 +85,8 @@ class FolderDisk:
 
     block = BLOCK
 
-    def __init__(self, path: Path) -> None:
-        self._root = path
+    def __init__(self, path: Path, suffix: str = ".shard") -> None:
+        self._root, self._suffix = path, suffix
         self._open: dict[tuple[str, int], _OpenFile] = {}
         """The file that each shard wrote last."""
         self._stages: list[mmap.mmap] = []
@@ -107,8 +107,9 @@ class FolderDisk:
             files = []
         for file in files:
             shard, _, number = file.stem.rpartition(".")
-            if file.suffix == ".shard" and number.isdecimal():
-                found.setdefault(shard, {})[int(number)] = file.stat().st_size
+            if file.suffix == self._suffix and number.isdecimal():
+                with suppress(FileNotFoundError):  # Another thread may be removing it.
+                    found.setdefault(shard, {})[int(number)] = file.stat().st_size
         return found
 
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
@@ -217,7 +218,7 @@ class FolderDisk:
         return offset
 
     def _file(self, shard: str, number: int) -> Path:
-        return self._path / f"{shard}.{number:09d}.shard"
+        return self._path / f"{shard}.{number:09d}{self._suffix}"
 
 
 def aligned_memory(size: int) -> mmap.mmap:

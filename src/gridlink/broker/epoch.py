@@ -51,6 +51,8 @@ class ShardEpoch:
         self.sealed = False
         self.brief = ALONE if context.cores < 2 else SHARED
         self.handlers: Handlers = {m.GetBlobs: self._lack, m.BlobData: self._fill}
+        self.note_put: Callable[[str, int, str], None] = lambda *_: None
+        """To be told the component, rank and output of each put that this holder has taken."""
         self._timers: list[Timer] = []
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None

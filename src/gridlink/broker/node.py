@@ -16,6 +16,7 @@ from gridlink.broker.health.speed_test import SpeedTester
 from gridlink.broker.health.wait_report import report
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession
+from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.cluster import membership
 from gridlink.cluster.admission import witness
@@ -51,13 +52,14 @@ class Node:
         store: Store | None,
         carried: Callable[[], int] = int,
         terms: Mapping[str, str] | None = None,
+        digests: Disk | None = None,
     ) -> None:
         """Only a seed has a store. `carried` counts the bytes that the machine's network moves.
 
         Only a machine with a folder of its own has `terms`, which the others must share.
         """
         self._env, self._card, self._disk, self._terms = env, card, disk, dict(terms or {})
-        self.view = ClusterMetadata(spec)
+        self.view, self._digests = ClusterMetadata(spec), digests
         self._context = Context(env, self.view, card.holder, card.cores)
         self._pipes = self._context.tunnels.pipes
         self._subscriptions = self._context.subscriptions
@@ -166,7 +168,8 @@ class Node:
             files,
             partial(witness, self.view, shard),
         )
-        replica = self.replicas[shard] = Replica(self._context, storage)
+        digests = DigestLog(self._env, self._digests, shard) if self._digests else None
+        replica = self.replicas[shard] = Replica(self._context, storage, digests)
         storage.read_again(self._enlist_again)
         self._subscriptions.follow(shard)
         if self._halting:

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.client.direct import Packets, Sender
-from gridlink.client.mismatch import DIFFERS, MISMATCHES, explain
+from gridlink.client.mismatch import DIFFERS, MISMATCHES, REPLACES, explain
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.client.net.signals import warn
@@ -152,9 +152,9 @@ class Output:
         self.expected, self.interrupted, self.pending = time + self.period, again, None
         if outcome != "same":
             self.require_same(call)
-            if outcome == "differs":
+            if text := {"differs": DIFFERS, "replaces": REPLACES}.get(outcome):
                 who = self._session.component, self._session.rank
-                warn('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, DIFFERS)
+                warn('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, text)
 
     def redeem(self) -> None:
         """As `finish`, for a put that did not wait. Its model may no longer have the values, so
@@ -179,7 +179,9 @@ class Output:
         session, put = self._session, call.message
         if call.reply and call.reply.outcome in MISMATCHES[self._spec.replay]:
             assert type(put) is m.Put
-            text = explain(session, self._spec, self._name, put.time, self._replayed)
+            text = explain(
+                session, self._spec, self._name, put.time, self._replayed, call.reply.outcome
+            )
             raise ReplayMismatch(text, session.component, session.rank, put.time)
 
     def _answered(self) -> None:

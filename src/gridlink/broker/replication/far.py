@@ -156,13 +156,15 @@ class FarHolder:
             return session.fail(put.ticket, vanished(component, rank, stream.next))
         put.size, put.digest = len(piece.data), piece.digest
         sync = self._durable or memory.used > memory.budget
-        if put.commits and put.time == stream.next and not sync:
+        is_new = put.time == stream.next and not self._state.has_lost(component, rank, put.output)
+        if put.commits and is_new and not sync:
             self._state.put(member, put, Blob(memory, put.digest, put.size, piece.data))
             self.pinned[component, rank, put.output] = put.time, piece
             peer.send(m.Stored(put.ticket))
         else:
             self.pinned.pop((component, rank, put.output), None)
             self._order(put, session, piece, sync)
+        self.epoch.note_put(component, rank, put.output)
         self._reducer.notice(rank, stream)
 
     def _read(self, peer: Peer, read: m.Get | m.ReadDone, _: None) -> None:

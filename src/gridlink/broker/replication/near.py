@@ -186,6 +186,7 @@ class NearHolder:
     def _show(self, component: str, rank: int, member: RankState, put: m.Put) -> None:
         """The piece is saved."""
         stream = member.streams[put.output]
+        self.epoch.note_put(component, rank, put.output)
         self.bundles.saved(component, rank, put, stream)
         self.flow.saved(rank, put, stream)
         self._reducer.notice(rank, stream)

@@ -20,6 +20,7 @@ from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Donor, Joiner, begin_epoch
 from gridlink.broker.sessions import Sessions, vanished
 from gridlink.broker.state.shard_state import ShardState, freeze
+from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -36,8 +37,8 @@ _BACK_OFF = 1.0
 
 
 class Replica:
-    def __init__(self, context: Context, store: ShardStore) -> None:
-        self._context = context
+    def __init__(self, context: Context, store: ShardStore, digests: DigestLog | None) -> None:
+        self._context, self._digests = context, digests
         self.store = store
         self.sessions = Sessions(context.env)
         self.placement: Placement | None = None
@@ -91,6 +92,8 @@ class Replica:
             # A copy of this very epoch has come with a holder's disk, and may be the next source.
             if not (disk := self.store.disk_state) or disk.stamp[0] < placement.epoch:
                 self.store.erase()
+                if self._digests:
+                    self._digests.erase()
         early, self._early = self._early, []
         return [item for item in early if not item[0].closed]
 
@@ -158,6 +161,8 @@ class Replica:
             self._unswept = True
         if self.role:
             self.role.seal()
+        if self._digests:
+            self._digests.seal()
         self.role, self._transfer, self._unwritten, self._handlers = None, None, None, {}
         spec = self._context.view.spec
         self.sessions.seal(most_idle=max(0.0, spec.stalled - spec.lost))
@@ -202,6 +207,8 @@ class Replica:
         self._handlers = {m.GetBlobs: self._lend}
         if placement.source == context.me:
             state = begin_epoch(context, placement, store, self.state)
+            if self._digests and placement.start == "rollback":
+                state.lost = self._digests.lost(state, placement.complete_in) or state.lost
             self._transfer = Donor(context, placement, store, state, finished)
             self._handlers[m.GetLackingCuts] = partial(self._tell_lacking, state)
         else:
@@ -223,6 +230,9 @@ class Replica:
         assert self.state is not None
         self._unswept |= placement.epoch > 1
         epoch = ShardEpoch(self._context, placement, self.state, self.store, self.sessions)
+        if self._digests and not placement.durable:
+            self._digests.follow(self.state)
+            epoch.note_put = self._digests.note
         if isinstance(self._transfer, Donor) and not self._transfer.mended:
             epoch.scrub()
         self._transfer = None

@@ -25,6 +25,13 @@ DIGESTS = 2048
 """How many steps back a replay can be checked, for a producer that takes no checkpoints."""
 _HALTED = 1 << 32
 
+LostPuts = dict[str, dict[int, bytes]]
+"""Digests, by `output_name` and time."""
+
+
+def output_name(component: str, rank: int, output: str) -> str:
+    return f"{component} {rank} {output}"
+
 
 class ShardState(Struct):
     generation: int
@@ -45,6 +52,8 @@ class ShardState(Struct):
     """How many it had heeded when it last came from a disk that may have lacked puts."""
     syncs_reads: bool = False
     """Whether its cursors are on both disks before they are answered. Not so before 0.5.0."""
+    lost: LostPuts = {}
+    """The puts that a power cut has taken, and that have not been made again."""
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)
@@ -65,6 +74,8 @@ class ShardState(Struct):
             if isinstance(write, m.Put):
                 assert blob is not None
                 outcome = self.put(member, write, blob)
+                if self._replaces(entry, write.output, write.time, blob):
+                    outcome = "replaces"
             elif isinstance(write, m.Get):
                 member.time = write.time
                 member.cursors[write.input].ask(write.time)
@@ -142,6 +153,19 @@ class ShardState(Struct):
         if self.cut_period and stream.next % self.cut_period < stream.period:
             cuts.keep(self.couplings, stream, self.cut_period, self.latest_cut)
         return "same"
+
+    def has_lost(self, component: str, rank: int, output: str) -> bool:
+        return bool(self.lost) and output_name(component, rank, output) in self.lost
+
+    def _replaces(self, entry: m.LogEntry, output: str, time: int, piece: Blob) -> bool:
+        """Whether the step had other bytes before a power cut. A retry is told so again."""
+        puts = self.lost.get(name := output_name(entry.component, entry.rank, output), {})
+        differs = puts.get(time, digest := piece.digest[:DIGEST]) != digest
+        if not differs:
+            puts.pop(time, None)
+        if time > max(puts, default=-1):
+            self.lost.pop(name, None)
+        return differs
 
     def checkpoint(self, member: RankState, time: int, complete: int = 0) -> None:
         member.checkpoint = max(member.checkpoint, time)
@@ -237,7 +261,7 @@ class ShardState(Struct):
         """Drop what the run's later histories have abandoned. An input may now begin earlier."""
         for cut in rewinds[len(self.rewinds) :]:
             self.couplings = {key: couplings.get(key, old) for key, old in self.couplings.items()}
-            self.rewinds, self.stored = (*self.rewinds, cut), True
+            self.rewinds, self.stored, self.lost = (*self.rewinds, cut), True, {}
             for component, _, member in self.everyone():
                 cuts.rewind(self.couplings, component, member, cut)
 

@@ -28,6 +28,10 @@ class OwnDisk(FolderDisk):
     def _path(self) -> Path:
         return self._folder.data_dir(self._broker)
 
+    def beside(self, suffix: str) -> FolderDisk:
+        """The same folder, for files of another kind."""
+        return _Beside(self, suffix)
+
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
         if not offset:  # An append goes to a file that is open, and so can reach no other disk.
             self._require_own()
@@ -58,3 +62,22 @@ class OwnDisk(FolderDisk):
             self.stamp()
         except ConfigError as error:
             raise OSError(errno.EPERM, str(error)) from None
+
+
+class _Beside(FolderDisk):
+    def __init__(self, own: OwnDisk, suffix: str) -> None:
+        self._own = own
+        super().__init__(own._path, suffix)
+
+    @property
+    def _path(self) -> Path:
+        return self._own._path
+
+    def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
+        if not offset:
+            self._own._require_own()
+        super().write(shard, number, offset, chunks)
+
+    def remove(self, shard: str, numbers: Iterable[int]) -> None:
+        self._own._require_own()
+        super().remove(shard, numbers)

@@ -37,8 +37,8 @@ class Credit(Reply):
     held_from: int
 
 
-Outcome = Literal["same", "differs", "forgotten"]
-"""How a put compares with the saved piece of its step."""
+Outcome = Literal["same", "differs", "forgotten", "replaces"]
+"""How a put compares with the saved piece of its step. It `replaces` one that a power cut took."""
 
 
 class Stored(Reply):

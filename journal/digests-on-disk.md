@@ -1,0 +1,19 @@
+# Noticing another version of a step that a power cut took
+
+| Option | Verdict |
+| --- | --- |
+| `durability = "disk"` by default | It would do. But every put would wait for two disks and write its piece twice, and `memory` would still mix in silence |
+| Rewind every run after a power cut | No. Models may have thrown away the restart files of the common cut, and most restart exactly |
+| Refuse every replay that cannot be compared | No. No run would go on by itself |
+| Sync only the first put after each checkpoint | No. That put is the restored state, and a model drifts later |
+| A consumer's checkpoint syncs its producers' shards | No. It leaves out consumers without checkpoints |
+| Digests as records of the shard's own log | No. A log needs snapshots, whose floors would stop a run without checkpoints from starting at 0 |
+| A put waits for its digest to be on disk | No. A slow or full disk would then stop a run whose copies are in memory |
+| **A file of digests on each holder, which no put waits for** | Built, in `broker/storage/digest_log.py` |
+
+The new bytes are saved, since the old ones are gone, and the put raises. It raises again in each life until the model goes on
+past those steps, or the run is rewound.
+
+What remains: the file is one write behind, so a step that was put within one sync of the power cut cannot be compared. Nor can
+any, if the source's disk was full or stuck. A model that drifts is still caught at an earlier step, unless all its steps since the
+checkpoint are among those. `replay = "rewind"` and `durability = "disk"` have no such gap.

@@ -1,0 +1,84 @@
+"""Steps that were only in memory are gone after a power cut, but their digests are not."""
+
+import pytest
+
+import gridlink
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.state.shard_state import ShardState
+from gridlink.broker.storage.digest_log import DigestLog
+from tests.harness import cli, wait_until
+from tests.runs.stories import exchange, pair, put, read, values
+
+
+def cut_the_power(run, last):
+    """Once the holders' disks have caught up with the last put."""
+
+    def has_it(name):
+        log = DigestLog(None, FolderDisk(run.folder.data_dir(name), ".digests"), "b1")
+        found = log.lost(ShardState(0), run.status().generation)
+        return last in found.get("ocean 0 out", ())
+
+    for name in run.holders("ocean"):
+        wait_until(lambda: has_it(name))  # noqa: B023
+    names = list(run.broker_processes())
+    for name in names:
+        run.pause_broker(name)
+    run.kill_broker(*names)
+    run.up()
+    return run.link("ocean", broker="b1")
+
+
+def put_other_values(ocean, t):
+    ocean.put("out", t, {"x": values(t) + 0.5})
+
+
+@pytest.fixture(params=[{"checkpoint_every": 20}, {}], ids=["checkpoints", "none"])
+def begun(request, story):
+    run = story(pair(request.param, max_behind=20), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    exchange(ocean, air, 0, 10)
+    if request.param:
+        ocean.checkpoint(20)
+    exchange(ocean, air, 20, 30, 40)
+    return run, ocean
+
+
+def test_a_lost_step_that_is_put_with_other_values_raises(begun):
+    ocean = cut_the_power(begun[0], 40)
+    assert ocean.next_time("out") <= 20
+    put(ocean, *range(ocean.restart_time, 40, 10))
+    for _ in range(2):
+        with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
+            put_other_values(ocean, 40)
+        ocean = begun[0].link("ocean", broker="b1")
+    put_other_values(ocean, 50)
+
+
+def test_an_exact_replay_goes_on_quietly(begun):
+    run, _ = begun
+    ocean, air = cut_the_power(run, 40), run.link("air")
+    put(ocean, *range(ocean.restart_time, 70, 10))
+    read(air, *range(air.next_time("ocean"), 70, 10))
+
+
+def test_the_digests_outlast_a_failover_and_a_second_power_cut(begun):
+    run, ocean = begun
+    run.kill_broker(far := run.holders("ocean")[1])
+    wait_until(lambda: far not in run.holders("ocean"))
+    run.up()
+    cut_the_power(run, 40)
+    ocean = cut_the_power(run, 40)
+    put(ocean, *range(ocean.restart_time, 30, 10))
+    with pytest.raises(gridlink.ReplayMismatch):
+        put_other_values(ocean, 30)
+
+
+def test_a_rewind_lets_the_lost_steps_change(begun):
+    run, _ = begun
+    cut_the_power(run, 40).abort()
+    rewound = cli("rewind", "--dir", run.dir)
+    assert rewound.returncode == 0, rewound.stderr
+    ocean = run.link("ocean", broker="b1")
+    for t in range(ocean.restart_time, 60, 10):
+        put_other_values(ocean, t)
+    assert ocean.next_time("out") == 60
