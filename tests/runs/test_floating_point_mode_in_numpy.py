@@ -13,7 +13,7 @@ INPUTS = {
     "second": 'from = "a.o", fields = ["u"], method = "conservative2"',
     "vector": 'from = "a.o", fields = ["u", "v"], vectors = [["u", "v"]]',
     "total": 'from = "a.o", fields = ["q"]',
-    "budget": 'from = "a.o", fields = ["u"], budget = true',
+    "budget": 'from = "a.o", fields.u.units = "km/h", budget = true',
     "expression": 'from = "a.o", fields.x.expr = "u / 3 + v", delivery = "direct"',
     "merged": 'merge.a = { from = "a.o" }, merge.b = { from = "a.o", rest = true }',
 }

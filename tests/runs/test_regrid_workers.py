@@ -65,7 +65,10 @@ def test_workers_give_the_bits_of_a_direct_read_through_a_failover_and_the_next_
     np.testing.assert_allclose(step(*join(run.link, *grids), 20), first + 20, rtol=1e-13)
 
 
-def test_a_stored_run_resumes_with_its_workers(story):
+def test_a_stored_run_resumes_with_its_workers(story, tmp_path, monkeypatch):
+    """Its plan is an earlier release's, and is made again."""
+    (tmp_path / "sitecustomize.py").write_text(_AS_IF_LARGE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     run = story(TEXT, brokers=RANKS + 1, up=False)
     stored.unpack("deputies.tar.gz", run.dir)
     run.up()

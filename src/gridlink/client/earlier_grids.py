@@ -1,4 +1,4 @@
-"""A run or recording keeps its first grids, which 0.3.0 may have made of the same input."""
+"""A run or recording keeps its first grids, which an earlier release may have made."""
 
 import logging
 from collections.abc import Callable, Mapping
@@ -38,12 +38,18 @@ def stored_grids(folder: RunFolder, component: str) -> dict[str, set[str]]:
     return found
 
 
-def as_begun(grids: Grids, is_stored: Callable[[str], bool]) -> Grids:
+def changed_since_0_4(grids: Grids) -> bool:
+    with suppress(ConfigError):
+        return any(grid.earlier("0.4.0").digest != grid.digest for grid in grids.values())
+    return False
+
+
+def as_begun(grids: Grids, is_stored: Callable[[str], bool], release: str = "0.3.0") -> Grids:
     """Raises the refusal of a grid that the run was not begun on."""
     kept = dict(grids)
     for name, grid in grids.items():
         with suppress(ConfigError):
-            earlier = grid.earlier()
+            earlier = grid.earlier(release)
             if (grid.refusal or earlier.digest != grid.digest) and is_stored(earlier.digest):
                 kept[name] = earlier
         if kept[name].refusal:
@@ -51,12 +57,13 @@ def as_begun(grids: Grids, is_stored: Callable[[str], bool]) -> Grids:
     return kept
 
 
-def tell(component: str, rank: int, given: Grids, kept: Grids) -> None:
+def tell(component: str, rank: int, given: Grids, kept: Grids, release: str = "0.3.0") -> None:
     changed = [grid for name, grid in given.items() if kept[name] is not grid]
     if changed and rank == 0:
         refusal = max(grid.refusal for grid in changed)
         log.warning(
-            "%s goes on with its grid as Gridlink 0.3.0 made it. A new run would %s",
+            "%s goes on with its grid as Gridlink %s made it. A new run would %s",
             component,
+            release,
             f"refuse it: {refusal}" if refusal else "correct its cells, angles or mask.",
         )

@@ -76,9 +76,10 @@ def join(
         try:
             return replay(grid)
         except ConfigError:
-            with suppress(ConfigError, KeyError):  # The tracks compare the digests themselves.
-                recorded = read_label(Path(recording)).run.components[component]
-                return _on_its_grids(replay, grid, component, recorded, lambda _: True)
+            for release in ("0.3.0", "0.4.0"):
+                with suppress(ConfigError, KeyError):  # The tracks compare the digests themselves.
+                    recorded = read_label(Path(recording)).run.components[component]
+                    return _on_its_grids(replay, grid, component, recorded, lambda _: True, release)
             raise
     folder = find_folder(run)
     manifest = folder.manifest()
@@ -111,12 +112,15 @@ def join(
     try:
         return live(grid)
     except ConfigError:
-        if not manifest.begun_by_0_3:
-            raise
-    from gridlink.client.earlier_grids import stored_digests
+        from gridlink.client.earlier_grids import changed_since_0_4, stored_digests
 
-    stored = stored_digests(folder, component)
-    return _on_its_grids(live, grid, component, spec, stored.__contains__)
+        if not (manifest.begun_by_0_3 or changed_since_0_4(_grids(spec, _grid_names(spec), grid))):
+            raise
+    stored, release = (
+        stored_digests(folder, component),
+        "0.3.0" if manifest.begun_by_0_3 else "0.4.0",
+    )
+    return _on_its_grids(live, grid, component, spec, stored.__contains__, release)
 
 
 def _on_its_grids(
@@ -125,14 +129,15 @@ def _on_its_grids(
     component: str,
     spec: ComponentSpec,
     is_stored: Callable[[str], bool],
+    release: str,
 ) -> Link:
-    """For a rank that was just refused: those which 0.3.0 made of the same input may be stored."""
+    """For a rank that was just refused: what that release made of its input may be stored."""
     from gridlink.client.earlier_grids import as_begun, tell
 
     with refusals_deferred():
         grids = _grids(spec, _grid_names(spec), given)
-    link = make(kept := as_begun(grids, is_stored))
-    tell(component, link.rank, grids, kept)
+    link = make(kept := as_begun(grids, is_stored, release))
+    tell(component, link.rank, grids, kept, release)
     return link
 
 

@@ -13,6 +13,7 @@ from gridlink.config.versions import version_at
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid.blocks import Buffer
+from gridlink.regrid.float_mode import in_standard_mode
 
 
 def assembler_for(spec: InputSpec) -> type[FrameAssembler]:
@@ -49,6 +50,7 @@ class ConvertingAssembler(FrameAssembler):
         numbers = [(each.factor, each.offset) if each else (1, 0) for each in conversions]
         return np.array(numbers, np.float64).tobytes() if any(conversions) else None
 
+    @in_standard_mode
     def frame(self, t: int, layout: Layout, rows: list[Buffer]) -> Frame:
         frame = super().frame(t, layout, rows)
         for name, (cells, number) in self._fills.items():

@@ -1,6 +1,6 @@
-"""Two switches by which a run that 0.3.0 began keeps its grids, whatever is made of them now.
+"""Switches by which a run that an earlier release began keeps its grids, whatever they are now.
 
-Neither lets a wrong grid into a run: `join` takes what 0.3.0 made only if the run has its digest.
+None lets a wrong grid into a run: `join` takes an earlier grid only if the run has its digest.
 """
 
 import os
@@ -30,5 +30,7 @@ class _Switch:
 
 as_in_0_3 = _Switch()
 """Files and corners are taken as that release took them, without the later rules and checks."""
+as_in_0_4 = _Switch()
+"""Files are read with the masks, angles and edges that that release got wrong."""
 refusals_deferred = _Switch(VARIABLE)
-"""A grid that only that release would make is made all the same, and carries its `refusal`."""
+"""A grid that only 0.3.0 would make is made all the same, and carries its `refusal`."""

@@ -26,7 +26,7 @@ from gridlink.grids.arguments import (
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
 from gridlink.grids.cells import Cells
 from gridlink.grids.centres import check_centres
-from gridlink.grids.earlier_release import as_in_0_3, refusals_deferred
+from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4, refusals_deferred
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
 from gridlink.grids.labelled import check_arguments
@@ -205,8 +205,15 @@ class Grid:
                 return grid
         raise refusal
 
-    def earlier(self) -> "Grid":
-        """What 0.3.0 made of the same file or corners. A run that was begun on that keeps it."""
+    def earlier(self, release: str = "0.3.0") -> "Grid":
+        """What that release made of the same file or corners. A run begun on that keeps it."""
+        if release == "0.4.0":
+            with as_in_0_4():
+                return (
+                    self.from_file(self.read_from[0], **self.read_from[1])
+                    if self.read_from
+                    else self
+                )
         if self.read_from:
             from gridlink.grids.files.earlier import earlier_grid
 

@@ -1,6 +1,7 @@
 """Fields that are more than values for each unit of area: vectors' components, and totals."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from typing import TypeVar
 
 import numpy as np
 import xxhash
@@ -18,6 +19,10 @@ from gridlink.regrid.rows import Rows
 
 _ALIKE = 1e-6
 """How far copies of one cell may differ: in relative area, and in radians."""
+_WEIGHTS = "w2"
+"""Raise it when a release gives any input other weights."""
+
+T = TypeVar("T")
 
 
 def undeclared(coupling: Coupling, names: Collection[str]) -> dict[str, str]:
@@ -70,7 +75,17 @@ def _turns_with_axes(term: Term, vectors: Vectors) -> bool:
 
 
 def plan_name(coupling: Coupling) -> str:
-    """What a plan is stored as. A run keeps its plans, unless its fields gain another meaning."""
+    """What a plan is stored as. One with an earlier release's weights is made again."""
+    return f"{earlier_plan_name(coupling)}/{_WEIGHTS}"
+
+
+def last_plan(plans: Mapping[str, T], coupling: Coupling) -> T | None:
+    """Of a stopped shard's plans, the one by which it last read this input."""
+    return plans.get(plan_name(coupling)) or plans.get(earlier_plan_name(coupling))
+
+
+def earlier_plan_name(coupling: Coupling) -> str:
+    """Up to 0.4.0. A run keeps its plans, unless its fields gain another meaning."""
     read = coupling.input
     meanings = (
         coupling.vectors[len(read.vectors) :],

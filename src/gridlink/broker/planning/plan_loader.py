@@ -1,5 +1,6 @@
 """Loads one coupling's schedule from the shard's state, once a plan job has put it there."""
 
+import logging
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -10,8 +11,11 @@ from gridlink.plan import codec, offload, tiles
 from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.early_sums import begun_early
 from gridlink.plan.schedule import SendTable, ShardSchedule
+from gridlink.plan.vectors_and_totals import earlier_plan_name
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
+
+log = logging.getLogger(__name__)
 
 
 class Loaded(NamedTuple):
@@ -81,6 +85,12 @@ class PlanLoader:
         elif self._job:
             self._job.review()
         elif self._request.assignment or self._registry.whole(coupling.consumer):
+            if earlier_plan_name(coupling) in epoch.state.schedules:
+                log.warning(
+                    "%s is planned again, since Gridlink 0.4.0 gave some cells wrong weights. Its "
+                    "reads from now on may differ there from those already made.",
+                    coupling.key,
+                )
             self._job = PlanJob(epoch, self._registry, self._request, self.give_up)
 
     def _loaded(self, loaded: Loaded) -> None:

@@ -4,6 +4,7 @@ import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats, dot, unit
 from gridlink.grids.cells import Cells
+from gridlink.grids.earlier_release import as_in_0_4
 from gridlink.grids.files.corners import known_points
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
@@ -81,6 +82,7 @@ def _middles(cells: Cells) -> Floats:
     """The centres. That of a cell round a pole may be a mean of degrees, and so be anywhere."""
     points, centroids, (west, east, *_) = cells.points(), unit(cells.moments()), cells.boxes().T
     is_off = np.linalg.norm(points - centroids, axis=-1) > np.radians(cells.diameters()) / 100
+    is_off &= not as_in_0_4
     return np.where((is_off & (east - west >= 360))[:, None], centroids, points)
 
 

@@ -5,7 +5,7 @@ import re
 import numpy as np
 
 from gridlink.grids.arrays import Bools
-from gridlink.grids.earlier_release import as_in_0_3
+from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4
 from gridlink.grids.files.corners import known_points, to_degrees
 from gridlink.grids.files.halo import surrounded
 from gridlink.grids.files.masks import implied_mask
@@ -30,7 +30,9 @@ def recognises(file: File) -> bool:
         return False
     has_records = any(file.is_time(d) for name in file.names for d in file.dimensions(name))
     described = [name for name in file.names if file.text(name, "coordinates")]
-    is_grid = _named(file, "htn") and (_named(file, "kmt") or not _data_among(described))
+    is_grid = _named(file, "htn") and (
+        as_in_0_4 or _named(file, "kmt") or not _data_among(described)
+    )
     return not has_records and (not described or bool(is_grid))
 
 
@@ -59,6 +61,8 @@ def read(file: File, options: Options) -> Outline:
 
 
 def _mask(file: File, dimensions: tuple[str, ...]) -> Bools | None:
+    if as_in_0_4 and not _named(file, "kmt"):
+        return None
     if name := _named(file, "kmt") or _named(file, "tmask"):
         return np.greater(arranged(file, name, dimensions), 0)
     on_cells = [

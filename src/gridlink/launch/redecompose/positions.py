@@ -12,7 +12,7 @@ from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.vectors_and_totals import plan_name
+from gridlink.plan.vectors_and_totals import last_plan
 from gridlink.wire.carryover import Position
 from gridlink.wire.messages import ANY
 
@@ -111,7 +111,7 @@ def needs_of(stored_run: StoredRun, coupling: Coupling) -> dict[int, set[int]]:
     """For each consumer rank that has a plan, the producer ranks that it needs."""
     needs: dict[int, set[int]] = {}
     for state in stored_run.states.values():
-        if blob := state.schedules.get(plan_name(coupling)):
+        if blob := last_plan(state.schedules, coupling):
             needs |= {rank: set() for rank in state.members.get(coupling.consumer, ())}
             for table in codec.decode(stored_run.read(blob), ShardSchedule).tables.values():
                 for rank, producers in table.needs.items():

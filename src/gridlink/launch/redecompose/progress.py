@@ -10,7 +10,7 @@ from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.launch.redecompose.positions import unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
+from gridlink.plan.vectors_and_totals import last_plan, lone_components, undeclared
 from gridlink.wire.carryover import first_put
 
 
@@ -65,7 +65,7 @@ def _refused_fields(stored_run: StoredRun, run: RunSpec) -> Iterator[tuple[str, 
     gains = couplings(with_gains(view.spec, run).components)
     for key in view.couplings.keys() & now.keys():
         old, states = view.couplings[key], stored_run.states.values()
-        planned = all(plan_name(old) in s.schedules for s in states if old.consumer in s.members)
+        planned = all(last_plan(s.schedules, old) for s in states if old.consumer in s.members)
         if view.sealed(old) and not planned:
             yield key, _doubtful(gains[key]) - _doubtful(now[key])
 
