@@ -98,6 +98,30 @@ static void import_calls(void) {
     }
 }
 
+/* Tells Python of the model's own forks, so that a child lets go of the rank's connections. */
+static _Thread_local bool forking;
+static _Thread_local PyGILState_STATE lock_for_fork;
+
+static void before_fork(void) {
+    forking = Py_IsInitialized() && !PyGILState_Check(); /* Python knows of those that it makes */
+    if (!forking) return;
+    lock_for_fork = PyGILState_Ensure();
+    PyOS_BeforeFork();
+}
+
+static void after_fork(void (*tell)(void)) {
+    if (!forking) return;
+    model_settings model;
+    set_aside(&model);
+    tell();
+    PyGILState_Release(lock_for_fork);
+    give_back(&model);
+}
+
+static void after_fork_in_parent(void) { after_fork(PyOS_AfterFork_Parent); }
+
+static void after_fork_in_child(void) { after_fork(PyOS_AfterFork_Child); }
+
 static void start(void) {
     struct sigaction interrupt;
     sigaction(SIGINT, NULL, &interrupt);
@@ -114,6 +138,7 @@ static void start(void) {
     sigaction(SIGINT, &interrupt, NULL);
     import_calls();
     PyGILState_Release(lock);
+    pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
 }
 
 static gridlink_status fail(int status, const char *text) {

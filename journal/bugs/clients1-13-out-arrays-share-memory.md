@@ -20,3 +20,6 @@ array must leave them out.
 **Not done.** Giving each array a new mask would spare the model's land mask, but a view such as `big[1:-1]` must write
 through to its parent's, and numpy does not tell the two apart. So a mask that is shared between two gets is still
 overwritten, as the manual says.
+
+**In Fortran and C** fields that share their `values` are refused too. One `valid` or `fraction` for several fields is
+ordinary there, so it is an error only at a get where they differ: `test_fields_of_a_get_share_only_what_they_agree_in`.

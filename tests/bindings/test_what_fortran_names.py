@@ -82,3 +82,10 @@ def test_threads_share_no_length_of_a_text(tmp_path):
     subprocess.run(["gfortran", "-c", source, *config("--cflags")], cwd=tmp_path, check=True)
     symbols = subprocess.check_output(["nm", tmp_path / "texts.o", f"{prefix}/lib/libgridlink.a"])
     assert b"gridlink_message" in symbols and b" slen." not in symbols
+
+
+def test_fields_of_a_get_share_only_what_they_agree_in(start_run, tmp_path):
+    run = start_run(COMPONENTS.replace('fields = ["x"]', 'scalars = true, fields = ["u", "v"]'))
+    said = printed(run, "shared.f90", tmp_path)
+    assert said.keys() == {"values", "1"}
+    assert "share memory" in said["values"] and "differ in `valid`" in said["1"]

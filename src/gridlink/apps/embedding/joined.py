@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import product
+from itertools import combinations
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,6 +34,8 @@ class _Bundle:
     copied: Arrays = field(default_factory=dict)
     masked: Arrays = field(default_factory=dict)
     """For a put: the values of those with `valid`, under a mask that is written each time."""
+    shared: list[tuple[str, str, str]] = field(default_factory=list)
+    """For a get: "valid" or "fraction", and two fields that give the same memory for it."""
 
 
 class _Read(NamedTuple):
@@ -49,6 +51,17 @@ def _field(frame: Frame, bundle: _Bundle, name: str) -> NDArray[Any]:
     if name in frame:
         return frame[name]
     return np.ma.MaskedArray(np.full(bundle.values[name].shape, np.nan), True)
+
+
+def _validity(frame: Frame, bundle: _Bundle, name: str, what: str) -> NDArray[Any]:
+    """A field's `valid` or its `fraction`."""
+    if what == "valid" or name not in frame:
+        return ~np.ma.getmaskarray(_field(frame, bundle, name))
+    return frame.fraction(name)
+
+
+def _sharing(arrays: Arrays) -> list[tuple[str, str]]:
+    return [(a, b) for a, b in combinations(arrays, 2) if np.shares_memory(arrays[a], arrays[b])]
 
 
 class Joined:
@@ -90,13 +103,21 @@ class Joined:
         for name, fill in bundle.fills.items():
             np.copyto(bundle.values[name], fill, where=np.ma.getmask(_field(frame, bundle, name)))
         for name, valid in bundle.valid.items():
-            set_truths(valid, ~np.ma.getmask(_field(frame, bundle, name)), self._truth)
+            set_truths(valid, _validity(frame, bundle, name, "valid"), self._truth)
         for name, fraction in bundle.fractions.items():
-            fraction[...] = frame.fraction(name) if name in frame else 0
+            fraction[...] = _validity(frame, bundle, name, "fraction")
         read = self._last[input] = _Read(frame.window, {}, frame._parts or {})
         for name in frame if self.link.couplings[input].input.budget else ():
             with suppress(UsageError):
                 read.budgets[name] = frame.budget(name)
+        for what, *names in bundle.shared:
+            one, other = (_validity(frame, bundle, name, what) for name in names)
+            if not np.array_equal(one, other):
+                raise self._mistake(
+                    f'get("{input}", t={t})',
+                    f'fields "{names[0]}" and "{names[1]}" were read, but they differ in `{what}` '
+                    "and share one array for it. Give each its own.",
+                )
 
     def window(self, input: str) -> tuple[int, int]:
         return self._last_read("window", input).window
@@ -179,10 +200,13 @@ class Joined:
             if given[0] not in specs:
                 raise UsageError(f'there is no field "{given[0]}". There are: {", ".join(specs)}.')
             self._add(bundle, given, specs[given[0]], self.link.cell_shapes[grid])
-        if not output:  # The link checks those that it fills itself.
-            for name, other in product(bundle.copied, bundle.values):
-                if name != other and np.shares_memory(bundle.values[name], bundle.values[other]):
-                    raise UsageError(f'fields "{name}" and "{other}" share memory.')
+        if not output:
+            for one, other in _sharing(bundle.values):
+                raise UsageError(
+                    f'fields "{one}" and "{other}" share memory. Leave out one that is not wanted.'
+                )
+            for what, arrays in (("valid", bundle.valid), ("fraction", bundle.fractions)):
+                bundle.shared += [(what, *names) for names in _sharing(arrays)]
         return bundle
 
     def _add(self, bundle: _Bundle, given: Field, spec: FieldSpec, cells: tuple[int, ...]) -> None:
