@@ -26,6 +26,7 @@ _NAMES = {
         "%": "percent",
         "psu": "psu",
         "degree": "deg",
+        "dyne": "dyn",
         "year": "yr year",
         "month": "mon month",
         "m3/s": "cumec",
@@ -49,6 +50,7 @@ _UNSURE = re.compile(r"(?i)psu|pp[a-z]+|\w*(years?|months?|yr)|eon")
 _RESPELT = {
     r"(?i)\b(deg|degrees?) (c|k|celsius|kelvin)\b": r"degree_\2",
     r"^\(0 ?- ?1\)$": "1",
+    r"(?<=\d)\.(?=[eE][-+]?\d)": "",
     r"\bWm(?=\W*-2)": "W m",
     r"\s*(\*\*|\^)\s*": "^",
     r"\s*[*·]\s*|\s*\.\s*(?=[^\W\d]|\()": " ",
@@ -61,7 +63,21 @@ _RATIOS = {
     "moles": r"\b[a-z]*mol(?:es?)?(?![A-Za-z])",
     "volume": r"(?:m|met[er]+s?)\W*3|\b(?:[mμu]?[lL]|lit[er]+s?)(?![A-Za-z])|m(?=\W+m\W*\)\W*3)",
 }
+_PARTS = {r"(?i)\bpp[mbtq]v": {"volume", "moles"}, r"(?i)\bpp[mbtq][mw]": {"mass"}}
+"""Ratios in one word. In a gas, those of volume and of moles are equal."""
 _PERIOD = r"(?:s|sec(?:ond)?s?|min(?:ute)?s?|h|hrs?|hours?|d|days?|months?|yr|years?|a)"
+_NAME = r"(?:[^\W\d]|[%°])++"
+_FACTOR = rf"(?:{_NAME}|\d++(?:\.\d+)?+(?:e[-+]?\d+)?+|\([^()]*\))(?!\^?-\d)(?:\^?\d+)?+"
+_GROUPED = {
+    rf"(?<=[^/(] )(\d+)[ -]?({_NAME})(?=\^?-1\b)": r"(\1 \2)",
+    rf"^(?!\d+ ?/)(.*(?:/|\bper ) ?)(\d+)[ -]?({_PERIOD})\b(?![-^])": r"\1(\2 \3)",
+}
+"""`mm 3h-1` and `mm/3h` are for each three hours. UDUNITS would take the 3 by itself."""
+_LOOSELY = {
+    rf"(/|\bper ) ?({_FACTOR}(?:[ -]?(?!per\b){_FACTOR})+)": r"\1(\2)",
+    rf"(^\d+|(?<=[^/(] )\d+ ?)({_NAME})(?=\^?-\d)": r"(\1 \2)",
+}
+"""What a person may mean, though UDUNITS does not: `kg/m2s` as `kg/(m2 s)`."""
 
 
 @lru_cache(1024)
@@ -78,7 +94,8 @@ def same_units(one: str, other: str) -> bool:
     if _is_logarithm(ours) or _is_logarithm(theirs):
         return bool(ours == theirs)
     line = _line(ours, theirs)
-    return line == (1, 0) and _has_angle(ours) == _has_angle(theirs)
+    alike = line == (1, 0) and _has_angle(ours) == _has_angle(theirs)
+    return alike and not _reads_two_ways(one, other, 1)
 
 
 def conversion(given: str, wanted: str) -> tuple[float, float]:
@@ -100,6 +117,8 @@ def conversion(given: str, wanted: str) -> tuple[float, float]:
         words = (_respelt(word) for text in (given, wanted) for word in _words(text))
         word = next(word for word in words if _UNSURE.fullmatch(word) or not _is_known(word))
         raise ValueError(f"{shown(word)} has no one size")
+    if _reads_two_ways(given, wanted, line[0]):
+        raise ValueError('it is unclear what divides, without brackets as in "kg/(m2 s)"')
     if _has_angle(ours) != _has_angle(theirs) and (line[0] != 1 or ours.is_dimensionless()):
         raise ValueError("only one of them has an angle")
     if ours.is_dimensionless() and not _has_angle(ours) and not _are_plain_ratios(given, wanted):
@@ -130,6 +149,15 @@ def is_rate(units: str) -> bool:
     """Whether the units are written as so much for each second, day or other period."""
     below = rf"(?:/|\bper )\s*(?:\([^()]*?)?\b{_PERIOD}\b|(?<![A-Za-z]){_PERIOD}\^?-\d"
     return re.search(below, _tidy(units)) is not None
+
+
+def _reads_two_ways(given: str, wanted: str, factor: float) -> bool:
+    """Whether a loose reading of both has another factor, and not through an unknown word."""
+    loose = [_rewritten(_rewritten(_tidy(text), _GROUPED), _LOOSELY) for text in (given, wanted)]
+    line, doubted = (_line(*(_unit(text, doubt) for text in loose)) for doubt in (False, True))
+    if line is None or doubted is None:
+        return False
+    return math.isclose(line[0], doubted[0]) and not math.isclose(line[0], factor)
 
 
 def _line(ours: Any, theirs: Any) -> tuple[float, float] | None:
@@ -169,7 +197,7 @@ def _unit(units: str, doubting: bool = False) -> Any:
         scale = f"{size} " if doubting and _UNSURE.fullmatch(word) else ""
         return f"{gap}({scale}{'1e-3' if word == 'psu' else word})"
 
-    text = _tidy(units)
+    text = _rewritten(_tidy(units), _GROUPED)
     if re.search(r"@|\b(since|after|from|ref?)\b", text):
         return None
     unit = _read(_WORD.sub(replace, text) or "1")
@@ -197,8 +225,13 @@ def _is_known(word: str) -> bool:
 
 
 def _tidy(units: str) -> str:
-    text = " ".join(unicodedata.normalize("NFKC", units).replace("−", "-").split())
-    for pattern, spelling in _RESPELT.items():
+    text = re.sub(r"(?<=\d)\s*(?=[⁺⁻⁰¹²³⁴-⁹])", "^", units)  # or 10⁶ would become 106
+    text = " ".join(unicodedata.normalize("NFKC", text).replace("−", "-").split())
+    return _rewritten(text, _RESPELT)
+
+
+def _rewritten(text: str, rules: dict[str, str]) -> str:
+    for pattern, spelling in rules.items():
         text = re.sub(pattern, spelling, text)
     return text
 
@@ -222,7 +255,9 @@ def _has_angle(unit: Any) -> bool:
 
 def _ratios(units: str) -> set[str]:
     """What the units, as they are written, divide by itself."""
-    return {kind for kind, word in _RATIOS.items() if len(re.findall(word, _tidy(units))) > 1}
+    text = _tidy(units)
+    written = {kind for kind, word in _RATIOS.items() if len(re.findall(word, text)) > 1}
+    return written.union(*(kinds for word, kinds in _PARTS.items() if re.search(word, text)))
 
 
 def _ratios_differ(one: str, other: str) -> bool:
