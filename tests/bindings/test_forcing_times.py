@@ -11,7 +11,8 @@ from gridlink.client.offline.stored_field import GridCheck
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
 from gridlink.forcing.cycle import Years
-from gridlink.forcing.series import Series, find_records
+from gridlink.forcing.records import placed
+from gridlink.forcing.series import Series, find_records, record_units
 from tests.bindings.forced import DAY, forced, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 
@@ -30,8 +31,8 @@ def uniform(values, days, bounds=None, method="", attrs=(), **options):
 
 def values_at(days, datasets, folder, between="linear", cycle=0, stamped=None, **settings):
     run, paths = parse(run_file(**settings)), saved(datasets, folder)
-    yearly = isinstance(cycle, Years)
-    records = find_records(run, paths, "x", FieldSpec(), GridCheck(grid_of(4)), stamped, yearly)
+    records = find_records(run, paths, "x", FieldSpec(), GridCheck(grid_of(4)), cycle)
+    (records,) = placed([records], stamped, record_units(run, cycle))
     series = Series(records, np.array([0]), 0, between, cycle, run=run)
     return [pytest.approx(series.at(round(day * DAY))[0]) for day in days]
 

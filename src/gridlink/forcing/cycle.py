@@ -2,10 +2,11 @@
 
 import re
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import lru_cache
+from itertools import groupby
 from typing import Any
 
 import cftime
@@ -44,13 +45,16 @@ class FixedCycle:
 
 
 class YearlyCycle:
-    """Each record returns on its date. One for a day that a year lacks is left out or moved."""
+    """Each record returns on its date. One for a day that a year lacks is left out or moved.
+
+    A day that the records' own year lacks repeats the daily cycle of the day before.
+    """
 
     def __init__(self, marks: list[int], years: Years, calendar: str, run: RunSpec) -> None:
         """`marks` count from 1970 in their own calendar, as does a run with no start."""
         self._years, self._own_calendar = years.count, calendar
         self._clock = time_units(run), run.calendar if run.start else calendar
-        with _any_year():
+        with any_year():
             self._dates = cftime.num2date(marks, time_units(UNDATED), calendar)
         self._laps = lru_cache(2)(self._three_laps)
 
@@ -60,21 +64,28 @@ class YearlyCycle:
         return t, self._laps((year - _counted_year(self._dates[0])) // self._years)
 
     def length_from(self, time: int) -> int:
-        with _any_year():
+        with any_year():
             date = cftime.num2date(time, time_units(UNDATED), self._own_calendar)
             return int((_moved(date, self._years, self._own_calendar) - date).total_seconds())
 
     def _three_laps(self, lap: int) -> Marks:
         dates: list[Any] = []
         numbers = []
-        with _any_year():
+        with any_year():
             for years in range((lap - 1) * self._years, (lap + 2) * self._years, self._years):
-                for number, original in enumerate(self._dates):
-                    date = _moved(original, years, self._clock[1])
+                for number, date in self._lap(years):
                     if not dates or date > dates[-1]:
                         dates.append(date)
                         numbers.append(number)
             return cftime.date2num(dates, *self._clock).round().astype(int).tolist(), numbers
+
+    def _lap(self, years: int) -> Iterator[tuple[int, Any]]:
+        for _, group in groupby(enumerate(self._dates), lambda each: each[1].toordinal()):
+            numbers, originals = zip(*group, strict=True)
+            dates = [_moved(original, years, self._clock[1]) for original in originals]
+            repeats = len(dates) > 1 and originals[0].day == originals[0].daysinmonth
+            for days in range(1 + repeats * (dates[0].daysinmonth - dates[0].day)):
+                yield from zip(numbers, (date + timedelta(days) for date in dates), strict=True)
 
 
 def refuse_drift(run: RunSpec, period: int, first: int, last: int) -> None:
@@ -83,7 +94,7 @@ def refuse_drift(run: RunSpec, period: int, first: int, last: int) -> None:
     if not (run.start and years and 360 * years <= period / DAY <= 366 * years):
         return
     begin, end = -first // period, (last - first) // period + 1
-    with _any_year():
+    with any_year():
         date = cftime.num2date(first, time_units(run), run.calendar)
         for lap in (*range(begin, end)[:10], end):
             drift = (_moved(date, lap * years, run.calendar) - date).total_seconds() - lap * period
@@ -108,6 +119,6 @@ def _moved(date: Any, years: int, calendar: str) -> Any:
     return month + (min(date.day, month.daysinmonth) - 1) * timedelta(days=1)
 
 
-def _any_year() -> Any:
+def any_year() -> Any:
     """cftime warns of the year before 1, which a cycle's first lap may need."""
     return warnings.catch_warnings(action="ignore", category=cftime.CFWarning)

@@ -26,10 +26,10 @@ from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError, Timeout
 from gridlink.forcing.cycle import Years, refuse_drift
-from gridlink.forcing.grid import Variable, grid_for
-from gridlink.forcing.records import Record, Stamped
+from gridlink.forcing.grid import MOST_VALUES, Variable, evenly, grid_for
+from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
-from gridlink.forcing.series import Between, Series, files_with, find_records
+from gridlink.forcing.series import Between, Series, files_with, find_records, record_units
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import open_file
@@ -104,7 +104,11 @@ class ForcingData:
                 records[key] = _records(
                     run, output, vectors[key], forcing, files, checks[output.grid]
                 )
+        unplaced = [found for fields in records.values() for found in fields.values()]
+        in_place = iter(placed(unplaced, forcing.stamped, record_units(run, forcing.cycle)))
+        records = {key: {name: next(in_place) for name in each} for key, each in records.items()}
         for key, fields in records.items():
+            _refuse_totals(spec.outputs[key], fields)
             _check_zeros(handle, f"{component}.{key}", fields, grids[spec.outputs[key].grid])
         dated = [
             found for fields in records.values() for found in fields.values() if found[0].calendar
@@ -125,9 +129,10 @@ class ForcingData:
             }
             for key, fields in records.items()
         }
-        last = _last_time(
-            run, [one for fields in series.values() for one in fields.values()], forcing
-        )
+        periods = {
+            one: spec.outputs[key].every for key, each in series.items() for one in each.values()
+        }
+        last = _last_time(run, periods, forcing)
         if forcing.cycle and not isinstance(forcing.cycle, Years):
             for found in dated:
                 refuse_drift(run, forcing.cycle, found[0].time, last)
@@ -160,8 +165,8 @@ def _grids(
             paths = files[variable]
             with open_file(paths[0]) as file:
                 component = stated_component(file, variable, field_spec)
-            in_vector = any(name in pair for pair in vectors[key])
-            found = Variable(variable, paths, component, in_vector)
+            partners = [other for pair in vectors[key] if name in pair for other in pair]
+            found = Variable(variable, paths, component, tuple(map(forcing.variable, partners)))
             variables.setdefault(output.grid, []).append(found)
     grids, regions = {}, {}
     for name, found_on in variables.items():
@@ -188,16 +193,17 @@ def _records(
     files: Files,
     check: GridCheck,
 ) -> dict[str, list[Record]]:
-    yearly = isinstance(forcing.cycle, Years)
     records = {}
     for name, spec in output.fields.items():
         variable = forcing.variable(name)
-        records[name] = find_records(
-            run, files[variable], variable, spec, check, forcing.stamped, yearly
-        )
+        records[name] = find_records(run, files[variable], variable, spec, check, forcing.cycle)
     check_together(found[0].field for found in records.values())
     for x, y in vectors:
         check_vector(records[x][0].field, records[y][0].field)
+    return records
+
+
+def _refuse_totals(output: OutputSpec, records: Mapping[str, list[Record]]) -> None:
     for record in chain.from_iterable(records.values()):
         length = record.end - record.begin
         is_total = record.method == "sum" and not is_rate(record.field.units)
@@ -206,16 +212,20 @@ def _records(
                 f"{record.field} is a sum over {duration_text(length)}, but would be put every "
                 f"{duration_text(output.every)}. Divide it into a rate, with units that say so."
             )
-    return records
 
 
 def _check_zeros(
     handle: RunHandle, output: str, records: Mapping[str, list[Record]], grid: Grid
 ) -> None:
     """A run that is under way can no longer change its mask, so it is only told."""
+    cells = np.flatnonzero(grid.mask)
     try:
-        for first, *_ in records.values():
-            first.field.refuse_zeros_over_land(first.number, np.flatnonzero(grid.mask))
+        for found in records.values():
+            layers = grid.size * found[0].field.layers * len(records)
+            most = max(min(MOST_VALUES // 4 // layers, 1000), 2)
+            of_each_file = list({record.field: record for record in found}.values())
+            for record in dict.fromkeys(evenly(found, min(most, 12)) + evenly(of_each_file, most)):
+                record.field.refuse_zeros_over_land(record.number, cells)
     except ConfigError as error:
         with suppress(Timeout):
             ranks = handle.status().ranks
@@ -227,19 +237,12 @@ def _check_zeros(
 
 def _origin(dated: list[list[Record]]) -> int:
     """In a run with no start, time 0 is when all the series have begun."""
-    by_calendar = {
-        r.calendar.replace("proleptic_gregorian", "standard"): r for s in dated for r in s
-    }
-    if len(by_calendar) > 1:
-        one, other, *_ = by_calendar.values()
-        raise ConfigError(
-            f"{one.field} is in the {one.calendar} calendar, but {other.field} in the "
-            f"{other.calendar}. Convert one of them."
-        )
+    refuse_mixed_calendars(chain.from_iterable(dated))
     return max((found[0].begin for found in dated), default=0)
 
 
-def _last_time(run: RunSpec, series: list[Series], forcing: Forcing) -> int:
+def _last_time(run: RunSpec, series: Mapping[Series, int], forcing: Forcing) -> int:
+    """`series` has the period at which each is put."""
     last = forcing.until
     if run.end:  # No put or checkpoint comes later than this.
         last = run.end - 1 if last is None else min(last, run.end - 1)
@@ -247,11 +250,8 @@ def _last_time(run: RunSpec, series: list[Series], forcing: Forcing) -> int:
         last = min((one.span[1] for one in series if one.span), default=None)
     if last is None:
         raise ConfigError("These files never run out. Give the last time to put with --until.")
-    outputs = [output for spec in run.components.values() for output in spec.outputs.values()]
-    last_put = (
-        last - last % min(output.every for output in outputs) if last == run.end - 1 else last
-    )
-    for one in series:
+    for one, every in series.items():
+        last_put = max(last - last % every, min(last, run.begin))
         if one.span and not one.span[0] <= run.begin <= last_put <= one.span[1]:
             has, needs = (
                 [time_label(run, t) for t in ts]

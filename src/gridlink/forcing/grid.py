@@ -22,12 +22,15 @@ from gridlink.grids.files.masks import moving_variable
 from gridlink.grids.files.netcdf import File, open_file
 from gridlink.grids.files.options import Options, parse_options
 from gridlink.grids.files.outline import Outline
+from gridlink.grids.files.units import spelling
 from gridlink.grids.files.values import data_on
 from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import tangents, vectors
 
 MOST_LAYERS, MOST_VALUES = 20_000, 500_000_000
 """How much is read to find the mask: a few seconds' worth, since the other ranks are waiting."""
+
+_ANGLE = "angle_of_rotation_from_east_to_x"
 
 T = TypeVar("T")
 Layer = tuple[Path, dict[str, int]]
@@ -40,8 +43,8 @@ class Variable:
     paths: Sequence[Path]
     component: str
     """Of a vector, as `component_of` gives it."""
-    in_vector: bool
-    """Whether the run file has it in any `vectors`."""
+    vector: tuple[str, ...]
+    """The variables of any `vectors` that the run file has it in."""
 
 
 def grid_for(
@@ -111,11 +114,11 @@ def _ever_present(
     most = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
     present = np.zeros(size, bool)
     for variable in variables:
-        paths = _evenly(variable.paths, most)
+        paths = evenly(variable.paths, most)
         layers = list(_layers(variable.name, paths, shape))
         is_sample = len(layers) > most or len(paths) < len(variable.paths)
         counts: dict[tuple[int, ...], int] = {}
-        for path, some in groupby(_evenly(layers, most), lambda layer: layer[0]):
+        for path, some in groupby(evenly(layers, most), lambda layer: layer[0]):
             with open_file(path) as file:
                 across = dimensions_over(file, variable.name, shape)
                 for _, at in some:
@@ -131,7 +134,7 @@ def _ever_present(
     return whole
 
 
-def _evenly(items: Sequence[T], most: int) -> list[T]:
+def evenly(items: Sequence[T], most: int) -> list[T]:
     return [items[round(n)] for n in np.linspace(0, len(items) - 1, min(most, len(items)))]
 
 
@@ -149,17 +152,23 @@ def _angle(
 ) -> Floats | None:
     """The direction of the files' first components, if they state it; else the run file's."""
     given = read_angle(file, options, outline)
-    declared = [variable for variable in variables if variable.in_vector]
+    declared = [variable for variable in variables if variable.vector]
     by_kind: Mapping[str, Variable] = {v.component: v for v in declared or variables}
     along = by_kind.get("x") or by_kind.get("y")
     east = by_kind.get("eastward") or by_kind.get("northward")
+    named = {variable.name for variable in declared if variable.component}
+    unnamed = next((v for v in declared if named.isdisjoint(v.vector)), None)
+    turned, stated = along or unnamed, None
+    if turned and not isinstance(options.angle, str) and (declared or not east):
+        stated = _angle_beside(turned, outline)
+    if east and turned and declared and (_turns(stated) or (unnamed and _turns(given))):
+        raise _mixed(turned, east)
+    if _turns(stated):
+        return stated
     if outline.edges is not None and not isinstance(options.angle, str):
         return None if along or east else given  # x is east, however the columns run.
     if along and east and declared:
-        raise ConfigError(
-            f'"{along.name}" lies along the grid\'s axes, but "{east.name}" is {east.component}. '
-            "Put them in two outputs, each with a `grid` of its own."
-        )
+        raise _mixed(along, east)
     if east and declared:
         return None
     if along is None or east or isinstance(options.angle, str):
@@ -170,6 +179,29 @@ def _angle(
         if {"x", "y"} <= set(by_kind):
             return _x_direction(file, options, outline, along)
     return given
+
+
+def _turns(angle: Floats | None) -> bool:
+    return angle is not None and bool((np.nan_to_num(angle) % 360).any())
+
+
+def _mixed(along: Variable, east: Variable) -> ConfigError:
+    return ConfigError(
+        f'"{along.name}" lies along the grid\'s axes, but "{east.name}" is {east.component}. '
+        "Put them in two outputs, each with a `grid` of its own."
+    )
+
+
+def _angle_beside(variable: Variable, outline: Outline) -> Floats | None:
+    """In degrees, if the variable names one, as those of an archive do."""
+    with open_file(variable.paths[0]) as data:
+        ties = (data.text(variable.name, key) for key in ("ancillary_variables", "coordinates"))
+        for name in " ".join(ties).split():
+            if name in data and data.text(name, "standard_name") == _ANGLE:
+                across = dimensions_over(data, variable.name, outline.shape)
+                angle = data_on(data, name, across, {}, None).reshape(outline.shape)
+                return np.degrees(angle) if spelling(data, name).startswith("rad") else angle
+    return None
 
 
 def _x_direction(

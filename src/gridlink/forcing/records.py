@@ -1,7 +1,7 @@
 """The time for which each record stands, and whether a series of them is whole."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import Any, Literal
 
@@ -56,11 +56,33 @@ def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
     ]
 
 
-def with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
+def placed(series: list[list[Record]], stamped: Stamped | None, units: str) -> list[list[Record]]:
+    """All of a component's series, with each mean at the middle of its interval.
+
+    `stamped` is for the means that lack bounds. If no variable says that it is one, it can only be
+    for those that say nothing. Otherwise they are snapshots, as in CF, if their files name means.
+    """
+    bare = {r.field.path: r for s in series for r in s if r.is_statistic and r.begin == r.end}
+    if stamped and not bare:
+        series = [[_as_mean(r) if r.calendar and not r.method else r for r in s] for s in series]
+    elif stamped in ("start", "end"):
+        for record in (r for s in series for r in s if r.calendar and not r.method):
+            if record.field.path not in bare:
+                raise ConfigError(
+                    f"--stamped dates the mean {next(iter(bare.values())).field}, but "
+                    f"{record.field} does not say whether it is a mean too. Give it the "
+                    'cell_methods "time: mean" or "time: point".'
+                )
+    return [_with_intervals(records, stamped, units) for records in series]
+
+
+def _as_mean(record: Record) -> Record:
+    return replace(record, time=(record.begin + record.end) // 2, method="mean")
+
+
+def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
     """Gives bounds to means that have none. Only a stamp in the middle shows where they lie."""
-    bare = [
-        r for r in records if r.begin == r.end and (r.is_statistic or (stamped and not r.method))
-    ]
+    bare = [r for r in records if r.begin == r.end and r.is_statistic]
     if len(bare) < 2:
         return records
     times = np.array([record.time for record in bare])
@@ -76,24 +98,16 @@ def with_intervals(records: list[Record], stamped: Stamped | None, units: str) -
             "dated, with --stamped start, middle or end."
         )
     share = {"start": 0.0, "middle": 0.5, "end": 1.0}[stamped or "middle"]
-    if months:
+    if months and _follows_months(dates, steps, months, share):
         around = np.array([_months_of(date, months, share) for date in dates])
         ends = cftime.date2num(around, units, bare[0].calendar)
     else:
         ends = times[:, None] + _widths(steps, share)[:, None] * np.array([-share, 1 - share])
-    placed = {
-        record.time: Record(
-            (a + b) // 2,
-            a,
-            b,
-            record.field,
-            record.number,
-            record.method or "mean",
-            record.calendar,
-        )
+    moved = {
+        record.time: replace(record, time=(a + b) // 2, begin=a, end=b)
         for record, (a, b) in zip(bare, np.rint(ends).astype(int).tolist(), strict=True)
     }
-    return sorted((placed.get(r.time, r) for r in records), key=lambda record: record.time)
+    return sorted((moved.get(r.time, r) for r in records), key=lambda record: record.time)
 
 
 def _is_in_the_middle(dates: Any, step: int, months: int) -> bool:
@@ -105,10 +119,23 @@ def _is_in_the_middle(dates: Any, step: int, months: int) -> bool:
     return all(2 * (clock % min(step, _DAY)) == min(step, _DAY) for clock in clocks)
 
 
+def _follows_months(dates: Any, steps: Any, months: int, share: float) -> bool:
+    """False for a fixed interval such as 30 days, whose stamps drift through the months."""
+    firsts = np.array([_in_months(date) - share * months for date in dates])
+    if abs(firsts - firsts.round()).max() > 0.125:
+        return False
+    keeps_its_day = len({d.day for d in dates}) == 1 or all(d.day == d.daysinmonth for d in dates)
+    return keeps_its_day or share == 0.5 or bool(np.ptp(steps) or steps[0] % _DAY)
+
+
+def _in_months(date: Any) -> float:
+    days = date.day - 1 + date.hour / 24
+    return float(12 * date.year + date.month - 1 + days / date.daysinmonth)
+
+
 def _months_of(date: Any, months: int, share: float) -> list[Any]:
     """The whole calendar months that lie nearest round a stamp."""
-    place = 12 * date.year + date.month - 1 + (date.day - 1 + date.hour / 24) / date.daysinmonth
-    first = round(place - share * months)
+    first = round(_in_months(date) - share * months)
     start = date.replace(day=1, hour=0, minute=0, second=0)
     return [start.replace(year=n // 12, month=n % 12 + 1) for n in (first, first + months)]
 
@@ -129,6 +156,16 @@ def refuse_repeats(records: Sequence[Record]) -> None:
             )
 
 
+def refuse_mixed_calendars(records: Iterable[Record]) -> None:
+    by_calendar = {r.calendar.replace("proleptic_gregorian", "standard"): r for r in records}
+    if len(by_calendar) > 1:
+        one, other, *_ = by_calendar.values()
+        raise ConfigError(
+            f"{one.field} is in the {one.calendar} calendar, but {other.field} in the "
+            f"{other.calendar}. Convert one of them."
+        )
+
+
 def refuse_overlaps(records: Sequence[Record], running: bool) -> None:
     """`running` means, which are all as long, may overlap."""
     for one, other in pairwise(records):
@@ -146,7 +183,8 @@ def refuse_overlaps(records: Sequence[Record], running: bool) -> None:
 def first_gap(records: Sequence[Record], allowed: int) -> tuple[Record, Record] | None:
     """The first two neighbours with records missing between them, more than `allowed` apart."""
     pairs = list(pairwise(records))
-    odd = _odd_steps([other.time - one.time for one, other in pairs])
+    inside = {n for n, (one, other) in enumerate(pairs) if one.field is other.field}
+    odd = _odd_steps([other.time - one.time for one, other in pairs], inside)
     for n, (one, other) in enumerate(pairs):
         width = min(one.end - one.begin, other.end - other.begin)
         is_gap = other.begin - one.end > width // 2 if width else n in odd
@@ -155,8 +193,11 @@ def first_gap(records: Sequence[Record], allowed: int) -> tuple[Record, Record] 
     return None
 
 
-def _odd_steps(steps: list[int]) -> set[int]:
-    """Long steps, unless enough of them in a row show that the frequency has changed."""
+def _odd_steps(steps: list[int], inside: set[int]) -> set[int]:
+    """Long steps, unless enough of them in a row show that the frequency has changed.
+
+    Only one that is `inside` a file can show that. Between files, others may have been left out.
+    """
     runs: list[list[int]] = []
     for n, step in enumerate(steps):
         if not n or max(step, steps[n - 1]) > _ALIKE * min(step, steps[n - 1]):
@@ -166,6 +207,7 @@ def _odd_steps(steps: list[int]) -> set[int]:
     for k, run in enumerate(runs):
         around = runs[max(k - 1, 0) : k] + runs[k + 1 : k + 2]
         shorter = [other for other in around if steps[other[0]] < steps[run[0]]]
-        if (len(run) < 3 and shorter) or sum(len(other) > 1 for other in shorter) == 2:
+        is_frequency = len(run) >= 3 and not inside.isdisjoint(run)
+        if (shorter and not is_frequency) or sum(len(other) > 1 for other in shorter) == 2:
             odd.update(run)
     return odd

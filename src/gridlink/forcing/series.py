@@ -15,17 +15,17 @@ from gridlink.config.quantities import duration_text
 from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.dates import time_units
 from gridlink.errors import ConfigError
+from gridlink.forcing.climatology import folded, refuse_unfolded
 from gridlink.forcing.cycle import FixedCycle, Marks, YearlyCycle, Years
 from gridlink.forcing.records import (
     Record,
-    Stamped,
     first_gap,
     records_of,
+    refuse_mixed_calendars,
     refuse_overlaps,
     refuse_repeats,
-    with_intervals,
 )
-from gridlink.forcing.time_axis import UNDATED, read_axis
+from gridlink.forcing.time_axis import UNDATED, own_or_shared, read_axis
 from gridlink.grids.files.netcdf import open_file
 from gridlink.util.wording import suggestion
 
@@ -54,11 +54,12 @@ def find_records(
     variable: str,
     spec: FieldSpec,
     grid: GridCheck,
-    stamped: Stamped | None = None,
-    yearly: bool = False,
+    cycle: int | Years = 0,
 ) -> list[Record]:
-    """In order of time, counted from the run's start; from 1970 if it has none, or if `yearly`."""
+    """In order of time, which counts in `record_units`."""
+    yearly = isinstance(cycle, Years)
     records: list[Record] = []
+    axes = []
     for path in paths:
         with open_file(path) as file:
             field = StoredField(file, variable, spec, grid)
@@ -71,12 +72,23 @@ def find_records(
                 )
             if field.time_dimension or (field.time_coordinate and len(paths) > 1):
                 axis = read_axis(run, file, variable, field.time_coordinate, yearly)
-                records += records_of(field, axis)
+                if field.shared_time:
+                    shared = read_axis(run, file, variable, field.shared_time, yearly)
+                    axis = own_or_shared(file, field, axis, shared)
+                axes.append(folded(file, axis, record_units(run, cycle), cycle))
+                records += records_of(field, axes[-1])
             else:
                 records.append(Record(0, 0, 0, field, 0))
     records.sort(key=lambda record: record.time)
+    refuse_unfolded(records[0].field, axes)
     refuse_repeats(records)
-    return with_intervals(records, stamped, time_units(UNDATED if yearly else run))
+    refuse_mixed_calendars(records)
+    return records
+
+
+def record_units(run: RunSpec, cycle: int | Years) -> str:
+    """Seconds from the run's start; from 1970 if it has none, or the records repeat yearly."""
+    return time_units(UNDATED if isinstance(cycle, Years) else run)
 
 
 class Series:

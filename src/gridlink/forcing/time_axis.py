@@ -9,6 +9,7 @@ from typing import Any
 import cftime
 import numpy as np
 
+from gridlink.client.offline.stored_field import StoredField
 from gridlink.config.spec import RunSpec
 from gridlink.dates import DAY, time_units
 from gridlink.grids.arrays import Floats, Ints
@@ -21,6 +22,7 @@ _TIME_UNITS = re.compile(
     r"(?: ?([-+ ])(\d\d?)(?::(\d\d?)|(\d\d))?)?(?: utc)?"
     r"(?: \((?:standard|\w*gregorian|julian|\w*leap|\d+_day)\))?"
 )
+_PACKED_CLOCK = re.compile(r"(since [-+]?\d+-\d+-\d+[t_ ])(\d\d)(\d\d)(\d\d)?(?!\d)")
 _ROUND_TIMES = (DAY, 3600, 1800, 900, 600, 300, 60, 10)
 UNDATED = RunSpec(components={})
 
@@ -34,6 +36,9 @@ class TimeAxis:
     method: str
     """What `cell_methods` says of time, such as "point" or "mean"; or empty."""
     calendar: str
+    is_climatology: bool = False
+    """Whether the file says so. Its bounds then span all the years or days that went into it."""
+    over_days: bool = False
 
 
 def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) -> TimeAxis:
@@ -61,18 +66,36 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
                 with suppress(ValueError):  # Its reference date is not in the standard calendar.
                     standard = np.hstack([_dates(*part, "standard") for part in parts])
                     _check_default(file, name, dates, standard)
-            if seasons in file:
-                dates = np.array([_in_one_year(*record) for record in dates])
-            epoch = time_units(UNDATED if yearly else run)
-            seconds = np.rint(cftime.date2num(dates, epoch, calendar)).astype(np.int64)
+            seconds = cftime.date2num(dates, time_units(UNDATED), calendar)
+            calendar = dates[0, 0].calendar
+            if run.start and not yearly:  # The two may differ before 1582, where a run may start.
+                epoch = cftime.datetime(1970, 1, 1, calendar=run.calendar)
+                seconds = seconds + cftime.date2num(epoch, time_units(run), run.calendar)
+                calendar = epoch.calendar
+            seconds = np.rint(seconds).astype(np.int64)
     except (ValueError, OverflowError) as error:
         raise file.error(f'cannot read "{name}" as dates: {error}') from None
     return TimeAxis(
         seconds[:, 0],
         seconds[:, 1:] if (seconds[:, 1] < seconds[:, 2]).any() else None,
         _method(file, variable, name),
-        dates[0, 0].calendar,
+        calendar,
+        seasons in file,
+        "over days" in file.text(variable, "cell_methods").lower(),
     )
+
+
+def own_or_shared(file: File, field: StoredField, own: TimeAxis, shared: TimeAxis) -> TimeAxis:
+    """A variable's own time coordinate may date it elsewhere in its dimension's interval."""
+    if np.array_equal(own.stamps, shared.stamps):
+        return own if shared.bounds is None else shared
+    widths = [np.diff(axis.bounds).max() for axis in (own, shared) if axis.bounds is not None]
+    if abs(own.stamps - shared.stamps).max() > max([0, *widths, *abs(np.diff(shared.stamps))]):
+        raise file.error(
+            f'"{field.time_coordinate}" and "{field.shared_time}" give "{field.variable}" dates '
+            "more than a record apart. If one of them was shifted, shift the other too."
+        )
+    return own
 
 
 def _refuse_forecast(file: File, variable: str, name: str) -> None:
@@ -136,23 +159,13 @@ def _dates(values: Floats, units: str, calendar: str) -> Any:
     return dates
 
 
-def _in_one_year(time: Any, begin: Any, end: Any) -> tuple[Any, Any, Any]:
-    """A climatology's bounds begin in its first year and end in its last."""
-    years = [time.year - 1 or (0 if time.has_year_zero else -1), time.year, time.year + 1]
-    begin = max(date for date in _anniversaries(begin, years) if date <= time)
-    return time, begin, min(date for date in _anniversaries(end, years) if date > begin)
-
-
-def _anniversaries(date: Any, years: list[int]) -> list[Any]:
-    """Those of 29 February may be on the 28th."""
-    months = [date.replace(year=year, day=1) for year in years]
-    return [month.replace(day=min(date.day, month.daysinmonth)) for month in months]
-
-
 def _in_full(units: str) -> str:
     """cftime silently drops an hour with no minutes, and a time zone with no sign."""
-    match = _TIME_UNITS.fullmatch(" ".join(units.lower().split()))
-    if not match:
+    text = " ".join(units.lower().split())
+    text = _PACKED_CLOCK.sub(lambda m: m[1] + ":".join(m.groups("00")[1:]), text)
+    match = _TIME_UNITS.fullmatch(text)
+    # Only after a clock is a number with no sign a time zone.
+    if not match or (match[6] == " " and not match[3]) or int(match[7] or 0) > 14:
         raise ValueError(f'"{units}" is not like "days since 2030-01-01 06:00:00 +01:00".')
     unit, date, hour, minute, second, sign, hours, minutes, packed = match.groups("")
     zone = f"{sign.strip() or '+'}{hours:0>2}:{minutes or packed:0>2}"

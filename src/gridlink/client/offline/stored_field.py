@@ -2,6 +2,8 @@
 
 import re
 from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
 from itertools import combinations
 from pathlib import Path
 from typing import Any
@@ -12,10 +14,11 @@ from numpy.typing import NDArray
 from gridlink.client.grid_check import GridCheck as GridCheck
 from gridlink.client.level_check import REORDERED, is_reordered
 from gridlink.config.meaning import component_of, disagreement
-from gridlink.config.spec import FieldSpec
-from gridlink.config.units import same_units
+from gridlink.config.spec import FieldSpec, Levels
+from gridlink.config.units import conversion, same_units
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
+from gridlink.grids.files.missing import is_marked, is_out_of_range, with_its_sign
 from gridlink.grids.files.netcdf import File, open_file
 from gridlink.grids.files.values import data_on
 
@@ -26,13 +29,13 @@ class StoredField:
     def __init__(self, file: File, variable: str, spec: FieldSpec, grid: GridCheck) -> None:
         self.path: Path = file.path
         self.variable = variable
-        self._levels = spec.levels
-        self.units = file.text(variable, "units")
-        self.standard_name = file.text(variable, "standard_name")
+        self._levels, self.layers = spec.levels, spec.levels or 1
+        self.units = file.text(variable, "units") or spec.units
+        self.standard_name = file.text(variable, "standard_name") or spec.standard_name
         if problem := disagreement(spec, self.units, self.standard_name):
             raise file.error(f'"{variable}" {problem}. Convert the file, or correct the run file.')
         self.component = stated_component(file, variable, spec)
-        self.is_classes = bool(file.text(variable, "flag_meanings"))
+        self.is_classes = _is_classes(file, variable)
         is_direction = self.standard_name.endswith(("_from_direction", "_to_direction"))
         self.is_bearing = is_direction and self.units.lower().startswith("deg")
 
@@ -41,7 +44,9 @@ class StoredField:
         others = [dimension for dimension in sizes if dimension not in self._across]
         times = sorted(filter(file.is_time, others), key=lambda d: sizes[d] == 1)
         self.time_dimension = next(iter(times), "")
-        self.time_coordinate = _time_coordinate(file, variable, self.time_dimension)
+        self.time_coordinate, self.shared_time = _times(file, variable, self.time_dimension)
+        """The second is the dimension's coordinate, if the variable names another."""
+        self._labels, self._stamps = self._labels_in(file), self._stamps_in(file)
         self.records = sizes.get(self.time_dimension, 1)
         stacked = {d: sizes[d] for d in others if d != self.time_dimension and sizes[d] != 1}
         if list(stacked.values()) != ([spec.levels] if spec.levels > 1 else []):
@@ -56,6 +61,8 @@ class StoredField:
         labels = (file.text(axis, key) for key in ("units", "positive"))
         if spec.coordinate and axis and is_reordered(spec.coordinate, self._heights, *labels):
             raise file.error(f'"{variable}" {REORDERED}')
+        if spec.coordinate and axis:
+            _refuse_other_levels(file, variable, axis, spec.coordinate)
 
     def __str__(self) -> str:
         return f'"{self.variable}" in {self.path}'
@@ -75,7 +82,8 @@ class StoredField:
         """The values on these cells, after any levels, with NaN where the file has none."""
         layers = []
         with open_file(self.path) as file:
-            for level in range(self._levels or 1):
+            self._refuse_replaced(file, record)
+            for level in range(self.layers):
                 at = {self.time_dimension: record, self._level_dimension: level}
                 layers.append(data_on(file, self.variable, self._across, at, cells))
         return np.stack(layers) if self._levels else layers[0]
@@ -94,6 +102,26 @@ class StoredField:
                 f"{self} is exactly 0 in {zeros:,} unmasked cells, which is how some models mark "
                 "land. Those zeros would be taken for values. Give the variable a missing_value of "
                 f'0, or the grid mask = "{self.variable}" and mask_drop = 0.'
+            )
+
+    def _labels_in(self, file: File) -> list[Any]:
+        sizes = [(d, d == self.time_dimension or n) for d, n in file.sizes(self.variable).items()]
+        names = filter(None, (self.variable, self.time_coordinate))
+        return [sizes, *(file.text(name, key) for name in names for key in ("units", "calendar"))]
+
+    def _stamps_in(self, file: File) -> Floats:
+        name = self.time_coordinate
+        return file.numbers(name).reshape(-1) if name and file.is_numeric(name) else np.empty(0)
+
+    def _refuse_replaced(self, file: File, record: int) -> None:
+        """Records are found by number, and the file is opened anew for each. It may grow."""
+        then, now = (
+            stamps[record : record + 1] for stamps in (self._stamps, self._stamps_in(file))
+        )
+        if self._labels_in(file) != self._labels or not np.array_equal(then, now, equal_nan=True):
+            raise file.error(
+                f'it has changed since it was first read: record {record} of "{self.variable}" '
+                "has another time, shape or units. Start again, to read it as it is now."
             )
 
     def _other_levels(self, other: "StoredField") -> ConfigError:
@@ -131,8 +159,37 @@ def stated_component(file: File, variable: str, spec: FieldSpec) -> str:
     return component
 
 
-def _time_coordinate(file: File, variable: str, dimension: str) -> str:
-    """The dimension's own, or an auxiliary one such as NEMO's time_centered; or empty."""
+def _is_classes(file: File, variable: str) -> bool:
+    """Flags that only say why a value is missing, as for land, leave the others amounts."""
+    if not file.text(variable, "flag_meanings"):
+        return False
+    attribute = partial(file.attribute, variable)
+    flags = np.atleast_1d(attribute("flag_values"))
+    if flags.dtype.kind not in "iuf":
+        return True
+    flags = with_its_sign(flags.astype(file.dtype(variable)), attribute)
+    return not np.all(is_marked(flags, attribute) | is_out_of_range(flags, attribute))
+
+
+def _refuse_other_levels(file: File, variable: str, axis: str, levels: Levels) -> None:
+    """Levels of another kind, such as pressures for heights, cannot be compared."""
+    units, ours = file.text(axis, "units"), abs(np.array(levels.values))
+    if not (units and levels.units):
+        return
+    with suppress(ValueError):
+        factor = 1 if same_units(units, levels.units) else conversion(units, levels.units)[0]
+        theirs = abs(file.numbers(axis)) * factor
+        rounding = np.maximum(abs(np.gradient(ours)) / 10, ours / 1000)
+        if (abs(theirs - ours) > rounding).any():
+            has, wanted = (np.array2string(each, threshold=6) for each in (theirs, ours))
+            raise file.error(
+                f'"{variable}" is on the levels {has} {levels.units}, but the run file gives '
+                f"{wanted}. Interpolate the file, or correct the run file."
+            )
+
+
+def _times(file: File, variable: str, dimension: str) -> tuple[str, str]:
+    """The variable's time coordinate, and any that it overrides, as time_instant does in XIOS."""
     names = [
         name
         for name in (dimension, *file.text(variable, "coordinates").split())
@@ -141,7 +198,11 @@ def _time_coordinate(file: File, variable: str, dimension: str) -> str:
         and " since " in file.text(name, "units").lower()
     ]
     names.sort(key=lambda name: file.text(name, "standard_name") == "forecast_reference_time")
-    return next(iter(names), "")
+    first = next(iter(names), "")
+    for name in names[1:] if first == dimension else ():
+        if name != first and file.text(name, "standard_name") in ("", "time"):
+            return name, first
+    return first, ""
 
 
 def _level_coordinate(file: File, variable: str, dimension: str) -> str:

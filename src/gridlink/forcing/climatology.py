@@ -1,0 +1,91 @@
+"""A climatology's bounds span all its years or days, but each record stands for a part of one.
+
+CF marks such bounds. CDO writes them as ordinary ones, which are known by outlasting the cycle.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import cftime
+import numpy as np
+
+from gridlink.client.offline.stored_field import StoredField
+from gridlink.dates import DAY
+from gridlink.errors import ConfigError
+from gridlink.forcing.cycle import Years, any_year
+from gridlink.forcing.time_axis import TimeAxis
+from gridlink.grids.arrays import Ints
+from gridlink.grids.files.netcdf import File
+
+_SHORTEST_YEAR = 360 * DAY
+
+
+def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years) -> TimeAxis:
+    """With each record's bounds in the year or day of its stamp. The axis counts in `units`."""
+    if axis.bounds is None:
+        return axis
+    bounds = axis.bounds
+    years = cycle.count if isinstance(cycle, Years) else cycle // _SHORTEST_YEAR
+    period = 0 if isinstance(cycle, Years) or years else cycle
+    if axis.is_climatology or years:
+        bounds = _by_years(axis, bounds, units, years)
+    lengths = np.diff(bounds)
+    if axis.is_climatology and axis.over_days and ((lengths - 1) % DAY < DAY // 2).all():
+        period = DAY
+    if period and (lengths > period).all():
+        begins = axis.stamps - (axis.stamps - bounds[:, 0]) % period
+        widths = lengths[:, 0] % period
+        begins = np.where(widths, begins, axis.stamps)
+        bounds = np.column_stack([begins, begins + widths])
+    if bounds is not axis.bounds and 0 < np.count_nonzero(np.diff(bounds)) < len(bounds):
+        raise file.error(
+            "the time bounds of some records of this climatology span whole cycles, and so do not "
+            "say for which part of one they stand. Make it from whole seasons, or correct them."
+        )
+    return replace(axis, bounds=bounds if np.diff(bounds).any() else None)
+
+
+def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:
+    if not axis.is_climatology and np.diff(bounds).max() <= years * _SHORTEST_YEAR:
+        return bounds
+    with any_year():
+        dates = cftime.num2date(np.column_stack([axis.stamps, bounds]), units, axis.calendar)
+        for row, (time, begin, end) in zip(dates, dates.tolist(), strict=True):
+            if axis.is_climatology:
+                row[:] = _in_one_year(time, begin, end)
+            elif end > _anniversaries(begin, [begin.year + years])[0]:
+                is_whole = end == _anniversaries(begin, [end.year])[0]
+                row[:] = (time, time, time) if is_whole else _in_one_year(time, begin, end)
+        seconds = cftime.date2num(dates[:, 1:], units, axis.calendar)
+    return np.asarray(np.rint(seconds), np.int64)
+
+
+def refuse_unfolded(field: StoredField, axes: Sequence[TimeAxis]) -> None:
+    """Of one series' files. Running means have such bounds too, but are dated at their middles."""
+    if not axes or any(axis.bounds is None for axis in axes):
+        return
+    stamps = np.concatenate([axis.stamps for axis in axes])
+    bounds = np.concatenate([axis.bounds for axis in axes])
+    begins, lengths = np.unique(bounds[:, 0]), np.diff(bounds)
+    if len(begins) < 2 or abs(2 * stamps - bounds.sum(axis=1)).max() <= np.diff(begins).min():
+        return
+    for lap, cycle in ((DAY, "1d"), (366 * DAY, "1y")):
+        if np.ptp(begins) < lap < lengths.min():
+            raise ConfigError(
+                f"the records of {field} all begin within {cycle} and last longer, as in a "
+                f"climatology. Give --cycle {cycle}; or date running means at their middles."
+            )
+
+
+def _in_one_year(time: Any, begin: Any, end: Any) -> tuple[Any, Any, Any]:
+    """A climatology's bounds begin in its first year and end in its last."""
+    years = [time.year - 1 or (0 if time.has_year_zero else -1), time.year, time.year + 1]
+    begin = max(date for date in _anniversaries(begin, years) if date <= time)
+    return time, begin, min(date for date in _anniversaries(end, years) if date > begin)
+
+
+def _anniversaries(date: Any, years: list[int]) -> list[Any]:
+    """Those of 29 February may be on the 28th."""
+    months = [date.replace(year=year, day=1) for year in years]
+    return [month.replace(day=min(date.day, month.daysinmonth)) for month in months]

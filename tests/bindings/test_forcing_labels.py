@@ -1,0 +1,93 @@
+"""Flags, zeros, levels and angles, by what the files and the run file say together."""
+
+import numpy as np
+import pytest
+
+from gridlink import ConfigError
+from tests.bindings.forced import run_file, saved
+from tests.bindings.netcdf_files import dataset
+from tests.bindings.test_forcing_dates import opened, put
+from tests.bindings.test_forcing_times import uniform
+
+VECTORS = ', vectors = [["u", "v"], ["a", "b"]]'
+
+
+@pytest.mark.parametrize(
+    ("marks", "expected"),
+    [({"valid_range": [0, 100]}, 40), ({"valid_max": 100}, 40), ({"valid_max": 255}, 20)],
+)
+def test_flags_for_missing_values_do_not_make_classes(marks, expected, tmp_path):
+    flags = {"flag_values": [251, 254], "flag_meanings": "pole land"}
+    data = opened([uniform([20, 60], [0, 2], attrs=flags | marks)], tmp_path)
+    assert put(data, [1]) == [expected]
+
+
+def sea(lands, days, **options):
+    values = np.full((len(days), 2, 4), 280.0)
+    values[:, 0, 0] = lands
+    return dataset(values, days=days, **options)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        [sea(np.nan, [0, 1]), sea(0, [2, 3])],
+        [sea([np.nan, np.nan, 0, 0], [0, 1, 2, 3])],
+        [sea(0, [0, 1], units="")],
+    ],
+    ids=["a later file", "later records", "units only in the run file"],
+)
+def test_zeros_over_land_are_refused(files, tmp_path):
+    with pytest.raises(ConfigError, match="exactly 0"):
+        opened(files, tmp_path)
+
+
+def test_a_bearing_may_be_named_only_in_the_run_file(tmp_path):
+    text = run_file('{ x = { units = "degree", standard_name = "wind_from_direction" } }')
+    assert put(opened([uniform([350, 30], [0, 2], units="")], tmp_path, text), [1]) == [10]
+
+
+def on_depths(depths, units, folder):
+    data = dataset(np.ones((3, 2, 4))).assign_coords(
+        category=("category", depths, {"units": units})
+    )
+    text = run_file('{ x = { levels = { values = [5, 15, 25], units = "m" } } }')
+    return opened([data], folder, text)
+
+
+@pytest.mark.parametrize("levels", [([100, 1000, 4000], "m"), ([5, 15, 25], "cm")])
+def test_other_levels_are_refused(levels, tmp_path):
+    with pytest.raises(ConfigError, match="is on the levels"):
+        on_depths(*levels, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "levels", [([5.02, 15.08, 25.16], "meters"), ([500, 1500, 2500], "cm"), ([6, 16, 26], "dbar")]
+)
+def test_levels_may_be_rounded_or_in_other_units(levels, tmp_path):
+    assert put(on_depths(*levels, tmp_path), [0]) == [1]
+
+
+def currents(angle, units, wind=("", "")):
+    data = dataset(np.ones((2, 4)), "u", units="m/s")
+    data = data.assign({name: data.u.copy() for name in "vab"})
+    data.a.attrs["standard_name"], data.b.attrs["standard_name"] = wind
+    labels = {"standard_name": "angle_of_rotation_from_east_to_x", "units": units}
+    return data.assign(angle=(("lat", "lon"), np.full((2, 4), angle), labels))
+
+
+@pytest.mark.parametrize("angle", [(90.0, "degree"), (np.pi / 2, "radian")])
+def test_vectors_lie_along_the_angle_that_they_name(angle, tmp_path):
+    data = currents(*angle)
+    for name in "uvab":
+        data[name].attrs["ancillary_variables"] = "angle"
+    grids = opened([data], tmp_path, run_file('["u", "v", "a", "b"]' + VECTORS)).grids
+    for grid in grids.values():
+        np.testing.assert_allclose(grid.cells().angle, 90)
+
+
+def test_an_eastward_vector_does_not_make_an_unnamed_one_eastward(tmp_path):
+    data = currents(90.0, "degree", ("eastward_wind", "northward_wind"))
+    grid = f'grid = {{ file = "{saved([data], tmp_path)[0]}", angle = "angle" }}'
+    with pytest.raises(ConfigError, match="lies along the grid's axes"):
+        opened([data], tmp_path, run_file('["u", "v", "a", "b"]' + VECTORS, grid=grid))
