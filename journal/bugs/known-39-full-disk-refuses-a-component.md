@@ -8,9 +8,10 @@
 
 **Cause.** Room is judged on the present holders, and a full disk stayed a holder.
 
-**Fix.** Copies now [leave a full disk](storage-06-full-disk-blocks-a-failover.md) within a heartbeat. A holder with
-some room, but too little for the plan, still refuses the component until it has more.
+**Fix.** Copies now [leave a full disk](storage-06-full-disk-blocks-a-failover.md) within a heartbeat. They also leave a
+disk that has some room, but too little for the plan, if another machine has enough (`cluster/room.py`).
 
 **Cost.** None.
 
-**Test.** `test_copies_leave_a_full_disk_before_any_write_fails`.
+**Test.** `test_copies_leave_a_full_disk_before_any_write_fails`, and
+`test_a_copy_leaves_a_small_disk_for_one_with_room`.

@@ -194,7 +194,12 @@ class Placer:
         """The brokers that hold other machines' copies only for want of others, and why."""
         brokers = self._brokers
         full = (broker.holder.name for broker in brokers.live() if is_full(broker.health))
-        return dict.fromkeys(full, "has a full disk") | dict.fromkeys(brokers.slow, "is slow")
+        small = (b.holder.name for b in brokers.live() if b.holder.machine in brokers.cramped)
+        return (
+            dict.fromkeys(small, "has too little room")
+            | dict.fromkeys(full, "has a full disk")
+            | dict.fromkeys(brokers.slow, "is slow")
+        )
 
     @cached_property
     def _fit(self) -> list[Holder]:

@@ -5,7 +5,9 @@ time, and answered only once committed. So a rank is never told to restart from 
 are then released.
 """
 
+import logging
 import re
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from math import inf
 from typing import Any
@@ -15,11 +17,14 @@ from msgspec.structs import replace
 
 from gridlink.cluster.membership import Membership
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.room import Room, worst_by_shard
 from gridlink.cluster.write_batcher import WriteBatcher
-from gridlink.config.cuts import cut_period, most_cuts
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.cuts import cut_period
+from gridlink.config.spec import ComponentSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, is_sound
-from gridlink.plan.summary import worst_storage
+from gridlink.plan.summary import reads_kept
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import (
@@ -33,9 +38,9 @@ from gridlink.wire.records import (
 )
 from gridlink.wire.report import Failure, RankReport
 
+log = logging.getLogger(__name__)
+
 _SHARD_NAME = re.compile(r"[\w][\w.-]{0,199}", re.ASCII)
-_SHARDS_A_DISK = 3
-"""A broker's own, its partner's, and one more after a failover."""
 _AHEAD = 64
 _SUPERVISORS = 4096
 _REMEMBERED = 8
@@ -71,6 +76,9 @@ class RankRegistry:
         """For each producer, the `max_behind` of its readers for which the disks had room."""
         self._roomy: set[str] = set()
         """The components that need no further check in this job."""
+        self._wiring: tuple[str, ...] = ()
+        self._worst = Counter[str]()
+        """What each shard may keep, with those producers and couplings."""
         self.joined_at = -inf
         """The last tick at which a rank of the run file began a life, or a shard had all of its."""
 
@@ -181,6 +189,8 @@ class RankRegistry:
             number += 1
             name = f"{admit.name}-{number}"
         if record is None:
+            if shortage := self._guest_shortage(name, admit.spec):
+                return refusal(admit, shortage)
             self._publish(
                 f"component/{name}", ComponentRecord(guest=admit.spec, history=view.run.history)
             )
@@ -329,6 +339,7 @@ class RankRegistry:
             refused = record.registration == "open" and record.fault
             if refused and self._is_held(record) and not self._shortage(component):
                 self._seal(component)
+        self._note_cramped()
 
     def _is_held(self, record: ComponentRecord) -> bool:
         holders = [h for s in record.shards for h in self._view.placements[s].holders]
@@ -348,21 +359,27 @@ class RankRegistry:
             self._records.write(f"checked/{component}", backlogs)
 
     def _check_again(self, component: str, record: ComponentRecord) -> None:
-        """For a `max_behind` that was raised between jobs. An earlier release noted none."""
+        """Only a `max_behind` that was raised between jobs is refused: the rest has run before."""
         checked, shortage = self._checked.get(component, {}), ""
         if any(now > checked.get(key, now) for key, now in self._backlogs(component).items()):
             placed = all(self._view.placements[shard].holders for shard in record.shards)
             shortage = self._shortage(component)
             if not (shortage or (placed and self._is_held(record))):
                 return
+        elif not (record.fault or self._is_held(record)):
+            return
+        elif warning := self._shortage(component):
+            log.warning("this run could fill a disk: %s", warning)
         if not shortage:
             self._note_room(component)
         if bool(shortage) != bool(record.fault):
             self._change(component, fault=shortage)
 
     def _seal(self, component: str) -> None:
+        self._detach_greedy_guests(component)
         if not (shortage := self._shortage(component)):
             self._note_room(component)
+        self._brokers.changed = True
         self._change(component, registration="open" if shortage else "sealed", fault=shortage)
 
     def fault(self, fault: m.Fault) -> None:
@@ -371,25 +388,55 @@ class RankRegistry:
                 fault.component, registration="suspect", fault=fault.text, fault_kind=fault.kind
             )
 
-    def _shortage(self, component: str) -> str:
-        """A disk that fills could hold the very put that leads to the checkpoint that frees it."""
+    def _shortage(self, component: str, readers: Collection[Coupling] | None = None) -> str:
+        """Of the disks that hold its puts, beside those of the components that were let in."""
         view = self._view
-        fed = [coupling for coupling in view.couplings.values() if coupling.producer == component]
-        for shard, footprint in view.footprints[component].items():
-            worst = worst_storage(
-                view.specs[component].outputs, footprint.piece_bytes, fed, most_cuts(view.spec)
-            )
-            for holder in view.placements[shard].holders:
-                broker = self._brokers.named(holder.name)
-                room = broker.health.disk_free + view.spec.memory if broker else m.ANY
-                if _SHARDS_A_DISK * worst > room:
-                    return (
-                        f"{component}'s consumers may make broker {holder.name} keep "
-                        f"{_SHARDS_A_DISK * worst / 2**30:.1f} GiB, a failover included, but its "
-                        f"memory and free disk come to {room / 2**30:.1f} GiB. Lower max_behind or "
-                        "checkpoint_every, or use more brokers or a larger disk."
-                    )
+        if not view.specs[component].outputs:
+            return ""
+        readers = view.couplings.values() if readers is None else readers
+        worst = worst_by_shard(view, {component, *self._let_in()}, readers)
+        text = Room(view, self._brokers, worst).shortage(view.footprints[component])
+        return text and f"for {component}'s consumers, {text}"
+
+    def _let_in(self) -> list[str]:
+        records = self._view.components
+        return [n for n in self._view.spec.components if records[n].registration == "sealed"]
+
+    def _guest_shortage(self, name: str, spec: ComponentSpec) -> str:
+        """Where the run itself may outgrow a disk, the guest answers only for its own reads."""
+        view = self._view
+        wired = couplings(view.spec.components | {name: spec}).values()
+        own = [coupling for coupling in wired if coupling.consumer == name]
+        for producer in sorted({coupling.producer for coupling in own} & {*self._let_in()}):
+            others = () if self._shortage(producer) else view.couplings.values()
+            if shortage := self._shortage(producer, [*others, *own]):
+                return shortage
         return ""
+
+    def _detach_greedy_guests(self, component: str) -> None:
+        """One that attached before the size of a step was known must not keep a model out."""
+        view = self._view
+        readers = view.couplings.values()
+        early = [c for c in readers if c.producer == component and view.is_guest(c.consumer)]
+        if early and not self._shortage(component, [c for c in readers if c not in early]):
+            for coupling in sorted(early, key=reads_kept, reverse=True):
+                if shortage := self._shortage(component):
+                    log.warning("the guest %s is detached: %s", coupling.consumer, shortage)
+                    self._change(coupling.consumer, detached=True)
+
+    def _note_cramped(self) -> None:
+        """A machine stays so until it has the room, or the need falls. Or copies would return."""
+        view, brokers, producers = self._view, self._brokers, self._let_in()
+        if (wiring := (*producers, *view.couplings)) != self._wiring:
+            worst = worst_by_shard(view, producers, view.couplings.values())
+            if worst.total() < self._worst.total():
+                brokers.cramped = {}
+            self._wiring, self._worst = wiring, worst
+        room = Room(view, brokers, self._worst)
+        still = {name: need for name, need in brokers.cramped.items() if room.size(name) < need}
+        cramped = room.cramped() | still
+        brokers.changed |= cramped.keys() != brokers.cramped.keys()
+        brokers.cramped = cramped
 
     def _settle(self, component: str, ranks: Ranks, rank: int, shard: str) -> None:
         ranks.shards[rank] = shard

@@ -134,6 +134,10 @@ class Coupling(Struct, frozen=True):
         """The first put that must wait for the consumer's checkpoint after `checkpoint`."""
         return checkpoint + 3 * self.checkpoint_every + self.output.every
 
+    def abandoned_from(self, checkpoint: int, interval: int) -> int:
+        """The put that gives up a closed consumer's reads. `interval` is the producer's."""
+        return self.overdue_from(checkpoint) + interval
+
 
 class MergedCoupling(Coupling, frozen=True, kw_only=True):
     """A merged input as its consumer sees it.

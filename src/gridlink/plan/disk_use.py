@@ -22,8 +22,7 @@ def most_appended(kept: int, snapshot: int, slack: int) -> int:
     return max(min(kept // 8, _LONGEST_LOG), 3 * snapshot, slack)
 
 
-def most_on_disk(kept: int, snapshot: int, step: int) -> int:
+def most_on_disk(kept: int, snapshot: int, spare: int) -> int:
     """Except while a snapshot is being written, beside the files that it will replace."""
-    spare = slack(step)
     log = snapshot + most_appended(kept, snapshot, spare)
     return kept + most_waste(kept, spare) + log + 2 * PREALLOCATED

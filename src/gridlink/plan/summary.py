@@ -8,7 +8,7 @@ from msgspec import Struct
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, OutputSpec
 from gridlink.plan.broker_sums import summed_early
-from gridlink.plan.disk_use import most_on_disk
+from gridlink.plan.disk_use import most_on_disk, slack
 from gridlink.plan.early_sums import begun_early
 from gridlink.plan.field_groups import planes_of, totals, width_of
 from gridlink.plan.offload import from_workers
@@ -64,11 +64,11 @@ def summarize(coupling: Coupling, schedules: Iterable[ShardSchedule]) -> Summary
     return Summary(*totals)
 
 
-def reads_kept(coupling: Coupling) -> int:
-    """The most reads that are held at once before a put waits."""
+def reads_kept(coupling: Coupling, interval: int = 0) -> int:
+    """The most reads that are held at once. `interval` is the producer's `checkpoint_every`."""
     read = coupling.input
     if coupling.checkpoint_every:
-        return math.ceil((coupling.overdue_from(0) + read.lag) / read.every)
+        return math.ceil((coupling.abandoned_from(0, interval) + read.lag) / read.every)
     return read.max_behind + 1  # The last one read is kept until the next is asked for.
 
 
@@ -77,6 +77,7 @@ def worst_storage(
     piece_bytes: Mapping[str, int],
     readers: Iterable[Coupling],
     cuts: int = 0,
+    interval: int = 0,
 ) -> int:
     """The most bytes that one holder keeps for one component's ranks in one shard.
 
@@ -96,14 +97,14 @@ def worst_storage(
             if coupling.reduced:
                 folded = len(totals(coupling).sources)
                 total += (
-                    (reads_kept(coupling) + 1 + cuts * _kept_by_a_cut(coupling))
+                    (reads_kept(coupling, interval) + 1 + cuts * _kept_by_a_cut(coupling))
                     * rows
                     * folded
                     * 16
                 )
             else:
                 pieces += cuts * _kept_by_a_cut(coupling)
-            pieces += _pieces_kept(coupling)
+            pieces += _pieces_kept(coupling, interval)
         total += pieces * rows * (row + planes)
     return total
 
@@ -114,10 +115,15 @@ def worst_disk(
     piece_bytes: Mapping[str, int],
     readers: Iterable[Coupling],
     cuts: int = 0,
+    tight: bool = False,
 ) -> int:
-    """As `worst_storage`, with what the log of those `ranks` adds to it on a disk."""
-    readers = list(readers)
-    blobs = sum(reads_kept(c) + 1 + (_pieces_kept(c) if c.reduced else 0) for c in readers)
+    """As `worst_storage`, with what the log of those `ranks` adds to it on a disk.
+
+    A `tight` disk is one with so little free that holders allow themselves no slack.
+    """
+    readers, interval = list(readers), spec.checkpoint_every
+    blobs = sum(reads_kept(c, interval) + 1 for c in readers)
+    blobs += sum(_pieces_kept(c, interval) for c in readers if c.reduced)
     blobs += cuts * sum(map(_kept_by_a_cut, readers))
     digests = sum(
         max(_LEAST_DIGESTS, 2 * spec.checkpoint_every // output.every)
@@ -125,7 +131,8 @@ def worst_disk(
     )
     snapshot = ranks * (_RANK_ENTRY + blobs * _BLOB_ENTRY + digests * _DIGEST)
     step = worst_storage(spec.outputs, piece_bytes, [])
-    return most_on_disk(worst_storage(spec.outputs, piece_bytes, readers, cuts), snapshot, step)
+    kept = worst_storage(spec.outputs, piece_bytes, readers, cuts, interval)
+    return most_on_disk(kept, snapshot, 0 if tight else slack(step))
 
 
 def _kept_by_a_cut(coupling: Coupling) -> int:
@@ -135,7 +142,8 @@ def _kept_by_a_cut(coupling: Coupling) -> int:
     return math.ceil((lag + coupling.span) / read.every)
 
 
-def _pieces_kept(coupling: Coupling) -> int:
+def _pieces_kept(coupling: Coupling, interval: int) -> int:
+    reads = reads_kept(coupling, interval)
     if not coupling.reduced:
-        return reads_kept(coupling)
-    return min(_UNFOLDED, reads_kept(coupling) * coupling.input.every // coupling.output.every)
+        return reads
+    return min(_UNFOLDED, reads * coupling.input.every // coupling.output.every)

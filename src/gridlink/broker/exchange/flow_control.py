@@ -250,7 +250,7 @@ class FlowControl:
             return coupling.held_from(unread)
         checkpoint = self._view.components[coupling.consumer].checkpoint
         own = self._view.specs[coupling.producer].checkpoint_every
-        return coupling.overdue_from(checkpoint) + own
+        return coupling.abandoned_from(checkpoint, own)
 
     def _positions(self, coupling: Coupling) -> dict[int, list[Position]]:
         """For each producer rank here, where the slowest consumer ranks that need it are."""

@@ -1,0 +1,126 @@
+"""A run is let in only if its disks have room for all that it may keep, and then always."""
+
+from collections import Counter
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from gridlink import errors
+from gridlink.cluster import rank_registry
+from gridlink.config.spec import RunSpec
+from tests.simulator import faults
+from tests.simulator.media import Disk
+from tests.simulator.scenario import Geometry, Scenario, component
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, far_holder, one_way
+from tests.simulator.world import World
+
+GUEST = "guest", 0
+BEHIND = 100
+COPY = 23_000_000
+"""A little more than one copy of the ocean's shard may take, with a reader so far behind."""
+
+
+def hoarding(behind=BEHIND, run=None, **settings):
+    air = {"max_behind": behind, "delivery": "bundled", "produces": False}
+    archive = {"every": 1, "reduce": "instant", "max_behind": 1}
+    run = {"durability": "disk"} if run is None else run
+    return one_way(air=air, archive=archive, run=run, geometry=Geometry(2000), **settings)
+
+
+def on_disks(room, scenario, story, larger=()):
+    def script(world):
+        world.foreseen = errors.ConfigError
+        for name in world.names:
+            world.disks[name] = Disk(world.random)
+            world.disks[name].room = 10 * COPY if name in larger else room
+        world.start()
+        story(world)
+
+    return World(scenario, seed=0).play(script)
+
+
+def refuses(world, key):
+    expect(lambda: not world.ranks[key].alive, 100)
+    assert world.ranks[key].error is errors.ConfigError
+
+
+def finishes(world):
+    world.finish()
+    assert not world.ranks[OCEAN].error and not world.ranks[AIR].error
+
+
+def test_memory_is_no_room_for_synced_puts():
+    on_disks(COPY // 2, hoarding(), lambda world: refuses(world, OCEAN))
+
+
+def test_memory_is_room_for_puts_that_are_never_written():
+    on_disks(COPY // 2, hoarding(run={}), finishes)
+
+
+def test_a_run_with_room_for_its_copies_and_a_failover_is_let_in():
+    on_disks(2 * COPY, hoarding(), finishes)
+
+
+def test_the_brokers_of_one_machine_share_a_disk():
+    on_disks(2 * COPY, hoarding(one_machine=True), lambda world: refuses(world, OCEAN))
+
+
+def test_producers_that_each_fit_alone_are_added_up():
+    components = {
+        "ocean": component(1),
+        "air": component(1, "ocean", max_behind=BEHIND, delivery="bundled"),
+        "archive": component(1, "air", produces=False, max_behind=250_000),
+    }
+    run = RunSpec(components=components, durability="disk", memory=1 << 20)
+    homes = {(name, 0): HOME for name in components}
+
+    def story(world):
+        expect(lambda: any(rank.error is errors.ConfigError for rank in world.ranks.values()))
+
+    on_disks(3 * COPY, Scenario(run, homes, geometry=Geometry(2000)), story)
+
+
+def test_a_copy_leaves_a_small_disk_for_one_with_room():
+    def story(world):
+        after(world, OCEAN, "put", 30)
+        assert far_holder(world) == "b4"
+        finishes(world)
+
+    on_disks(COPY // 2, hoarding(run={"memory": 1 << 20}, steps=40), story, larger=(HOME, "b4"))
+
+
+@pytest.mark.parametrize("behind", [4, 10 * BEHIND])
+def test_a_guest_is_refused_only_if_it_could_fill_a_disk(behind):
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        world.start_rank(GUEST)
+        if behind > BEHIND:
+            refuses(world, GUEST)
+        else:
+            after(world, GUEST, "get", 30)
+        after(world, OCEAN, "put", 38)
+
+    guest = component(1, "ocean", produces=False, delivery="bundled", max_behind=behind)
+    on_disks(COPY, hoarding(4, guest=guest, steps=40), story)
+
+
+def test_a_closed_consumer_s_reads_count_until_its_producer_s_next_checkpoint():
+    air = {"checkpoint_every": 2, "delivery": "bundled"}
+    scenario = one_way(ocean={"checkpoint_every": 400}, air=air, geometry=Geometry(2000))
+    scenario.run = replace(scenario.run, durability="disk")
+    on_disks(4 * COPY, scenario, lambda world: refuses(world, OCEAN))
+
+
+def test_a_run_that_was_let_in_before_is_only_warned():
+    def story(world):
+        with patch.object(rank_registry, "worst_by_shard", lambda *_: Counter()):
+            after(world, OCEAN, "put", 3)
+        for name, broker in list(world.brokers.items()):
+            if broker.node.candidate and broker.node.candidate.coordinator:
+                faults.crash_broker(world, name, 0.5)
+        finishes(world)
+
+    with patch.object(rank_registry.log, "warning") as warning:
+        on_disks(COPY // 2, hoarding(steps=40), story)
+    assert "could fill a disk" in warning.call_args.args[0]
