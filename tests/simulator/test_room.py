@@ -70,7 +70,7 @@ def test_producers_that_each_fit_alone_are_added_up():
     components = {
         "ocean": component(1),
         "air": component(1, "ocean", max_behind=BEHIND, delivery="bundled"),
-        "archive": component(1, "air", produces=False, max_behind=250_000),
+        "archive": component(1, "air", produces=False, max_behind=80_000),
     }
     run = RunSpec(components=components, durability="disk", memory=1 << 20)
     homes = {(name, 0): HOME for name in components}

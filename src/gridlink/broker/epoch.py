@@ -1,7 +1,7 @@
 """One broker's copy of one shard, for one epoch: what both holders build on."""
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from math import inf
 from typing import Any, TypeVar
@@ -29,6 +29,8 @@ _READ_PATIENCE = 5.0
 """Seconds for which a blob's reads fail before the shard is copied anew from the partner."""
 ALONE, SHARED = 16 << 20, 1 << 20
 """The most bytes that a turn computes on: where the broker has one core, and several."""
+BLOBS_A_TURN = 2048
+"""A broker whose turn is long sends no heartbeats, and passes for dead."""
 
 
 class ShardEpoch:
@@ -53,6 +55,8 @@ class ShardEpoch:
         self.handlers: Handlers = {m.GetBlobs: self._lack, m.BlobData: self._fill}
         self.note_put: Callable[[str, int, str], None] = lambda *_: None
         """To be told the component, rank and output of each put that this holder has taken."""
+        self.note_fold: Callable[[str, int], None] = lambda *_: None
+        """To be told the coupling and rank of each batch of pieces that has been folded."""
         self._timers: list[Timer] = []
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None
@@ -198,8 +202,25 @@ class ShardEpoch:
 def send_blobs(
     context: Context, store: ShardStore, peer: Peer, lack: m.GetBlobs, blobs: Sequence[Blob]
 ) -> None:
-    known = {blob.digest: blob for blob in blobs if blob.data is not None or blob.place}
-    for digest in lack.digests:
+    wanted = set(lack.digests)
+    send_from(context, store, peer, lack, at_hand(b for b in blobs if b.digest in wanted))
+
+
+def at_hand(blobs: Iterable[Blob]) -> dict[bytes, Blob]:
+    return {blob.digest: blob for blob in blobs if blob.data is not None or blob.place}
+
+
+def send_from(
+    context: Context,
+    store: ShardStore,
+    peer: Peer,
+    lack: m.GetBlobs,
+    known: Mapping[bytes, Blob],
+    start: int = 0,
+) -> None:
+    if (rest := start + BLOBS_A_TURN) < len(lack.digests) and not peer.closed:
+        context.env.later(0, partial(send_from, context, store, peer, lack, known, rest))
+    for digest in lack.digests[start:rest]:
         fill = m.BlobData(lack.shard, lack.epoch, digest)
         if (blob := known.get(digest)) is None:
             peer.send(fill)

@@ -15,7 +15,7 @@ from gridlink.plan.offload import from_workers
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.schedule import ShardSchedule
 
-_UNFOLDED = 16
+UNFOLDED = 16
 """The pieces that wait for a reduction: a batch that is being folded, and the next."""
 _RANK_ENTRY, _BLOB_ENTRY, _DIGEST, _LEAST_DIGESTS = 512, 64, 8, 2048
 """What a snapshot has for each rank, blob and step, in bytes, and the steps that it covers."""
@@ -146,4 +146,4 @@ def _pieces_kept(coupling: Coupling, interval: int) -> int:
     reads = reads_kept(coupling, interval)
     if not coupling.reduced:
         return reads
-    return min(_UNFOLDED, reads * coupling.input.every // coupling.output.every)
+    return min(UNFOLDED, reads * coupling.input.every // coupling.output.every)

@@ -15,6 +15,7 @@ from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.sessions import RankSession, Waiting
 from gridlink.broker.state.rank_state import OutputState
 from gridlink.config.coupling import Coupling
+from gridlink.plan.summary import UNFOLDED
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 from gridlink.wire.records import Stamp
@@ -90,6 +91,7 @@ class FlowControl:
         self._held: dict[RankSession, None] = {}
         self._early: dict[tuple[str, int], tuple[Peer, m.GetLowWatermark]] = {}
         self._timer = epoch.timer(self._settle)
+        epoch.note_fold = self._folded
         self.handlers: Handlers = {
             m.SubscribeCursors: self._subscribe,
             m.Cursors: self._cursors,
@@ -119,6 +121,8 @@ class FlowControl:
             self._release(self._state.floors(), {})
         if self._stale:
             self._settle()
+        elif self._held:  # Pieces that waited to be folded may have been released instead.
+            self._grant({})
 
     def closed(self, peer: Peer) -> None:
         self._early = {name: early for name, early in self._early.items() if early[0] is not peer}
@@ -183,6 +187,13 @@ class FlowControl:
                 awaited = self._awaited[key] = {name for name, c in shards.items() if c.ranks}
             awaited.discard(cursors.origin)
             self._heard(key, at_once=not awaited)
+
+    def _folded(self, key: str, rank: int) -> None:
+        coupling = self._state.couplings.get(key)
+        if coupling and (session := self._epoch.sessions.by_rank.get((coupling.producer, rank))):
+            self.attached(session)
+            if session in self._held and session.waiting and session.waiting.call == "put":
+                self._answer(session, session.waiting)
 
     def _heard(self, key: str, at_once: bool) -> None:
         """One settlement serves all of a step's cursors, unless a put is held meanwhile."""
@@ -375,6 +386,9 @@ class FlowControl:
                 own, open_own = known[rank]
             else:
                 own = open_own = self._held_from(self._state.couplings[key], feed.floor)
+            if self._state.couplings[key].reduced:
+                room = next(iter(feed.unfolded), stream.next) + UNFOLDED * stream.period
+                own, open_own = min(own, room), min(open_own, room)
             limit = own if own < limit else limit
             open_limit = open_own if open_own < open_limit else open_limit
         return limit, open_limit

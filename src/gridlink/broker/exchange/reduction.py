@@ -1,6 +1,7 @@
 """Folds saved pieces into their time reductions, in step order and off the put's path.
 
-Each holder folds at its own pace. The bits do not depend on how the pieces are batched.
+Each holder folds at its own pace, and a producer that outruns it gets no credit. The bits do not
+depend on how the pieces are batched.
 """
 
 import logging
@@ -73,6 +74,7 @@ class TimeReducer:
                 read = feed.folded(coupling, times, result)
                 if read is not None and self._folded:
                     self._folded(key, rank, read)
+            self._epoch.note_fold(key, rank)
             self._fold(key, rank)
 
         def failed(error: Exception) -> None:

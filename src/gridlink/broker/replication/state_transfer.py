@@ -6,9 +6,11 @@ epoch may have to start from it.
 
 import logging
 from collections.abc import Callable
+from functools import partial
 
+from gridlink.broker import epoch
 from gridlink.broker.context import Context
-from gridlink.broker.epoch import Handlers, send_blobs
+from gridlink.broker.epoch import BLOBS_A_TURN, Handlers, at_hand, send_from
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze, thaw
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
@@ -66,11 +68,12 @@ class Donor:
         self.mended = True
         """False if the other holder lacked a blob too. It may yet get it from the spare."""
         frozen, blobs = freeze(state)
+        self._at_hand = known = at_hand(blobs)
         self.handlers: Handlers = {
             m.GetSnapshot: lambda peer, request, _: peer.send(
                 m.Snapshot(request.shard, request.epoch), Body.of(frozen)
             ),
-            m.GetBlobs: lambda peer, lack, _: send_blobs(context, store, peer, lack, blobs),
+            m.GetBlobs: lambda peer, lack, _: send_from(context, store, peer, lack, known),
             m.BlobData: self._fill,
         }
         if placement.start in ("disk", "rollback") or placement.last_resort:
@@ -101,6 +104,7 @@ class Donor:
             for blob in self._damaged.pop(fill.digest):
                 if body and body.digest == blob.digest:
                     blob.fill(body.data)
+                    self._at_hand[blob.digest] = blob
                 else:
                     self.mended = False
             self._finish()
@@ -129,6 +133,7 @@ class Joiner:
         self._known = {blob.digest: blob for blob in freeze(old)[1]} if old else {}
         self._known |= copied_ahead
         self._state: ShardState | None = None
+        self._thawing = False
         self._lacking: list[Blob] = []
         self._window: dict[bytes, Blob] = {}
         self._received: list[Blob] = []
@@ -157,23 +162,35 @@ class Joiner:
         self._finished, self.handlers = None, {}
 
     def _snapshot(self, _: Peer, __: m.Snapshot, body: Body) -> None:
-        if self._state is not None:
+        if self._state is not None or self._thawing:
             return
         blobs: dict[bytes, Blob] = {}
+        known, memory, placement = self._known, self._context.memory, self._placement
 
         def find(digest: bytes, size: int) -> Blob:
             if digest not in blobs:
-                blobs[digest] = self._known.get(digest) or Blob(self._context.memory, digest, size)
+                blobs[digest] = known.get(digest) or Blob(memory, digest, size)
             return blobs[digest]
 
-        self._state = thaw(body.data.data, find)
-        self._known = {}
+        def thawed(state: ShardState) -> None:
+            self._state, self._known = state, {}
+            if self._finished:
+                _find_unreadable(self._context, self._store, list(blobs.values()), checked)
+
+        def failed(error: Exception) -> None:
+            log.error("cannot take in %s's state, and will ask again: %r", placement.shard, error)
+            self._thawing = False
+            if self._peer:
+                self._peer.close()
 
         def checked(lacking: list[Blob]) -> None:
             self._lacking = lacking
             self._next_window()
 
-        _find_unreadable(self._context, self._store, list(blobs.values()), checked)
+        if len(body.data) <= epoch.SHARED:
+            return thawed(thaw(body.data.data, find))
+        self._thawing = True
+        self._context.env.work("compute", lambda: thaw(body.data.data, find), thawed, failed)
 
     def _next_window(self) -> None:
         if not (self._finished and self._state and self._peer):
@@ -182,7 +199,7 @@ class Joiner:
             finished, self._finished = self._finished, None
             return finished(self._state)
         size = 0
-        while self._lacking and size < WINDOW:
+        while self._lacking and size < WINDOW and len(self._window) < BLOBS_A_TURN:
             blob = self._lacking.pop()
             self._window[blob.digest] = blob
             size += blob.size
@@ -229,13 +246,29 @@ class Joiner:
 def _find_unreadable(
     context: Context, store: ShardStore, blobs: list[Blob], then: Callable[[list[Blob]], None]
 ) -> None:
-    doubtful = [(blob, store.reader(blob)) for blob in blobs if blob.data is None]
+    _check_from(context, store, [blob for blob in blobs if blob.data is None], then, 0, [])
+
+
+def _check_from(
+    context: Context,
+    store: ShardStore,
+    blobs: list[Blob],
+    then: Callable[[list[Blob]], None],
+    start: int,
+    found: list[Blob],
+) -> None:
+    rest, go_on = start + BLOBS_A_TURN, partial(_check_from, context, store, blobs, then)
+    doubtful = [(blob, store.reader(blob)) for blob in blobs[start:rest]]
 
     def unreadable() -> list[Blob]:
         return [blob for blob, read in doubtful if not succeeds(read)]
 
+    def checked(more: list[Blob]) -> None:
+        found.extend(more)
+        go_on(rest, found) if rest < len(blobs) else then(found)
+
     def failed(error: Exception) -> None:
         store.cannot_read(error)
-        context.env.later(RETRY, lambda: _find_unreadable(context, store, blobs, then))
+        context.env.later(RETRY, partial(go_on, start, found))
 
-    context.env.work("disk", unreadable, then, failed)
+    context.env.work("disk", unreadable, checked, failed)

@@ -1,0 +1,24 @@
+# A failover with very many pieces never ended
+
+`storage/05`
+
+**Found by** an independent tester (a model) of the storage.
+
+**How it showed.** With 400,000 small pieces in a shard, one crash made healthy brokers go silent in turn, for good.
+
+**Cause.** The new holder decoded the state and made a reader for each piece in one turn. It asked for 64 MiB at a time,
+which was every piece, and the source answered in one turn too. No heartbeat left meanwhile.
+
+**Fix.** A snapshot of over 1 MiB is decoded on a thread. Readers are made, and pieces asked for and sent, 2,048 to a
+turn. The source indexes its pieces once, not for each request.
+
+Encoding the state still takes one turn, here as for each snapshot on disk. It cannot move to a thread while the next
+epoch may change the state. So there is still some number of pieces at which a broker passes for dead; it was not
+measured.
+
+**Cost.** A round trip for each 2,048 pieces.
+
+**Test.** `tests/simulator/test_many_pieces.py`.
+
+**What failed.** Decoding every snapshot on a thread delays each ordinary failover, and two scripted cases of the
+simulator then missed their moment.
