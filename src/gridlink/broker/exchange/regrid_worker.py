@@ -101,10 +101,12 @@ class RegridWorker:
 
     def _begin(self, loaded: Loaded) -> None:
         coupling = self._epoch.state.couplings[self._key]
-        self._schedule = schedule = loaded.schedule
+        schedule = loaded.schedule
         self._ranks = [rank for rank, senders in schedule.senders.items() if senders]
-        self._packer = Packer(coupling, offload.deliveries_end_to_end(schedule), of_rows=True)
+        if self._ranks:  # A run with no sources under it is never pulled.
+            self._packer = Packer(coupling, offload.deliveries_end_to_end(schedule), of_rows=True)
         self.fetcher = Fetcher(self._epoch, coupling, schedule, loaded.tables, {}, self._answered)
+        self._schedule = schedule
         self.review()
         self._fetch(self.fetcher, list(self._wishes))
 

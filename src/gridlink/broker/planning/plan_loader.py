@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.plan_job import PlanJob, PlanRequest
-from gridlink.broker.planning.registry import Registry, as_failure
+from gridlink.broker.planning.registry import Registry, as_failure, guarded
 from gridlink.plan import codec, offload, tiles
 from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.early_sums import begun_early
@@ -79,7 +79,7 @@ class PlanLoader:
                 "plan",
                 [blob],
                 lambda buffers: load(self._request, buffers[0]),
-                self._loaded,
+                guarded(coupling.consumer, self._loaded, self.give_up),
                 lambda error: self.give_up(as_failure(error, coupling.consumer)),
             )
         elif self._job:
@@ -91,7 +91,10 @@ class PlanLoader:
                     "reads from now on may differ there from those already made.",
                     coupling.key,
                 )
-            self._job = PlanJob(epoch, self._registry, self._request, self.give_up)
+            guarded(coupling.consumer, self._plan, self.give_up)(self._request)
+
+    def _plan(self, request: PlanRequest) -> None:
+        self._job = PlanJob(self._epoch, self._registry, request, self.give_up)
 
     def _loaded(self, loaded: Loaded) -> None:
         if self._coupling.key in self._epoch.state.couplings:

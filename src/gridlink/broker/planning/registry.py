@@ -54,7 +54,8 @@ class Registry:
         done: Callable[[T], None],
         failed: Callable[[Failure], None],
     ) -> None:
-        self._compute(component, job, done, lambda error: failed(as_failure(error, component)))
+        step = guarded(component, done, failed)
+        self._compute(component, job, step, lambda error: failed(as_failure(error, component)))
 
     def _compute(
         self,
@@ -80,8 +81,9 @@ class Registry:
         failed: Callable[[Failure], None],
     ) -> None:
         """Run a job of planning that needs no registrations."""
+        step = guarded(component, done, failed)
         self._epoch.compute(
-            "plan", [], lambda _: job(), done, lambda e: failed(as_failure(e, component))
+            "plan", [], lambda _: job(), step, lambda e: failed(as_failure(e, component))
         )
 
     def scatter(
@@ -93,7 +95,8 @@ class Registry:
         failed: Callable[[Failure], None],
         tile: int = 0,
     ) -> None:
-        self.queries[topic] = ScatterGather(self._epoch, topic, kind, questions, done, failed, tile)
+        step = guarded(topic.partition(".")[0], done, failed)
+        self.queries[topic] = ScatterGather(self._epoch, topic, kind, questions, step, failed, tile)
 
     def review(self) -> None:
         shard = self._epoch.shard
@@ -215,6 +218,20 @@ class Registry:
             )
         else:
             peer.send(m.Okay(inspect.ticket))
+
+
+def guarded(
+    component: str, step: Callable[[T], object], failed: Callable[[Failure], None]
+) -> Callable[[T], None]:
+    """A step of planning whose exception fails the calls that wait, as that of a job does."""
+
+    def take(result: T) -> None:
+        try:
+            step(result)
+        except Exception as error:
+            failed(as_failure(error, component))
+
+    return take
 
 
 def as_failure(error: Exception, component: str) -> Failure:
