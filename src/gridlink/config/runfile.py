@@ -2,14 +2,16 @@
 
 import os
 import re
+from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from msgspec import UNSET, ValidationError, convert
+from msgspec import UNSET, ValidationError, convert, msgpack
 from msgspec.structs import replace
 
 from gridlink.config import extent, quantities
+from gridlink.config.coupling import couplings
 from gridlink.config.cuts import cannot_go_back
 from gridlink.config.cycles import find_cycle
 from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text
@@ -39,6 +41,8 @@ MAX_PER_COMPONENT = 128
 """Of outputs, of inputs and of grids."""
 MAX_READ_FIELDS = 1_000_000
 """Of all inputs together. One short line can read a thousand."""
+MAX_COUPLING_BYTES = 62 << 20
+"""Each shard is sent all the couplings in one message, which may have 64 MiB."""
 
 
 def load(path: str | os.PathLike[str]) -> RunSpec:
@@ -93,6 +97,7 @@ def guest(
     spec = _with_inputs(ComponentSpec(ranks=_ranks(table)), table, run.components)
     if not spec.inputs:
         table.fail("inputs", 'give at least one, as in {"sea": {"from": "ocean.surface"}}.')
+    _require_room(table, {**run.components, name: spec})
     return spec
 
 
@@ -110,6 +115,7 @@ def _components(root: Table, begin: int, end: int) -> dict[str, ComponentSpec]:
         read += sum(len(each.fields) for each in components[name].inputs.values())
         if read > MAX_READ_FIELDS:
             table.fail("inputs", f"the run reads more than {MAX_READ_FIELDS:,} fields in all.")
+    _require_room(root, components)
     for name, spec in components.items():
         if spec.replay == "rewind" and (fixed := cannot_go_back(components)):
             tables[name].fail(
@@ -123,6 +129,27 @@ def _components(root: Table, begin: int, end: int) -> dict[str, ComponentSpec]:
         entry = tables[coupling.consumer].table("inputs").table(name)
         (entry.table("merge").table(part, "from") if part else entry).fail("lag", message)
     return components
+
+
+def _size(components: Mapping[str, ComponentSpec]) -> Counter[str]:
+    """The bytes of each output's couplings. It stops counting once they are too many."""
+    sizes, total = Counter[str](), 0
+    for key, coupling in couplings(components).items():
+        size = len(msgpack.encode((key, coupling)))
+        sizes[f"{coupling.producer}.{coupling.input.output}"] += size
+        if (total := total + size) > MAX_COUPLING_BYTES:
+            break
+    return sizes
+
+
+def _require_room(table: Table, components: Mapping[str, ComponentSpec]) -> None:
+    if (sizes := _size(components)).total() > MAX_COUPLING_BYTES:
+        table.fail(
+            "",
+            f"the run's inputs take more than {MAX_COUPLING_BYTES >> 20} MiB to describe, since "
+            f"each lists all its output's fields. Split {sizes.most_common(1)[0][0]} into outputs "
+            "with fewer fields, or read it through fewer inputs.",
+        )
 
 
 def _without_inputs(table: Table) -> ComponentSpec:
