@@ -264,7 +264,11 @@ class NearHolder:
             )
             if session is not None:  # or else a later attachment has the word
                 self._close_word(rank)
-        if not isinstance(write, m.Checkpoint | m.GetUnsaved):
+        if isinstance(write, m.StoreSchedule):  # A shard may have thousands of other inputs.
+            key = write.coupling.partition("/")[0]
+            for planned in filter(None, (self.readers.get(key), self.workers.get(key))):
+                planned.review()
+        elif not isinstance(write, m.Checkpoint | m.GetUnsaved):
             self.review()
             self._members_changed()
         if session and isinstance(write, m.Call):
