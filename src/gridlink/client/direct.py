@@ -27,6 +27,8 @@ _REDIAL = 1.0
 _MAX_SKIPPED = 64
 LEAST_IN_FILE = 300_000
 """A packet this long is made in a shared file, so that the kernel sends it without a copy."""
+_KEPT_PACKETS, _KEPT_BYTES = 5, 32 << 20
+"""A consumer keeps so many reads of an input, or more if they fit. The holders have the rest."""
 _IN_SOCKETS = 16 << 20
 """More than the two ends of a connection usually hold."""
 
@@ -163,7 +165,7 @@ class DirectSource:
         self._session, self._poller, self._coupling = session, session.poller, coupling
         self._routes = {rank: _Incoming(table) for rank, table in lanes.items()}
         self._by_connection: dict[Connection, _Incoming] = {}
-        self._unread = 0
+        self._unread = self._kept_bytes = 0
 
     def connect(self, addresses: dict[int, tuple[int, str]]) -> None:
         now, coupling = self._poller.now(), self._coupling
@@ -209,6 +211,7 @@ class DirectSource:
         self._unread = time + 1
         for route in self._routes.values():
             route.packets = {t: rows for t, rows in route.packets.items() if t > time}
+        self._kept_bytes = sum(len(p) for r in self._routes.values() for p in r.packets.values())
 
     def _receive(
         self, connection: Connection, message: m.Message | None, body: Body | None
@@ -217,8 +220,11 @@ class DirectSource:
             return self._hang_up(connection)
         route, spec = self._by_connection[connection], self._coupling.input
         route.next = message.time + spec.every
-        if body and message.time >= self._unread and len(route.packets) <= spec.max_behind:
+        if not body or message.time < self._unread or len(route.packets) > spec.max_behind:
+            return
+        if len(route.packets) < _KEPT_PACKETS or self._kept_bytes + len(body.data) <= _KEPT_BYTES:
             route.packets[message.time] = body.data
+            self._kept_bytes += len(body.data)
 
     def _hang_up(self, connection: Connection) -> None:
         connection.close()

@@ -74,7 +74,15 @@ class Output:
         """How many lanes the sender had when they were packed."""
         self.waited = 0.0
         self._forget_rows()
-        session.on_attach.append(self._forget_rows)
+        self._placement = session.placement
+        session.on_attach += self._forget_rows, self._retire_segments
+
+    def _retire_segments(self) -> None:
+        """Near keeps earlier segments until the log shows that no put in them is still to come."""
+        session = self._session
+        if session.placement is self._placement:
+            session.submit(m.GetUnsaved(self._name), m.Unsaved)
+        self._placement = session.placement
 
     def begin(self, time: int, fields: Mapping[str, ArrayLike]) -> PendingCall[m.PutAck]:
         """Write the piece in one pass, and send it once there is credit for it."""
