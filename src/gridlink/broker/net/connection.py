@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from select import EPOLLIN, EPOLLOUT
+from time import monotonic
 from typing import Any, Protocol
 
 from gridlink.broker.net.body_readers import BodyReaders
@@ -24,6 +25,8 @@ from gridlink.wire.shared_memory import SharedMemory
 log = logging.getLogger(__name__)
 
 _GREETING_SECONDS = 30
+_TURN = 0.02
+"""Seconds after which a connection's messages make way for others, such as heartbeats."""
 _PATIENCE_MS = 1
 """A network thread waits so long for more of a body, rather than go round by the interpreter."""
 
@@ -43,11 +46,12 @@ class Connection:
     __slots__ = (
         *("_channel", "_descriptor", "_network", "_owner", "_poller", "_queued", "_reading"),
         *("_received", "_sending", "_shared", "_watched", "closed", "segment", "silent_for"),
+        "_deferred",
     )
 
     def __init__(self, owner: Owner, sock: socket.socket, expect: Hello | None) -> None:
         self._owner, self._poller = owner, owner.poller
-        self.closed = self._queued = False
+        self.closed = self._queued = self._deferred = False
         self.segment: Segment | None = None
         self.silent_for = 0.0
         self._channel = channel = owner.channel_of(sock, expect)
@@ -91,7 +95,7 @@ class Connection:
         return self._shared or channel.must_answer or events & EPOLLOUT != 0
 
     def deliver(self, unflushed: bool) -> None:
-        received = self._received
+        received, until = self._received, monotonic() + _TURN
         while received and not self.closed:
             if isinstance(found := received.popleft(), OSError):
                 self._fail(found)
@@ -100,8 +104,17 @@ class Connection:
                 if body is not None and self._poller.threads and not self._shared:
                     self._share_if_bulky(message, body)
                 self._owner.redeliver(self, message, body)
+            if received and monotonic() > until:
+                if not self._deferred:
+                    self._deferred = True
+                    self._poller.later(0, self._deliver_rest)
+                break
         if unflushed:
             self._poller.flush_soon(self)
+
+    def _deliver_rest(self) -> None:
+        self._deferred = False
+        self.deliver(False)
 
     def flush(self) -> None:
         self._queued, channel = False, self._channel
