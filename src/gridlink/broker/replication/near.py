@@ -266,8 +266,10 @@ class NearHolder:
                 self._close_word(rank)
         if isinstance(write, m.StoreSchedule):  # A shard may have thousands of other inputs.
             key = write.coupling.partition("/")[0]
-            for planned in filter(None, (self.readers.get(key), self.workers.get(key))):
-                planned.review()
+            if reader := self.readers.get(key):
+                reader.review()
+            if worker := self.workers.get(key):
+                worker.review()
         elif not isinstance(write, m.Checkpoint | m.GetUnsaved):
             self.review()
             self._members_changed()
