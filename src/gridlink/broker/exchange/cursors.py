@@ -87,6 +87,11 @@ class CursorReporter:
         if session.segment is not None:
             self._ended[session.rank] = session.segment
 
+    def forget_segments(self) -> None:
+        """The input is gone. Their files must not stay open until a garbage collection."""
+        self.watched.clear()
+        self._ended.clear()
+
     def _died_in(self, rank: int) -> int | None:
         """The read of a get that has told of it, and has not returned."""
         _, segment = self.watched.get(rank, (None, None))

@@ -88,6 +88,7 @@ class ReadServer:
         for (component, _), session in self._epoch.sessions.by_rank.items():
             if component == self.coupling.consumer and session.segment is not None:
                 session.segment.words.close(self.cursors.word)
+        self.cursors.forget_segments()
         self.seal()
 
     def seal(self) -> None:
