@@ -10,6 +10,7 @@ from gridlink import errors
 from gridlink.cluster import rank_registry
 from gridlink.config.spec import RunSpec
 from tests.simulator import faults
+from tests.simulator.clock import sleep
 from tests.simulator.media import Disk
 from tests.simulator.scenario import Geometry, Scenario, component
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, far_holder, one_way
@@ -103,6 +104,27 @@ def test_a_guest_is_refused_only_if_it_could_fill_a_disk(behind):
 
     guest = component(1, "ocean", produces=False, delivery="bundled", max_behind=behind)
     on_disks(COPY, hoarding(4, guest=guest, steps=40), story)
+
+
+def test_a_guest_that_came_first_does_not_keep_its_producer_out():
+    start_rank = World.start_rank
+
+    def story(world):
+        world.referee.drops("guest")
+        world.foreseen = errors.StepReleased
+        world.start_rank(GUEST)
+        sleep(3)
+        start_rank(world, OCEAN)
+        after(world, OCEAN, "put", 38)
+        assert world.ranks[GUEST].error is errors.StepReleased
+
+    def all_but_the_ocean(world, key, *rest):
+        if key != OCEAN:
+            start_rank(world, key, *rest)
+
+    guest = component(1, "ocean", produces=False, delivery="bundled", max_behind=10 * BEHIND)
+    with patch.object(World, "start_rank", all_but_the_ocean):
+        on_disks(COPY, hoarding(4, guest=guest, steps=40), story)
 
 
 def test_a_closed_consumer_s_reads_count_until_its_producer_s_next_checkpoint():

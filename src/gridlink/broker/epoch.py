@@ -58,6 +58,7 @@ class ShardEpoch:
         self.note_fold: Callable[[str, int], None] = lambda *_: None
         """To be told the coupling and rank of each batch of pieces that has been folded."""
         self._timers: list[Timer] = []
+        self._prune_at = 0
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
         self._repair_peer: Peer | None = None
         self._failing_since: dict[bytes, float] = {}
@@ -85,10 +86,10 @@ class ShardEpoch:
         self._retries.clear()
 
     def timer(self, action: Callable[[], None]) -> Timer:
-        self._timers = [
-            *(t for t in self._timers if not t.cancelled),
-            timer := Timer(self.env, action),
-        ]
+        if len(self._timers) >= self._prune_at:  # Each of thousands of inputs has one.
+            self._timers = [each for each in self._timers if not each.cancelled]
+            self._prune_at = 2 * len(self._timers)
+        self._timers.append(timer := Timer(self.env, action))
         return timer
 
     def retry(self, action: Callable[[], None]) -> None:
