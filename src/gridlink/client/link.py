@@ -205,9 +205,10 @@ class Link:
                         if time in reads.times:
                             frame, early = self._initial(input, time, out), reads
                             early.next = time + flow.coupling.input.every
-                            return frame
+                            return self._labels.named(frame, flow.coupling.input.grid)
                     expected = time if flow.cursor.next in (None, time) else None
                     frame = flow.get(time, began, timeout, out)
+                    self._labels.named(frame, flow.coupling.input.grid)
                 except GridlinkError as error:
                     raise self._placed(error, "get", input, t) from None
                 self._account(began, time, flow)

@@ -210,7 +210,8 @@ class ReplayLink(Link):
         self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
     ) -> Frame:
         with self._step("get", input, t, self._inputs, "input") as (playback, time):
-            return copy_out(playback.frame(time), out)
+            frame = copy_out(playback.frame(time), out)
+            return self._labels.named(frame, self.couplings[input].input.grid)
 
     def checkpoint(self, t: Any) -> None:
         self._restart_time = max(self._restart_time, model_time(self.run, t))
