@@ -66,6 +66,18 @@ def test_a_close_that_could_not_save_its_put_may_be_made_again(linked):
         air.get("ocean", 30)
 
 
+def test_a_close_that_is_broken_off_once_it_is_sent_allows_only_another_close(linked):
+    run, ocean, air = linked
+    put(ocean, 20)
+    striking(lambda name, *_: name == "Session.wait", raising(KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        air.close()
+    with pytest.raises(gridlink.UsageError, match="closed"):
+        air.get("ocean", 20)
+    air.close()
+    assert [rank.state for rank in run.status().ranks if rank.component == "air"] == ["closed"]
+
+
 def test_next_time_tells_that_a_put_was_saved_although_it_was_broken_off(linked):
     _, ocean, air = linked
     striking(lambda name, *_: name == "Session._commit", raising(KeyboardInterrupt))

@@ -41,6 +41,26 @@ def test_a_later_life_is_not_given_the_initial_file_for_a_read_that_is_gone(earl
         air.get("ocean", 0)
 
 
+@pytest.mark.parametrize("made", [1, 2])
+def test_a_close_keeps_the_place_among_the_initial_reads(early, made):
+    run, air = early
+    for t in range(0, 10 * made, 10):
+        air.get("ocean", t)
+    air.close()
+    assert run.link("air").next_time("ocean") == 10 * made
+
+
+def test_a_life_that_makes_the_initial_reads_again_skips_none_after_them(early):
+    run, air = early
+    for t in (0, 10, 20):
+        air.get("ocean", t)
+    air = run.link("air")
+    air.get("ocean", 0), air.get("ocean", 10)
+    assert air.next_time("ocean") == 20
+    with pytest.raises(gridlink.UsageError, match="the next is at t=20"):
+        air.get("ocean", 30)
+
+
 @pytest.fixture
 def uneven(story):
     """A guest's merge begins at t=60, where the sea is. The ice is at t=10."""

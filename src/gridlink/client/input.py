@@ -41,6 +41,7 @@ class Input:
         detached = coupling.first, coupling.first, coupling.first
         self._kept, self._unread, self._reach = joined.inputs.get(coupling.name, detached)
         self._detached = coupling.name not in joined.inputs
+        self.early_unread = joined.early.get(coupling.name, 0)
         self._may_have_gaps = guest or joined.resumed or self._reach == m.ANY
         """Whether reads after its cursor may have been released."""
         self._assembler: FrameAssembler | None = None

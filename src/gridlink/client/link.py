@@ -81,8 +81,11 @@ class Link:
         self._session, self._poller, self._now = session, session.poller, session.poller.now
         self._outputs, self._inputs, self._initial = outputs, inputs, initial
         self._labels = Labels(run, self.component, registration)
-        self._early = {name: EarlyReads(flow.coupling, run.begin) for name, flow in inputs.items()}
-        self._closed = False
+        self._early = {
+            name: EarlyReads(flow.coupling, run.begin, flow.early_unread)
+            for name, flow in inputs.items()
+        }
+        self._closed = self._ended = False
         self._stopwatch = Stopwatch(session, [*inputs.values(), *outputs.values()])
         self._account = self._stopwatch.account
         self._unmerged = [flow for flow in inputs.values() if isinstance(flow, Input)]
@@ -250,7 +253,7 @@ class Link:
 
     def _recover(self) -> None:
         """After an interrupt, nothing that was on its way is trusted."""
-        if self._session.torn and not self._closed:
+        if self._session.torn and not self._ended:
             self._session.reset([o.pending for o in self._outputs.values() if o.pending])
 
     def checkpoint(self, t: Any) -> None:
@@ -353,10 +356,10 @@ class Link:
     def close(self) -> None:
         """This rank makes no more calls. What it saved stays readable.
 
-        After `NotSaved` or an interrupt the link is still open, and may be closed again.
+        After `NotSaved` or an interrupt it may be called again.
         """
         with self._lock:
-            if self._closed:
+            if self._ended:
                 return
             session = self._session
             try:
@@ -368,8 +371,16 @@ class Link:
                 for flow in self._inputs.values():
                     flow.cursor.send()
                     broken_off |= flow.cursor.broken_off()
+                early = {
+                    part.name: self._early[name].next or 0
+                    for name, flow in self._inputs.items()
+                    for part in flow.coupling.each_part()
+                    if self._early[name].next
+                }
+                self._closed = True  # The holders may hear of it, whatever happens now.
                 with suppress(RunStopped, StepReleased):
-                    session.wait(session.submit(m.Close(broken_off, is_unwinding()), m.Okay))
+                    close = m.Close(broken_off, is_unwinding(), early)
+                    session.wait(session.submit(close, m.Okay))
                     if self.component not in self.run.components and self.spec.ranks == 1:
                         session.request(m.Detach(0, self.component, session.life), m.Okay)
             except BaseException as error:
@@ -395,13 +406,13 @@ class Link:
     def abort(self, error: BaseException | None = None) -> None:
         """Leave as a crash does, at once. Ranks that wait for this one are told of the error."""
         with self._sole_turn():
-            if not self._closed:
+            if not self._ended:
                 if error is not None:
                     self._session.tell_both(m.Abort(parting(error)))
                 self._end()
 
     def _end(self) -> None:
-        self._closed = True
+        self._closed = self._ended = True
         self._progress.stop()
         self._poller.close()
 
@@ -480,7 +491,7 @@ def _seconds(timeout: float) -> float:
 def _disown_links() -> None:
     """A forked child must neither speak for its parent, nor keep a dead parent's lines open."""
     for link in _links:
-        link._closed, link._lock = True, threading.RLock()
+        link._closed, link._ended, link._lock = True, True, threading.RLock()
         link._poller.disown()
 
 

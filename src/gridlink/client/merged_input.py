@@ -81,6 +81,7 @@ class MergedInput:
     ) -> None:
         self.coupling, self.parts, self._share = coupling, parts, share
         self.cursor = MergedCursor(parts)
+        self.early_unread = min(part.early_unread for part in parts.values())
         self._merger: Merger | None = None
         self._forms = {
             name: (field_shape(spec, share.places.shape), np.dtype(spec.dtype))

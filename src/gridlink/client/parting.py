@@ -1,11 +1,15 @@
 """What a rank that leaves on an error tells the ranks that wait for it."""
 
 import sys
+from collections.abc import Iterator
 
-from gridlink.errors import EndOfStream, GridlinkError
+from gridlink.errors import Deadlock, EndOfStream, GridlinkError, OutOfRange, ReplayMismatch
 from gridlink.wire.report import Failure
 
 _PASSED_ON = ("PeerLost", "PeerStalled", "Deadlock", "EndOfStream", "DataLost", "ConfigError")
+_INCURABLE = (Deadlock, OutOfRange, ReplayMismatch)
+"""A supervisor must know of these, even if the model wraps them, or exits as it handles them."""
+_LONGEST_CHAIN = 16
 
 
 def is_unwinding() -> bool:
@@ -13,8 +17,16 @@ def is_unwinding() -> bool:
     return not isinstance(sys.exception(), EndOfStream | None)
 
 
+def _chain(error: BaseException | None) -> Iterator[BaseException]:
+    for _ in range(_LONGEST_CHAIN):
+        if error is not None:
+            yield error
+            error = error.__cause__ or error.__context__
+
+
 def parting(error: BaseException) -> Failure:
     """Only an error whose root cause lies with another rank is passed on as it is."""
+    error = next((each for each in _chain(error) if isinstance(each, _INCURABLE)), error)
     kind, text = type(error).__name__, str(error)[:2000]
     if isinstance(error, GridlinkError) and kind in _PASSED_ON:
         text = text.partition("): ")[2] or text  # without the call that the link put before it

@@ -15,6 +15,7 @@ _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\
 """Not as a waiting rank logs it of another. The time is that of the call."""
 _INCURABLE = ("Deadlock", "OutOfRange", "ReplayMismatch")
 _TRACEBACK = "Traceback (most recent call last):"
+_CHAINED = re.compile(rf"(?:following exception|exception occurred):\s+{re.escape(_TRACEBACK)}")
 
 
 class RunFailed(GridlinkError):
@@ -65,7 +66,7 @@ def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
     if task.rank is not None:
         if any(partings) or crash.killer not in (None, signal.SIGABRT):
             return crash
-        output = output.rpartition(_TRACEBACK)[2]
+        output = _CHAINED.sub("", output).rpartition(_TRACEBACK)[2]
     found = _OWN.findall(_SECONDARY.sub("", output))
     ahead = [name for name, time in found if not time or int(time) >= checkpoint]
     return replace(crash, error=ahead[-1]) if ahead else crash

@@ -28,13 +28,13 @@ class FalseEnds:
     def __init__(self, run: RunSpec) -> None:
         self._couplings = ClusterMetadata(run).couplings.values()
         self._seen: set[tuple[str, int, int]] = set()
-        """Each closed life counts once, or two machines could restart each other in turn."""
+        """The lives that have been replaced. A later close of one is void, and misleads nobody."""
 
     def misled(self, status: Status, producer: str, ranks: Collection[int]) -> Iterator[Misled]:
         """By these ranks, which are to restart. A reader that closed further back chose to."""
-        own = (rank for rank in _ranks_of(producer, status) if rank.rank in ranks)
+        own = [rank for rank in _ranks_of(producer, status) if rank.rank in ranks]
         ended = [r for r in own if r.ended and (producer, r.rank, r.life) not in self._seen]
-        self._seen.update((producer, rank.rank, rank.life) for rank in ended)
+        self._seen.update((producer, rank.rank, rank.life) for rank in own)
         detached = {component.name for component in status.components if component.detached}
         for coupling in self._couplings if ended else ():
             if coupling.producer != producer or coupling.consumer in detached:

@@ -62,6 +62,7 @@ class NearHolder:
         self._unsynced: deque[tuple[int, int, Callable[[], None]]] = deque()
         """Answers in order, each with the write that this disk and the far one must have."""
         self._synced_here = self._synced_there = 0
+        self._unanswered_reads: deque[tuple[m.LogEntry, m.Get | m.ReadDone]] = deque()
         self._lines_changed = False
         self._log: Peer | None = None
         self.handlers: Handlers = {
@@ -116,6 +117,7 @@ class NearHolder:
         if self._closes.pending and self._closes.review():
             self._members_changed()
         self.epoch.tick()
+        self._spare_reads_a_failing_disk()
         self.flow.tick()
         self.bundles.tick()
         for reader in self.readers.values():
@@ -213,10 +215,21 @@ class NearHolder:
             if session is not None and (isinstance(write, m.Get) or write.notes):
                 time = write.time if isinstance(write, m.Get) else write.unread
                 self._inputs[entry.component][write.input].cursors.heard(session, time)
-            return self._when_safe(entry, partial(self._read, entry, write))
+            self._unanswered_reads.append((entry, write))
+            self._when_safe(entry, partial(self._answer_reads, entry.number))
+            return self._spare_reads_a_failing_disk()
         if entry.sync:
             self._when_safe(entry, lambda: None)
         self._changed(entry, session)
+
+    def _answer_reads(self, through: int) -> None:
+        while self._unanswered_reads and self._unanswered_reads[0][0].number <= through:
+            self._read(*self._unanswered_reads.popleft())
+
+    def _spare_reads_a_failing_disk(self) -> None:
+        """Saved steps stay readable on a full disk, and only reading them makes room."""
+        if self.epoch.store.error:
+            self._answer_reads(self._state.number)
 
     def _read(self, entry: m.LogEntry, read: m.Get | m.ReadDone) -> None:
         """It is on record. The rank may have attached anew meanwhile, or been detached."""
@@ -297,6 +310,7 @@ class NearHolder:
             {name: reader.cursors.restart(session.rank) for name, reader in readers.items()},
             member.recovered,
             member.has_closed or member.recovered,
+            {name: cursor.early for name, cursor in member.cursors.items() if cursor.early},
         )
 
     def _when_safe(self, entry: m.LogEntry, answer: Callable[[], None]) -> None:

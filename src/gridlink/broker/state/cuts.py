@@ -95,6 +95,7 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
     for name, cursor in member.cursors.items():
         if coupling := couplings.get(f"{component}.{name}"):
             _set_back(cursor, coupling.first_after(cut))
+            cursor.early = min(cursor.early, cut)
 
 
 def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:

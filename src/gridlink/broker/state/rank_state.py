@@ -78,6 +78,8 @@ class Cursor(Struct):
     """The last read at which a new life may begin; ANY if later reads may have been forgotten."""
     advance: int = 0
     """A read that the rank may have made with no further write."""
+    early: int = 0
+    """The read after the last that the `initial` file answered, as of the last close."""
 
     def ask(self, time: int) -> None:
         """The last read, if it is asked for again, is unread again."""

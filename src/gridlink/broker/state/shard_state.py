@@ -88,6 +88,8 @@ class ShardState(Struct):
             elif isinstance(write, m.Close):
                 for name in write.broken_off.keys() & member.cursors.keys():
                     member.cursors[name].take_back(write.broken_off[name])
+                for name in write.early.keys() & member.cursors.keys():
+                    member.cursors[name].early = write.early[name]
                 self.close(member)
                 member.unwinding = write.unwinding
         elif isinstance(write, m.SetCouplings):

@@ -26,6 +26,8 @@ class Joined(Reply):
     """Whether the shard may have forgotten calls, since it was read from a disk."""
     resumed: bool
     """Whether the rank's subscriptions may have ended while it was away."""
+    early: dict[str, int] = {}
+    """As its last `Close` had it."""
 
 
 class CheckpointStored(Reply):

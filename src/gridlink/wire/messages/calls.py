@@ -113,6 +113,8 @@ class Close(Call):
     """By input: a get that did not return, though the holders may have heard that it was made."""
     unwinding: bool = False
     """An exception is on its way through the model, which may be crashing."""
+    early: dict[str, Time] = {}
+    """By input: the read after the last that its `initial` file answered."""
 
 
 class Cancel(Call):

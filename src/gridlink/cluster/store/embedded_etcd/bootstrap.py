@@ -35,7 +35,7 @@ class Answer(Struct, frozen=True):
     founding: bool = False
     """The others are to start from its disk, since the quorum is lost for good."""
     runs: tuple[str, ...] = ()
-    """The run that its disk is stamped with, or those that it is a copy of. None if it is new."""
+    """The run that its disk is stamped with. None if it is new, or a copy that has yet to start."""
 
 
 class Move(Enum):

@@ -73,7 +73,7 @@ class EtcdProcess:
 
     def _runs(self) -> tuple[str, ...]:
         found = stamp.read(self._folder.parent)
-        return found.identity.lineage if found else ()
+        return (found.identity.run,) if found and found.identity.run else ()
 
     def end_founding(self, refusal: str = "") -> None:
         if refusal:
