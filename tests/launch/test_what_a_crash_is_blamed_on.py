@@ -12,7 +12,8 @@ from gridlink.launch.crash_report import Crash, diagnosed
 from gridlink.launch.false_ends import FalseEnds
 from gridlink.launch.tasks import tasks_of
 from gridlink.wire.status import RankStatus, Status
-from tests.runs.stories import pair
+from tests.harness import gridlink_command
+from tests.runs.stories import pair, table
 
 
 @pytest.fixture
@@ -51,3 +52,30 @@ def test_a_life_that_closes_after_it_was_replaced_has_misled_nobody(spec):
     assert misled(FalseEnds(spec), True)
     ends = FalseEnds(spec)
     assert not misled(ends, False) and not misled(ends, True)
+
+
+SLOW_TO_CRASH = """
+import os, time
+import gridlink
+from tests.runs.stories import GRID, put, read
+
+link = gridlink.join(os.environ["GRIDLINK_COMPONENT"], grid=GRID)
+if link.component == "ocean":
+    put(link, *range(0, 200, 10))
+    open("put", "w").close()
+elif not os.path.exists("put"):
+    read(link, 0)
+    link.close()
+    while not os.path.exists("put"):
+        time.sleep(0.05)
+    raise SystemExit(3)
+link.close()
+"""
+
+
+def test_a_reader_whose_steps_went_between_its_close_and_its_crash_fails_the_run(start_run):
+    command = {"command": "python model.py"}
+    run = start_run(table("timeouts", lost=3) + pair(command, command), up=False)
+    (run.path / "model.py").write_text(SLOW_TO_CRASH)
+    process = run.start(gridlink_command("run", run.file, "--dir", run.dir))
+    assert process.wait() == 1 and 'its reads of "ocean" are gone' in process.output

@@ -1,10 +1,12 @@
 """Whatever ends a call, the link knows afterwards what was saved and what was read."""
 
+import errno
 import os
 import resource
 import signal
 import socket
 import sys
+from functools import partial
 
 import numpy as np
 import pytest
@@ -98,14 +100,15 @@ def test_a_get_is_unread_whatever_kind_of_error_a_handler_raises(linked, kind):
 
 
 @pytest.mark.parametrize("place", ["flush", "receive"])
-def test_a_handler_s_timeout_error_is_not_taken_for_the_network_s(linked, place):
+@pytest.mark.parametrize("kind", [TimeoutError, partial(TimeoutError, errno.ETIMEDOUT)])
+def test_a_handler_s_timeout_error_is_not_taken_for_the_network_s(linked, place, kind):
     _, ocean, air = linked
 
     def in_the_channel(name, event, _):
         return event == "call" and name.endswith(f"Channel.{place}")
 
     with ocean._lock:
-        striking(in_the_channel, raising(TimeoutError))
+        striking(in_the_channel, raising(kind))
         with pytest.raises(TimeoutError, match="the watchdog"):
             put(ocean, 20)
     exchange(ocean, air, 20)

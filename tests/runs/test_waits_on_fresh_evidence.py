@@ -102,3 +102,14 @@ def test_a_get_counts_as_a_call_of_its_rank(story):
     began = time.monotonic()
     read(ocean, 20, input="air")
     wait_until(lambda: 0 < idle() <= time.monotonic() - began, 20)
+
+
+def test_a_guest_with_a_late_rank_may_be_away_for_a_moment(story):
+    run = story(table("timeouts", lost=10, stalled=900) + model("ocean", puts=True))
+    ocean, first = run.link("ocean"), run.guest("probe", SEA, ranks=2, rank=0)
+    held = Pending(put, ocean, 0, 10).still_waits(11)
+    first.abort()
+    wait_until(
+        lambda: "running" not in [r.state for r in run.status().ranks if r.component == "probe"]
+    )
+    assert is_present(run, "probe") and not held.done()

@@ -132,12 +132,19 @@ def test_a_broker_that_has_no_descriptor_for_a_rank_s_segment_still_gets_its_put
         free = [number for number in range(max(used) + 3) if number not in used]
         broker.rlimit(resource.RLIMIT_NOFILE, (free[1], limits[1]))
         session._attach()
-        wait_until(lambda: session.poller.wait(0) >= 0 and session.attached)
+        for _ in range(20):  # The broker may have used that descriptor for something else.
+            session.attached or session.poller.wait(0.05)
+        broker.rlimit(resource.RLIMIT_NOFILE, limits)
+        wait_until(is_attached)
         return session.inbox is None
+
+    def is_attached():
+        session.poller.wait(0)
+        session.tend()
+        return session.attached
 
     with ocean._lock:
         wait_until(attaches_without_its_segment)
-        broker.rlimit(resource.RLIMIT_NOFILE, limits)
         put(ocean, 10, 20)
     ocean.close()
     read(run.link("air", broker="b0"), 0, 10, 20)

@@ -103,3 +103,24 @@ def test_a_consumer_whose_subscription_had_ended_may_go_on_to_its_next_checkpoin
     read(air, *range(first, 360, 10))
     air.checkpoint(360)
     puts.result()
+
+
+def test_next_time_does_not_spoil_a_merge_s_replay_whose_first_get_has_begun(story):
+    text = model("sea", puts=True) + model("ice", puts=True) + model("air", checkpoint_every=100)
+    text += '[components.air.inputs.all]\nmerge = { sea.from = "sea.out", ice.from = "ice.out" }\n'
+    run = story(text)
+    sea, ice, air = map(run.link, ("sea", "ice", "air"))
+    for t in (0, 10, 20):
+        put(sea, t), put(ice, t), air.get("all", t)
+    air = run.link("air")
+    first, last = air._inputs["all"].parts.values()
+
+    def interrupted(*_):
+        del last.get
+        raise KeyboardInterrupt
+
+    last.get = interrupted
+    with pytest.raises(KeyboardInterrupt):
+        air.get("all", 0)
+    assert first.cursor.next == air.next_time("all") == 0
+    check(air.get("all", 0), 0)

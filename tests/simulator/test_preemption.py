@@ -82,8 +82,9 @@ def in_a_commit(meanwhile, **settings):
 @pytest.mark.parametrize(
     "meanwhile", [near_seals, near_dies, it_is_killed, it_is_replaced, its_machine_dies]
 )
-def test_a_rank_stops_anywhere_in_a_commit_and(meanwhile):
-    places = in_a_commit(meanwhile)
+@pytest.mark.parametrize("settings", [{}, {"waits": (True,)}], ids=["any put", "a plain put"])
+def test_a_rank_stops_anywhere_in_a_commit_and(meanwhile, settings):
+    places = in_a_commit(meanwhile, **settings)
     assert "swap" in places and "ring" in places
 
 

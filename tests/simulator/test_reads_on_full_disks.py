@@ -1,5 +1,6 @@
-"""A cursor that cannot be synced keeps no saved step from its reader."""
+"""A cursor that is slow to sync, or cannot be synced, keeps no saved step from its reader."""
 
+from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, OCEAN, after, expect, one_way, play
 
@@ -19,3 +20,21 @@ def test_a_synced_backlog_is_read_while_every_disk_is_full():
 
     air = {"produces": False, "delivery": "bundled", "max_behind": 8}
     play(one_way(air=air, run={"durability": "disk"}), story)
+
+
+def test_a_get_that_is_made_again_waits_for_no_further_sync():
+    gets = []
+
+    def story(world):
+        def note(_, sent):
+            if isinstance(sent, m.LogEntry) and isinstance(sent.write, m.Get):
+                gets.append((sent.component, sent.write.time, sent.sync))
+
+        ocean = after(world, OCEAN, "put", 2, pause=True)
+        world.network.taps.append(note)
+        sleep(3)
+        ocean.resume()
+
+    air = {"produces": False, "delivery": "bundled"}
+    play(one_way(air=air, run={"durability": "disk"}, timeouts=(0.2,)), story)
+    assert [sync for *get, sync in gets if get == ["air", 3]][:2] == [True, False]

@@ -41,6 +41,7 @@ class Input:
         detached = coupling.first, coupling.first, coupling.first
         self._kept, self._unread, self._reach = joined.inputs.get(coupling.name, detached)
         self._detached = coupling.name not in joined.inputs
+        self.skipped_to = 0
         self.early_unread = joined.early.get(coupling.name, 0)
         self._may_have_gaps = guest or joined.resumed or self._reach == m.ANY
         """Whether reads after its cursor may have been released."""
@@ -71,7 +72,7 @@ class Input:
 
     def skip_to(self, time: int) -> None:
         self.cursor.skip_to(time)
-        self._kept = self._unread = time
+        self._kept = self._unread = self.skipped_to = time
         self._reach = max(self._reach, time)  # A power cut may bring older reads back.
 
     @property

@@ -116,6 +116,8 @@ class MergedInput:
         every = self.coupling.input.every
         oldest = (t - every * self.parts[n].can_repeat(t - every) for n, t in times.items())
         first = max(min(times.values()), *oldest)
+        if begun := [times[n] for n, part in self.parts.items() if part.cursor.next is not None]:
+            first = max(min(begun), *(part.skipped_to for part in self.parts.values()))
         for name, time in times.items():
             if time < first:
                 held.pop(name, None)

@@ -47,6 +47,17 @@ class FalseEnds:
                 if coupling.exists(unread) and coupling.window(unread)[1] >= unput:
                     yield Misled(coupling, unread, reader.state == "closed")
 
+    def dropped(self, status: Status, reader: str, ranks: Collection[int]) -> Misled | None:
+        """For ranks that had closed and are to restart: an input that lost steps meanwhile."""
+        closed = [r for r in _ranks_of(reader, status) if r.rank in ranks and r.ended]
+        found = (
+            Misled(coupling, rank.inputs[coupling.name], closed=True)
+            for coupling in self._couplings
+            for rank in closed
+            if coupling.consumer == reader and coupling.name in rank.inputs
+        )
+        return next((each for each in found if each.has_lost_steps(status)), None)
+
 
 def _ranks_of(component: str, status: Status) -> list[RankStatus]:
     return [rank for rank in status.ranks if rank.component == component and rank.state != "absent"]

@@ -355,10 +355,30 @@ class _Supervisor:
             status = self._status()  # Only now can no more of their steps be dropped.
             if loser := next((each for each in misled if each.has_lost_steps(status)), None):
                 raise self._ended_falsely(loser, "may have lost steps since")
+        self._require_unread_steps(tasks)
         if doomed := [task for task in tasks if task in self._lives]:
             self._end(doomed)
             self._relaunch(doomed)
         self._start(tasks)
+
+    def _require_unread_steps(self, tasks: list[Task]) -> None:
+        """A reader without checkpoints would go on from `next_time`, and so pass over a gap."""
+        specs = self._launcher.run.components
+        plain = [t for t in tasks if not specs[t.component].checkpoint_every]
+        if ranks := self._launcher.ranks(t for t in plain if specs[t.component].inputs):
+            status = self._status()
+            for reader, own in ranks.items():
+                if lost := self._false_ends.dropped(status, reader, own):
+                    reason = (
+                        f"It had closed its link, and {lost.coupling.producer} has since gone on "
+                        f'without it, so its reads of "{lost.coupling.name}" are gone.'
+                    )
+                    crashes = [crash for crash in self._crashes if crash.task.component == reader]
+                    raise (
+                        failure(crashes[-1], reason)
+                        if crashes
+                        else RunFailed(f"{reader}: {reason}")
+                    )
 
     def _status(self) -> Status:
         return self._ask(partial(admin.status, self._launcher.folder, self._patience))

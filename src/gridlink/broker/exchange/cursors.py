@@ -84,7 +84,7 @@ class CursorReporter:
 
     def left(self, session: RankSession) -> None:
         """Its connection has ended. One that is only frozen may yet return from its get."""
-        if session.segment is not None:
+        if session.segment is not None and session.rank in self.watched:
             self._ended[session.rank] = session.segment
 
     def forget_segments(self) -> None:

@@ -171,7 +171,9 @@ class FarHolder:
         if (session := self._caller(peer)) is None:
             return
         if f"{session.component}.{read.input}" in self._state.couplings:
-            self._order(read, session, sync=self._durable)
+            cursor = self._state.members[session.component][session.rank].cursors[read.input]
+            repeated = isinstance(read, m.Get) and cursor.has_asked(read.time)
+            self._order(read, session, sync=self._durable and not repeated)
         else:
             session.fail(read.ticket, detached(session.component))
 

@@ -216,15 +216,19 @@ class NearHolder:
                 time = write.time if isinstance(write, m.Get) else write.unread
                 self._inputs[entry.component][write.input].cursors.heard(session, time)
             self._unanswered_reads.append((entry, write))
-            self._when_safe(entry, partial(self._answer_reads, entry.number))
+            if entry.sync:
+                self._when_safe(entry, partial(self._answer_reads, entry.number))
+            self._answer_reads(0)
             return self._spare_reads_a_failing_disk()
         if entry.sync:
             self._when_safe(entry, lambda: None)
         self._changed(entry, session)
 
     def _answer_reads(self, through: int) -> None:
-        while self._unanswered_reads and self._unanswered_reads[0][0].number <= through:
-            self._read(*self._unanswered_reads.popleft())
+        """In order, since a get that is repeated relies on the sync of the first."""
+        reads = self._unanswered_reads
+        while reads and (reads[0][0].number <= through or not reads[0][0].sync):
+            self._read(*reads.popleft())
 
     def _spare_reads_a_failing_disk(self) -> None:
         """Saved steps stay readable on a full disk, and only reading them makes room."""

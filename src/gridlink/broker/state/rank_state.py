@@ -87,6 +87,11 @@ class Cursor(Struct):
         self.unread = time if time == self.kept else self.unread
         self.reach = self.kept + self.every
 
+    def has_asked(self, time: int) -> bool:
+        """Whether asking for this read would change nothing."""
+        is_past = time < self.kept or time == self.kept == self.unread
+        return is_past and self.reach == self.kept + self.every
+
     def passed(self, unread: int, notes: bool = True) -> None:
         """The rank has made the reads before `unread`. If it `notes`, it may make that one too."""
         if notes and unread > self.advance:

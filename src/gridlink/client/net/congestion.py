@@ -7,8 +7,8 @@ send it again. See journal/separate-machines.md.
 
 import socket
 import struct
-from contextlib import suppress
 
+from gridlink.client.net.signals import pass_on_interrupt
 from gridlink.wire.body import Body
 
 _TCP_INFO = struct.Struct("68xI76xI8xQ")
@@ -39,10 +39,12 @@ class Congestion:
     def _queues(self) -> bool:
         """On a fast link, or on one host, a late answer means only that the broker is busy."""
         sock, self._pieces = self._sock, self._pieces + 1
-        with suppress(OSError):  # It is broken, as sending will find.
+        try:
             info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
             usual, least, rate = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
             self._fast = rate > _FAST or sock.getsockname()[0] == sock.getpeername()[0]
             late = usual > max(_QUEUED, _TIMES_THE_LEAST * least)
             return bool(late and self._pieces > _TRIALS and not self._fast)
-        return False
+        except OSError as error:  # It is broken, as sending will find.
+            pass_on_interrupt(error)
+            return False

@@ -19,12 +19,13 @@ def without_signals(action: Callable[[], object]) -> None:
 def is_foreign(error: BaseException) -> bool:
     """Whether the model's code has raised it, as a signal handler may at any point of a call."""
     frames = [frame for frame, _ in walk_tb(error.__traceback__)]
-    return bool(frames) and not frames[-1].f_globals.get("__name__", "").startswith("gridlink.")
+    module = frames[-1].f_globals.get("__name__", "") if frames else "gridlink"
+    return module.partition(".")[0] not in ("gridlink", "socket")
 
 
 def pass_on_interrupt(error: OSError) -> None:
     """A watchdog's TimeoutError is an OSError too, and says nothing of the system."""
-    if error.errno is None and not isinstance(error, ConnectionError) and is_foreign(error):
+    if not isinstance(error, ConnectionError) and is_foreign(error):
         raise error
 
 

@@ -95,11 +95,15 @@ class RootCauseClassifier:
         left = self._view.spec.lost - (report.away or report.idle)
         return _failing("closed", key, time, state, "PeerLost", left)
 
-    def patience_to_join(self, component: str) -> float:
-        """A guest that has no rank at work may have died as it attached."""
+    def left_to_join(self, component: str, waited: float) -> float:
+        """A guest none of whose ranks has been heard of for `lost` has died as it attached."""
         spec = self._view.spec
-        dead = self._view.is_guest(component) and not self._is_at_work(component)
-        return min(spec.lost, spec.stalled) if dead else spec.stalled
+        if not self._view.is_guest(component) or self._is_at_work(component):
+            return spec.stalled - waited
+        ranks = range(self._view.specs[component].ranks)
+        reports = (self._ranks.get((component, rank)) for rank in ranks)
+        away = min([waited, *(report.away or report.idle for report in reports if report)])
+        return min(spec.stalled - waited, spec.lost - away)
 
     def _is_at_work(self, component: str) -> bool:
         if self._at_work is None:

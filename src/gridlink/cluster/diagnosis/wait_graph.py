@@ -218,7 +218,7 @@ class WaitForGraph:
         if root is None:
             root = self._roots[key, puts] = self._judge.rank(key, coupling, puts, time)
         if root.kind == "absent" and root.failure:
-            root.left = min(root.left, self._judge.patience_to_join(key[0]) - waited)
+            root.left = min(root.left, self._judge.left_to_join(key[0], waited))
         return root
 
     def _stuck(self, needed_by: dict[object, list[object]]) -> dict[object, None]:
