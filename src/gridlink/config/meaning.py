@@ -18,6 +18,11 @@ _ALIASES = {
     "unknown": "",  # as converters of GRIB write
 }
 _DIRECTIONS = {"x": "x", "y": "y", "eastward": "x", "northward": "y"}
+_OPPOSITES = [
+    ({"upward", "upwelling", "outgoing", "out"}, {"downward", "downwelling", "incoming", "into"}),
+    ({"eastward"}, {"westward"}),
+    ({"northward"}, {"southward"}),
+]
 
 
 def disagreement(spec: FieldSpec, units: str, standard_name: str) -> str:
@@ -28,6 +33,13 @@ def disagreement(spec: FieldSpec, units: str, standard_name: str) -> str:
     if len(names) > 1:
         return f'is "{standard_name}", but the run file\'s standard_name is "{spec.standard_name}"'
     return ""
+
+
+def are_opposite(one: str, other: str) -> bool:
+    """Whether two standard names count their quantities in opposite directions."""
+    ours, theirs = set(_words(one)), set(_words(other))
+    ours, theirs = ours - theirs, theirs - ours
+    return any(ours & a and theirs & b for pair in _OPPOSITES for a, b in (pair, pair[::-1]))
 
 
 def component_of(standard_name: str) -> str:

@@ -12,6 +12,7 @@ from gridlink.config.document import Table
 from gridlink.config.fields import input_fill, read_fill
 from gridlink.config.inputs import read_input, source_of
 from gridlink.config.levels import axis_of
+from gridlink.config.meaning import are_opposite
 from gridlink.config.measures import whole_in
 from gridlink.config.spec import SCALARS, ComponentSpec, InputSpec, MergeSpec, part_name
 from gridlink.config.units import same_units
@@ -48,8 +49,8 @@ def read_merge(
         return Coupling("", part, spec, outputs[part])
 
     parts = {part: read(part) for part in tables}
-    for part, coupling in parts.items():
-        _refuse_unmergeable(tables[part], coupling, next(iter(parts.values())))
+    for n, (part, coupling) in enumerate(parts.items()):
+        _refuse_unmergeable(tables[part], coupling, list(parts.values())[: n + 1])
         for field, spec in coupling.fields.items() if fill != "none" else ():
             if spec.extensive:
                 table.fail("fill", f'"{field}" is extensive, and its sum would not be kept.')
@@ -69,7 +70,8 @@ def read_merge(
     }
 
 
-def _refuse_unmergeable(table: Table, part: Coupling, first: Coupling) -> None:
+def _refuse_unmergeable(table: Table, part: Coupling, so_far: list[Coupling]) -> None:
+    first = so_far[0]
     if part.output.grid == SCALARS:
         table.fail("from", "scalars have no area, by which to merge them.")
     if part.input.reduce not in ("instant", "mean"):
@@ -95,6 +97,13 @@ def _refuse_unmergeable(table: Table, part: Coupling, first: Coupling) -> None:
                 f'"{name}" is in {shown(one.units)} here, but in {shown(other.units)} in part '
                 f'"{first.name}". Give it the same units in both, to which it will be converted.',
             )
+        for earlier in so_far:
+            if are_opposite(one.standard_name, theirs_is := earlier.fields[name].standard_name):
+                table.fail(
+                    "fields",
+                    f'"{name}" is {one.standard_name} here, but {theirs_is} in part '
+                    f'"{earlier.name}". Change the sign of one with an expr.',
+                )
         if (axis_of(one), bool(one.extensive)) != (axis_of(other), bool(other.extensive)):
             table.fail(
                 "fields", f'"{name}" must have the same levels and extensive as in "{first.name}".'
