@@ -8,10 +8,11 @@ from pathlib import Path
 from typing import Any
 
 from gridlink.client import admin
-from gridlink.client.earlier_grids import kept_grids, stored_grids
+from gridlink.client.earlier_grids import kept_grids, stored_cells, stored_grids
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.grids.arrays import Bools
+from gridlink.grids.cells import Cells
 from gridlink.grids.earlier_release import refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.launch import staying
@@ -117,6 +118,10 @@ class RunHandle:
     def stored_grids(self, component: str) -> dict[str, set[str]]:
         """By name, the digests of the grids that it has joined with, and so must again."""
         return stored_grids(self._folder, component)
+
+    def stored_cells(self, component: str) -> dict[str, Cells]:
+        """By grid, the cells that it has joined with. Empty until all its ranks have."""
+        return stored_cells(self._folder, component)
 
     def covers(self, timeout: float = 10) -> dict[tuple[str, str], Bools]:
         """By component and grid, a coarse longitude-latitude map of where its cells lie.

@@ -21,10 +21,11 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
     try:
         link = joined(data)
     except ConfigError:
-        if not data.narrowed:
+        # Cells and masks are fixed by the first join, which may have had other files or readers.
+        begun = handle.stored_cells(component)
+        if not (begun or data.narrowed):
             raise
-        # A rank's cells are fixed by its first join, and this run was begun on the whole grid.
-        link = joined(data := ForcingData(handle, component, forcing, narrow=False))
+        link = joined(data := ForcingData(handle, component, forcing, narrow=False, begun=begun))
     if link.rank == 0 and link.run_id and not link.spec.checkpoint_every:
         handle.declare_timeless(component)
     if data.narrowed:

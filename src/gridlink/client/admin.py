@@ -21,6 +21,7 @@ from gridlink.grids.arrays import Bools
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.footprint import expand
+from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import unpack_registrations, whole_grid
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.summary import summarize, worst_disk
@@ -254,11 +255,16 @@ def grid(folder: RunFolder, component: str, grid_name: str = "", timeout: float 
         if failure := view.failure(component):
             raise failure.error()
         with suppress(Timeout):
-            if bodies := _inspect(folder, view, component, "registrations", component, 10):
-                ranks = [r for body in bodies for r in unpack_registrations(body.data).values()]
+            if ranks := registrations(folder, view, component):
                 return whole_grid(ranks, grid_name)
         time.sleep(0.2)
     raise Timeout(f"{component} has not joined within {timeout:g} s.", component)
+
+
+def registrations(folder: RunFolder, view: ClusterMetadata, component: str) -> list[Registration]:
+    """Empty until all its ranks have joined."""
+    bodies = _inspect(folder, view, component, "registrations", component, 10) or []
+    return [each for body in bodies for each in unpack_registrations(body.data).values()]
 
 
 def covers(folder: RunFolder, timeout: float = 10) -> dict[tuple[str, str], Bools]:

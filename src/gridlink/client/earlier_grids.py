@@ -6,8 +6,11 @@ from contextlib import suppress
 
 from gridlink.client import admin
 from gridlink.errors import ConfigError
+from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
-from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, load
+from gridlink.plan import codec
+from gridlink.plan.registration import Registration, as_owned
+from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, RankCarryover, load
 from gridlink.wire.folder import RunFolder
 
 log = logging.getLogger(__name__)
@@ -36,6 +39,18 @@ def stored_grids(folder: RunFolder, component: str) -> dict[str, set[str]]:
         for name, each in shard.grids.items():
             found.setdefault(name, set()).update(each.digests)
     return found
+
+
+def stored_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
+    """By grid, the cells with which the component's ranks have joined. Empty until all have."""
+    if ((place := folder.inheritance_dir / component) / COMPONENT_FILE).exists():
+        olds = (load(path, RankCarryover) for path in place.iterdir() if path.name.isdigit())
+        ranks = [codec.decode(old.registration, Registration) for old in olds]
+    else:
+        view = admin.browse(folder, max(20, folder.manifest().run.lost))
+        ranks = admin.registrations(folder, view, component)
+    names = ranks[0].grids if ranks else ()
+    return {name: as_owned([rank.grids[name] for rank in ranks]) for name in names}
 
 
 def changed_since_0_4(grids: Grids) -> bool:

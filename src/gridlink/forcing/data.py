@@ -31,6 +31,7 @@ from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calen
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, record_units
 from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.cells import Cells
 from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import open_file
 from gridlink.grids.grid import Grid
@@ -64,11 +65,17 @@ class ForcingData:
     """One rank's share of a component's outputs, read from files.
 
     Join with its `grids` and `cells`. With `narrow`, they hold only the region that the run reads,
-    if that is a small part of a large grid; `narrowed` then says so.
+    if that is a small part of a large grid; `narrowed` then says so. With `begun`, the run's
+    `stored_cells`, they keep the region and the mask that earlier files gave them.
     """
 
     def __init__(
-        self, handle: RunHandle, component: str, forcing: Forcing, narrow: bool = True
+        self,
+        handle: RunHandle,
+        component: str,
+        forcing: Forcing,
+        narrow: bool = True,
+        begun: Mapping[str, Cells] = {},
     ) -> None:
         run = handle.spec()
         producers = [name for name, spec in run.components.items() if spec.outputs]
@@ -86,14 +93,14 @@ class ForcingData:
         narrow = narrow and not handle.begun_by_0_3
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
         with handle.reading_grids():
-            made, regions = _grids(spec, forcing, files, vectors, region)
+            made, regions = _grids(spec, forcing, files, vectors, region, begun)
         grids = dict(handle.kept_grids(component, rank, made))
         earlier = {name for name, grid in made.items() if grids[name] is not grid}
-        cells = regions | {
-            name: np.arange(grid.size * rank // spec.ranks, grid.size * (rank + 1) // spec.ranks)
-            for name, grid in grids.items()
-            if name not in regions
-        }
+        cells = {}
+        for name, grid in grids.items():
+            count = len(regions[name]) if name in regions else grid.size
+            own = np.arange(count * rank // spec.ranks, count * (rank + 1) // spec.ranks)
+            cells[name] = regions[name][own] if name in regions else own
         checks = {
             name: (NoGrid if name == SCALARS else GridCheck)(grids[name])
             for name in {output.grid for output in spec.outputs.values()}
@@ -136,7 +143,7 @@ class ForcingData:
         if forcing.cycle and not isinstance(forcing.cycle, Years):
             for found in dated:
                 refuse_drift(run, forcing.cycle, found[0].time, last)
-        sampled = checks.keys() - spec.grids.keys() - earlier
+        sampled = checks.keys() - spec.grids.keys() - earlier - begun.keys()
         masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
         self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
         self.last = last
@@ -156,6 +163,7 @@ def _grids(
     files: Files,
     vectors: Mapping[str, Vectors],
     narrow: Narrow,
+    begun: Mapping[str, Cells],
 ) -> tuple[dict[str, Grid], dict[str, Ints]]:
     """The run file's grids, or else those of the data; and the cells of those that are narrowed."""
     variables: dict[str, list[Variable]] = {}
@@ -173,7 +181,9 @@ def _grids(
         if name == SCALARS:
             grids[name] = scalar_grid()
             continue
-        grids[name], cells = grid_for(spec.grids.get(name), found_on, partial(narrow, name))
+        grids[name], cells = grid_for(
+            spec.grids.get(name), found_on, partial(narrow, name), begun.get(name)
+        )
         if cells is not None:
             regions[name] = cells
     read = {entry.grid for entry in spec.inputs.values()}

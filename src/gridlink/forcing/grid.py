@@ -1,5 +1,6 @@
 """The grid that a stand-in joins with: its mask and the axes of its vectors follow the files."""
 
+import logging
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
@@ -15,11 +16,12 @@ from gridlink.client.grid_check import dimensions_over, own_axes
 from gridlink.config.spec import GridSource
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.cells import Cells
 from gridlink.grids.files import open_outline, rotated
 from gridlink.grids.files.angles import read_angle
 from gridlink.grids.files.assemble import assemble
 from gridlink.grids.files.masks import moving_variable
-from gridlink.grids.files.netcdf import File, open_file
+from gridlink.grids.files.netcdf import File, listing, open_file
 from gridlink.grids.files.options import Options, parse_options
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.files.units import spelling
@@ -27,6 +29,7 @@ from gridlink.grids.files.values import data_on
 from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import tangents, vectors
 
+log = logging.getLogger(__name__)
 MOST_LAYERS, MOST_VALUES = 20_000, 500_000_000
 """How much is read to find the mask: a few seconds' worth, since the other ranks are waiting."""
 
@@ -51,13 +54,14 @@ def grid_for(
     source: GridSource | None,
     variables: Sequence[Variable],
     narrow: Callable[[Floats, Floats], Ints | None],
+    begun: Cells | None = None,
 ) -> tuple[Grid, Ints | None]:
     """The run file's grid, or else that of the data; and its only cells, if `narrow` gives any."""
     first = variables[0]
     path = source.file if source else str(first.paths[0])
     given = dict(source.options) if source else {"variable": first.name}
     try:
-        grid, cells = _read(path, given, source, variables, narrow)
+        grid, cells = _read(path, given, source, variables, narrow, begun)
     except ConfigError as error:
         grid, cells = Grid.despite(error, path, given), None
     grid.read_from = path, given
@@ -70,6 +74,7 @@ def _read(
     source: GridSource | None,
     variables: Sequence[Variable],
     narrow: Callable[[Floats, Floats], Ints | None],
+    begun: Cells | None,
 ) -> tuple[Grid, Ints | None]:
     if source is None:
         given = {**given, "mask": False}
@@ -86,11 +91,17 @@ def _read(
             given = {**given, "mask": False}
             file, options, outline = stack.enter_context(open_outline(path, given))
         cells = narrow(*outline.edges) if outline.edges and outline.corners is None else None
+        if begun is not None and tuple(begun.shape) != outline.shape:
+            begun = None
+        if begun is not None and len(begun) < outline.size:
+            cells = begun.index
         if source is None or (by_data and options.mask is False):
             outline.mask = _ever_present(variables, outline.shape, cells)
         elif by_data and outline.mask is not None:
             present = _ever_present(variables, outline.shape, cells)
             outline.mask = None if present is None else present | outline.mask.ravel()
+        if begun is not None and (source is None or by_data):
+            outline.mask = _as_begun(outline, begun, variables)
         if cells is not None:
             exists = np.ones(len(cells), bool) if outline.mask is None else outline.mask.flat[cells]
             if exists.any():
@@ -100,6 +111,24 @@ def _read(
                 cells = None
         grid = assemble(Grid, file, options, outline, _angle(file, options, outline, variables))
     return grid, cells
+
+
+def _as_begun(outline: Outline, begun: Cells, variables: Sequence[Variable]) -> Bools:
+    """The mask that the run has, in place of the one that these files would give."""
+    hidden = begun.index[~begun.mask]
+    if outline.mask is not None:
+        hidden = hidden[outline.mask.flat[hidden]]
+    if len(hidden):
+        log.warning(
+            "The run keeps the mask of its first job. So %s will not be put in %d cells that these "
+            "files may have values in: %s. To have them, begin a new run.",
+            listing(variable.name for variable in variables),
+            len(hidden),
+            np.array2string(hidden, threshold=6),
+        )
+    mask = np.zeros(outline.size, bool)
+    mask[begun.index] = begun.mask
+    return mask
 
 
 def _ever_present(
