@@ -15,7 +15,7 @@ once more for a failover. Memory counts only where nothing is synced or checkpoi
 spill writes everything. A run that an earlier job let in is only warned.
 
 The fixed slack of up to 64 MiB for each shard is left out of the sum: with it, the script's control, which keeps 27 MB
-on a disk of 150 MB, would be refused.
+on a disk of 150 MB, would be refused. Instead a holder takes at most a 32nd of the free space as slack.
 
 **Cost.** Some runs that 0.4.0 let in are refused in a new folder. Each review of the coordinator passes over the shards
 once more. Brokers of one machine that have a disk each are judged as if they shared the smallest.

@@ -12,7 +12,7 @@ from tests.simulator.scripting import HOME, OCEAN, after, one_way, play
 COMPUTE = ShardEpoch.compute
 
 
-@pytest.mark.parametrize(("role", "most"), [("near", 16)])
+@pytest.mark.parametrize(("role", "most"), [("near", 16), ("far", 16 + 8)])
 def test_pieces_do_not_pile_up_before_a_slow_fold(role, most):
     def story(world):
         after(world, OCEAN, "put", 3)

@@ -88,6 +88,8 @@ class FlowControl:
         """The last put that was let through although a closed consumer rank held it."""
         self._awaited: dict[str, set[str]] = {}
         """For each coupling whose cursors are coming in, the shards yet to send theirs."""
+        self._far_unfolded: dict[tuple[str, int], int] = {}
+        """By coupling and rank, the oldest put that the far holder is behind with."""
         self._held: dict[RankSession, None] = {}
         self._early: dict[tuple[str, int], tuple[Peer, m.GetLowWatermark]] = {}
         self._timer = epoch.timer(self._settle)
@@ -98,6 +100,7 @@ class FlowControl:
             m.GetLowWatermark: self._get_low_watermark,
             m.RequestCredit: self._request_credit,
             m.Released: self._made_room,
+            m.FoldsBehind: self._folds_behind,
         }
 
     def review(self) -> None:
@@ -187,6 +190,10 @@ class FlowControl:
                 awaited = self._awaited[key] = {name for name, c in shards.items() if c.ranks}
             awaited.discard(cursors.origin)
             self._heard(key, at_once=not awaited)
+
+    def _folds_behind(self, _: Peer, report: m.FoldsBehind, __: None) -> None:
+        self._far_unfolded[report.coupling, report.rank] = report.oldest
+        self._folded(report.coupling, report.rank)
 
     def _folded(self, key: str, rank: int) -> None:
         coupling = self._state.couplings.get(key)
@@ -387,7 +394,9 @@ class FlowControl:
             else:
                 own = open_own = self._held_from(self._state.couplings[key], feed.floor)
             if self._state.couplings[key].reduced:
-                room = next(iter(feed.unfolded), stream.next) + UNFOLDED * stream.period
+                oldest = next(iter(feed.unfolded), stream.next)
+                oldest = min(oldest, self._far_unfolded.get((key, rank), m.ANY))
+                room = oldest + UNFOLDED * stream.period
                 own, open_own = min(own, room), min(open_own, room)
             limit = own if own < limit else limit
             open_limit = open_own if open_own < open_limit else open_limit

@@ -14,6 +14,7 @@ from gridlink.broker.state.rank_state import OutputState, Retention
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.coupling import Coupling
 from gridlink.plan.carryover import fold_grafting
+from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 
 log = logging.getLogger(__name__)
@@ -30,6 +31,9 @@ class TimeReducer:
         self._epoch, self._state, self._folded = epoch, epoch.state, folded
         self._memory = epoch.context.memory
         self._busy: set[tuple[str, int]] = set()
+        self._is_far = epoch.placement.far == epoch.context.me
+        self._behind: dict[tuple[str, int], int] = {}
+        """The oldest waiting puts of which the near holder has been told."""
         for _, rank, member in self._state.everyone():
             for stream in member.streams.values():
                 for key in stream.feeds:
@@ -43,6 +47,16 @@ class TimeReducer:
                 due = not (last // stream.period + rank) % BATCH or stream.next in feed.cuts
                 if due or not (last + spec.lag) % spec.every or self._is_hurried():
                     self._fold(key, rank)
+                elif len(feed.unfolded) > BATCH:
+                    self._report(key, rank, feed)
+
+    def _report(self, key: str, rank: int, feed: Retention) -> None:
+        """It is the near holder that gives credit, and it cannot see the far one's backlog."""
+        oldest = next(iter(feed.unfolded)) if len(feed.unfolded) > BATCH else m.ANY
+        if self._is_far and oldest != self._behind.get((key, rank), m.ANY):
+            epoch, self._behind[key, rank] = self._epoch, oldest
+            report = m.FoldsBehind(epoch.shard, epoch.number, key, rank, oldest)
+            epoch.context.peer(epoch.partner).send(report)
 
     def _fold_again(self, key: str, rank: int) -> None:
         self._busy.discard((key, rank))
@@ -53,9 +67,12 @@ class TimeReducer:
 
     def _fold(self, key: str, rank: int) -> None:
         coupling, name = self._state.couplings.get(key), (key, rank)
-        if coupling is None or name in self._busy:
+        if coupling is None:
             return
         feed = self._state.feed(coupling, rank)
+        self._report(key, rank, feed)
+        if name in self._busy:
+            return
         times = _batch(coupling, feed, rank) or ([*feed.unfolded] if self._is_hurried() else [])
         if not times:
             return

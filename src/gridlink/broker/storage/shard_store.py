@@ -403,7 +403,7 @@ class ShardStore:
                 files.add(blob.place.file)
         size = sum(blob.size for blob in fresh)
         named = sum(kept.values()) + size
-        slack = min(disk_use.slack(self.changes.step), self._memory.budget)
+        slack = min(disk_use.slack(self.changes.step), self._memory.budget, self._disk.free() // 32)
         most_waste = disk_use.most_waste(named, slack)
         emptied = files_to_empty(self._files, {n: kept[n] for n in files}, most_waste)
         batch.keeps = files - emptied

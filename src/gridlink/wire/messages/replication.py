@@ -49,6 +49,15 @@ class Released(ToShard):
     number: int
 
 
+class FoldsBehind(ToShard):
+    """To the near holder, while more than a batch of one rank's pieces wait to be folded."""
+
+    coupling: str
+    rank: int
+    oldest: int
+    """The first put that waits, or ANY once the far holder has caught up."""
+
+
 class Synced(ToShard):
     number: int
 
