@@ -15,6 +15,7 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
+from tests.simulator.test_large_runs import listen
 
 
 def away_from(world, shard):
@@ -71,13 +72,15 @@ def test_a_new_life_s_put_is_shown_though_it_overtook_one_that_waited_for_the_di
         after(world, OCEAN, "put", 2, pause=True)
         memory = world.brokers[far_holder(world)].node._context.memory
         budget, memory.budget = memory.budget, 0
+        entries = listen(world, m.LogEntry)
         with holding(world, m.Synced):
             world.disks[HOME].stuck = True
             world.ranks[OCEAN].resume()
             faults.on_message(world, lambda _, sent: isinstance(sent, m.LogEntry) and sent.sync)
         memory.budget = budget
         faults.crash_rank(world, OCEAN, 0)
-        after(world, OCEAN, "put", 4)
+        hidden = next(entry.write for entry in entries if entry.sync)
+        after(world, OCEAN, "put", hidden.time + 1)
         world.disks[HOME].stuck = False
 
     play(one_way(air={"delivery": "bundled"}), story)

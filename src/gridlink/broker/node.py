@@ -37,6 +37,8 @@ _LIVELY_TICKS = 4
 _LOOK_TICKS = 10
 _PAUSE = 1.0
 """Seconds without a tick, which only a broker that was not running goes."""
+_IN_HAND = 0.2
+"""A rank that has waited so long is told that its call is in hand."""
 LINGER = 10.0
 """The longest that a seed of a stopped run waits for the other brokers to leave."""
 _TO_SHARD = frozenset(m.kinds_of(m.ToShard) + m.kinds_of(m.Call))
@@ -358,21 +360,21 @@ class Node:
     def _reassure(self) -> None:
         self._unsurveyed_ticks = 0
         for session in self._sessions():
+            for asked in session.asked.values():
+                asked.failure = None
             if session.waiting and session.waiting.told and session.waiting.call == "get":
                 session.tell("every producer is putting its steps at its usual rate.")
 
     def _pass_on(self, diagnoses: list[m.Diagnosis]) -> None:
         waiting = {
-            (s.component, s.rank, s.attachment[0], s.waiting.ticket): s
+            (s.component, s.rank, s.attachment[0]): s
             for s in self._sessions()
-            if s.waiting
+            if s.waiting or s.asked
         }
         for diagnosis in diagnoses:
             for call in diagnosis.calls:
-                if (session := waiting.get(call)) and diagnosis.failure:
-                    session.fail(call[3], diagnosis.failure)
-                elif session:
-                    session.tell(diagnosis.text, diagnosis.aloud)
+                if session := waiting.get(call[:3]):
+                    session.diagnose(call[3], diagnosis)
 
     def _stir(self) -> None:
         self._lively = _LIVELY_TICKS
@@ -435,13 +437,17 @@ class Node:
         """True if a rank has waited long enough for the coordinator to look for the cause."""
         spec, now = self.view.spec, self._env.now()
         threshold = min(1.0, spec.lost / 3, spec.stalled / 3)
-        long = [s for s in self._sessions() if s.waiting and now - s.waiting.since >= threshold]
+        long = []
+        for session in self._sessions():
+            waiting = session.waiting
+            if waiting and waiting.told is None and now - waiting.since >= _IN_HAND:
+                session.tell("")
+            polls = session.polls() if session.asked else ()
+            if any(each and now - each.since >= threshold for each in (waiting, *polls)):
+                long.append(session)
         self._unsurveyed_ticks = self._unsurveyed_ticks + ticks if long else 0
         for session in long:
-            assert session.waiting
-            if self._unsurveyed_ticks * TICK > max(spec.lost, 10):
+            if session.waiting and self._unsurveyed_ticks * TICK > max(spec.lost, 10):
                 text = f"broker {self._card.name} is cut off from the run's coordinator."
                 session.fail(session.waiting.ticket, Failure("PeerLost", text))
-            elif session.waiting.told is None:
-                session.tell("")
         return bool(long)

@@ -1,7 +1,8 @@
 """The ranks of one shard that are, or were, connected to this broker."""
 
+from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from gridlink.broker.state.rank_state import RankState
@@ -36,6 +37,22 @@ class Waiting:
     told: tuple[str, bool] | None = None
 
 
+@dataclass(slots=True)
+class Asked:
+    """A read that a rank has asked for and not had. Once it asks again, it is *polling*.
+
+    Between its gets such a rank waits for nobody, but its read is fetched and looked into.
+    """
+
+    name: str
+    time: int
+    since: float
+    tickets: deque[int] = field(default_factory=lambda: deque(maxlen=256))
+    why: str = ""
+    failure: Failure | None = None
+    """From the latest survey, for its next get."""
+
+
 @dataclass(slots=True, eq=False)
 class RankSession:
     """One attachment of a rank. Only its own methods change the call that the rank waits in."""
@@ -53,6 +70,9 @@ class RankSession:
     segment: Segment | None = None
     ended: float | None = None
     waiting: Waiting | None = None
+    asked: dict[str, Asked] = field(default_factory=dict)
+    delivered: dict[str, int] = field(default_factory=dict)
+    """By input: the last read that was answered. The rank keeps an answer that comes late."""
     cancelled: int = 0
     """The latest ticket given up. The news may overtake several gets that come by the log."""
     parting: Failure | None = None
@@ -63,6 +83,55 @@ class RankSession:
     def begin_wait(self, ticket: int, call: Literal["put", "get"], name: str, time: int) -> None:
         self.waiting = Waiting(ticket, call, name, time, self.env.now())
 
+    def ask(self, get: m.Get) -> Asked:
+        now, asked = self.env.now(), self.asked.get(get.input)
+        if asked is None or asked.time != get.time:
+            asked = self.asked[get.input] = Asked(get.input, get.time, now)
+        asked.tickets.append(get.ticket)
+        return asked
+
+    def wants(self, get: m.Get) -> bool:
+        """Whether the rank waits in this get, or polls for its read."""
+        asked = self.asked.get(get.input)
+        polls = asked is not None and asked.time == get.time and len(asked.tickets) > 1
+        return polls or self.waits_on(get.ticket)
+
+    def polls(self) -> list[Asked]:
+        return [each for each in self.asked.values() if len(each.tickets) > 1]
+
+    def has_read(self, input: str, unread: int) -> None:
+        if input in self.asked and self.asked[input].time < unread:
+            del self.asked[input]
+
+    def deliver(self, get: m.Get, delivery: m.Delivery, body: Body | None) -> None:
+        """A rank that polls may be in another call by now."""
+        self.asked.pop(get.input, None)
+        self.delivered[get.input] = get.time
+        if self.waits_on(get.ticket):
+            self.reply(delivery, body)
+        else:
+            self.peer.send(delivery, body)
+
+    def refuse(self, get: m.Get, failure: Failure) -> None:
+        """A rank that is between polls is refused anew at its next."""
+        if self.wants(get):
+            self.asked.pop(get.input, None)
+        if self.waits_on(get.ticket):
+            self.fail(get.ticket, failure)
+
+    def diagnose(self, ticket: int, diagnosis: m.Diagnosis) -> None:
+        """A deadlock is over once one of its gets has timed out."""
+        failure = diagnosis.failure
+        asked = next((each for each in self.asked.values() if ticket in each.tickets), None)
+        if asked:
+            asked.why = diagnosis.text
+        if self.waits_on(ticket) and failure:
+            self.fail(ticket, failure)
+        elif self.waits_on(ticket):
+            self.tell(diagnosis.text, diagnosis.aloud)
+        elif asked and failure and failure.kind != "Deadlock":
+            asked.failure = failure
+
     def waits_on(self, ticket: int) -> bool:
         return self.waiting is not None and self.waiting.ticket == ticket
 
@@ -71,6 +140,8 @@ class RankSession:
         self.peer.send(reply, body)
 
     def fail(self, ticket: int, failure: Failure) -> None:
+        if self.waiting:
+            self.asked.pop(self.waiting.name, None)
         self.waiting = None
         self.peer.send(m.Failed(ticket, failure))
 
@@ -88,6 +159,7 @@ class RankSession:
     def retire(self) -> None:
         """No more calls of this attachment are served."""
         self.waiting = self.member = self.segment = None
+        self.asked.clear()
 
 
 class Sessions:
@@ -137,6 +209,8 @@ class Sessions:
                 session.ended = min(now, session.ended + pause)
             if session.waiting:
                 session.waiting.since = min(now, session.waiting.since + pause)
+            for asked in session.asked.values():
+                asked.since = min(now, asked.since + pause)
 
     def author(self, entry: m.LogEntry) -> RankSession | None:
         session = self.by_rank.get((entry.component, entry.rank))

@@ -9,6 +9,7 @@ from gridlink.client.bundled import BoardSource
 from gridlink.client.direct import DirectSource
 from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out
+from gridlink.client.net.poll import Delivered, Poll
 from gridlink.client.net.session import Session
 from gridlink.client.read_cursor import ReadCursor
 from gridlink.client.source import Source
@@ -99,6 +100,7 @@ class Input:
         if self._source is not None:
             self._source.passed(time)
         cursor.passed(time)
+        self._session.polls.pop(self._name, None)
         if self._builds_ahead:
             self._next_frame, self.wants_building = None, True
         return frame
@@ -119,7 +121,8 @@ class Input:
             return None
         try:
             if segment is None or not (cursor.is_saved() or self._await_cursor(until)):
-                session.wait(session.submit(m.Get(self._name, time), m.Okay), deadline)
+                call = session.submit(m.Get(self._name, time), m.Okay)
+                session.wait(call, deadline, poll=session.poll(self._name, time))
             rows = source.await_rows(time, until)
         finally:
             self.waited += self._now() - began
@@ -179,26 +182,48 @@ class Input:
         board: bool,
     ) -> Buffer | None:
         session, began = self._session, self._now()
-        get = m.Get(self._name, time, True, self._assembler is None, board)
-        call = session.submit(get, m.Delivery)
+        poll = session.poll(self._name, time)
+        if not board:  # Those that are still to come would have no rows.
+            poll.forget_answers()
         try:
-            session.wait_until(call, arrived, deadline)
+            delivered = self._await_delivery(poll, deadline, arrived, board)
         finally:
             self.waited += self._now() - began
-        if call.reply is None:
-            session.drop(call)
+        if delivered is None:
             return None
+        reply, body, attachment = delivered
         if self._assembler is None:
             schedule = codec.decode(session.schedules[self._name].data, RankSchedule)
             assembler = self._take_schedule(schedule)
             if out is not None:
                 assembler.check(time, out)
         if self._direct is not None:
-            self._direct.connect(call.reply.addresses)
-        elif call.reply.board and session.inbox and call.attachment == session.attachment:
+            self._direct.connect(reply.addresses)
+        elif reply.board and session.inbox and attachment == session.attachment:
             every, word = self.coupling.input.every, self.cursor.word
-            self._source = BoardSource(session, session.inbox, call.reply.board, every, word)
-        return call.body.data if call.body else None
+            self._source = BoardSource(session, session.inbox, reply.board, every, word)
+        return body.data if body else None
+
+    def _await_delivery(
+        self, poll: Poll, deadline: float, arrived: Callable[[], bool] | None, board: bool
+    ) -> Delivered | None:
+        """The answer to this get, or to an earlier one that timed out."""
+        session = self._session
+
+        def has_late() -> bool:
+            return poll.late is not None and session.attached and not session.fatal
+
+        get = m.Get(self._name, poll.time, True, self._assembler is None, board)
+        call = session.submit(get, m.Delivery)
+        session.wait_until(
+            call, lambda: has_late() or bool(arrived and arrived()), deadline, poll=poll
+        )
+        late, poll.late = poll.late if has_late() else None, None
+        if call.reply is None:
+            session.drop(call)
+            return late
+        own = Delivered(call.reply, call.body, call.attachment)
+        return late if late and own.body is None else own
 
     def _take_schedule(self, schedule: RankSchedule) -> FrameAssembler:
         part = schedule.part
@@ -214,9 +239,9 @@ class Input:
     def _assembler_type(self) -> type[FrameAssembler]:
         return assembler_for(self.coupling.input)
 
-    def _oldest(self, deadline: float) -> int:
+    def _oldest(self, deadline: float, poll: Poll | None = None) -> int:
         call = self._session.submit(m.GetOldestRead(self._name), m.OldestRead)
-        return self._session.wait(call, deadline).time
+        return self._session.wait(call, deadline, poll=poll).time
 
     def _check_order(self, time: int, deadline: float) -> None:
         coupling, session = self.coupling, self._session
@@ -235,5 +260,7 @@ class Input:
         if time < (oldest := self.oldest_kept):
             text = f"this read is no longer kept; the oldest is at t={oldest}."
             raise StepReleased(text, session.component, session.rank, time)
-        if time > self._reach and not (self._may_have_gaps and time <= self._oldest(deadline)):
+        if time > self._reach and not (
+            self._may_have_gaps and time <= self._oldest(deadline, session.poll(self._name, time))
+        ):
             raise UsageError(f"it would skip the read at t={self._unread}, which is not made yet.")

@@ -68,6 +68,8 @@ class RankReport(Struct, array_like=True):
     speed: float | None = None
     ended: bool = False
     """Its readers may have been told of its close, even if that is void now."""
+    poll: Wait | None = None
+    """A read that it polls for, unless it waits in a call."""
 
 
 class WaitEdge(Struct, array_like=True):

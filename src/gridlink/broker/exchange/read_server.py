@@ -53,7 +53,7 @@ class ReadServer:
         """Each sender's, on the board."""
         self._asking: dict[int, tuple[RankSession, m.Get]] = {}
         self._lingering: set[tuple[int, int]] = set()
-        """The ranks and tickets of the gets that were already waiting at the last tick."""
+        """The ranks and times of the gets that were already waiting at the last tick."""
         self._position: dict[int, int] = {}
         """The read that each rank needs next, by its last message."""
         self._window = self._stride = self._slack = 0
@@ -119,13 +119,11 @@ class ReadServer:
         fetcher = self.fetcher
         if fetcher is None or (self._settled and not self._asking):
             return
-        self._asking = {
-            r: each for r, each in self._asking.items() if each[0].waits_on(each[1].ticket)
-        }
+        self._asking = {r: each for r, each in self._asking.items() if each[0].wants(each[1])}
         for rank, (_, get) in self._asking.items():
-            if (rank, get.ticket) in self._lingering and (read := fetcher.reads.get(get.time)):
+            if (rank, get.time) in self._lingering and (read := fetcher.reads.get(get.time)):
                 fetcher.hasten(read, fetcher.lacking(read, rank))
-        self._lingering = {(rank, get.ticket) for rank, (_, get) in self._asking.items()}
+        self._lingering = {(rank, get.time) for rank, (_, get) in self._asking.items()}
         unread, last_seen = self.cursors.unread(), self._last_seen
         self._last_seen = unread
         if any(
@@ -138,11 +136,15 @@ class ReadServer:
         given_up = session is None or get.ticket <= session.cancelled
         if not given_up or get.time > self._position.get(rank, -1):
             self.passed(rank, get.time)
-        if session is None or given_up:
+        if session is None or (given_up and not get.fetch):
             return
         if not get.fetch:
             return session.peer.send(m.Okay(get.ticket))
-        session.begin_wait(get.ticket, "get", get.input, get.time)
+        asked = session.ask(get)
+        if not given_up:
+            session.begin_wait(get.ticket, "get", get.input, get.time)
+        elif not session.wants(get):
+            return
         self._asking[rank] = session, get
         if self.fetcher is None:
             self.loader.retry()
@@ -152,6 +154,10 @@ class ReadServer:
         else:
             self.fetcher.pull_again(read, [rank])
             self._deliver(read)
+        if asked.failure and session.waits_on(get.ticket):
+            session.fail(get.ticket, asked.failure)
+        elif len(asked.tickets) > 1 and session.wants(get):
+            session.peer.send(m.Notice(get.ticket, asked.why, False))
 
     def ask(self, session: RankSession, query: m.GetOldestRead | m.GetCoverage) -> None:
         time = self.cursors.members[session.rank].cursors[query.input].unread
@@ -161,7 +167,7 @@ class ReadServer:
         self.loader.retry()
         self.review()
 
-    def awaited(self, session: RankSession) -> tuple[list[str], bool]:
+    def awaited(self, session: RankSession, time: int) -> tuple[list[str], bool]:
         """The shards that a waiting rank has not heard from, and whether there is a plan."""
         if self.fetcher is None:
             return self.loader.unanswered, False
@@ -169,7 +175,7 @@ class ReadServer:
             return self._coverage.unanswered, False
         if (missing := self.oldest_reads.missing(session.rank)) is not None:
             return missing, True
-        read = self.fetcher.reads.get(session.waiting.time) if session.waiting else None
+        read = self.fetcher.reads.get(time)
         unheard = sorted(self.fetcher.lacking(read, session.rank)) if read else []
         if unheard and self.loader.has_workers:  # One may be waiting for any of the producers.
             unheard += [s for s, needs in self.cursors.needs.items() if session.rank in needs]
@@ -219,7 +225,7 @@ class ReadServer:
         self._due, self._overdue = first + self._stride * every, first + self._slack
         self._laggards = {rank for rank in readers if position[rank] < self._due}
         window = range(first, first + self._window * every, every) if board and readers else ()
-        asked = {get.time for session, get in self._asking.values() if session.waits_on(get.ticket)}
+        asked = {get.time for session, get in self._asking.values() if session.wants(get)}
         wanted = asked.union(window)
         self._drop([time for time in fetcher.reads if time not in wanted and time not in needed])
         fetcher.pull(sorted(wanted.difference(fetcher.reads)))
@@ -269,34 +275,38 @@ class ReadServer:
         if type(answer) is m.Refusal:
             for rank in self._asking.keys() & answer.ranks:
                 session, get = self._asking[rank]
-                if get.time == read.time and session.waits_on(get.ticket):
-                    session.fail(get.ticket, answer.failure)
+                if get.time == read.time:
+                    session.refuse(get, answer.failure)
         self._deliver(read)
 
     def _deliver(self, read: PendingRead) -> None:
-        """To the ranks that have asked for it, and lack nothing."""
+        """To the ranks that have asked for it, and lack nothing.
+
+        A rank that polls is sent it once. Should it have let go of that, it asks without `board`.
+        """
         fetcher, schedule, board = self.fetcher, self._schedule, self._board
         assert fetcher is not None and schedule is not None
         for rank, (session, get) in list(self._asking.items()):
-            if not session.waits_on(get.ticket):
+            if not session.wants(get):
                 del self._asking[rank]
             elif get.time == read.time and fetcher.is_complete(read, rank):
                 del self._asking[rank]
-                if get.schedule:
+                again = get.board and session.delivered.get(get.input) == get.time
+                if get.schedule and not again:
                     body = Body.of(codec.encode(rank_schedule(schedule, rank)))
                     session.peer.send(m.Schedule(get.ticket, get.input), body)
                 addresses = {each: read.addresses[each] for each in schedule.parts[rank].lanes}
-                delivery, posted = m.Delivery(get.ticket, addresses), False
+                delivery, posted = m.Delivery(get.ticket, addresses), again
                 if board is not None and session.segment is not None:
                     group, senders = fetcher.group_of[rank], schedule.senders[rank]
                     delivery.board = board.place(group, [self._numbers[each] for each in senders])
-                    posted = get.board and board.is_ready(read.time, group)
-                session.reply(delivery, None if posted else Body(fetcher.delivery(read, rank)))
+                    posted |= get.board and board.is_ready(read.time, group)
+                rows = None if posted else Body(fetcher.delivery(read, rank))
+                session.deliver(get, delivery, rows)
 
     def _fail_all(self, failure: Failure) -> None:
         for session, get in self._asking.values():
-            if session.waits_on(get.ticket):
-                session.fail(get.ticket, failure)
+            session.refuse(get, failure)
         self.oldest_reads.fail(failure)
         self._coverage.fail(failure)
         self._asking = {}

@@ -4,12 +4,13 @@ from gridlink.broker.exchange.closes import is_void
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.replica import Replica
-from gridlink.broker.sessions import RankSession
+from gridlink.broker.sessions import RankSession, Waiting
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.report import RankReport, Wait, WaitEdge, merge_wait_edges
 
 _IDLE = 1.0
 """Seconds without a call, after which a rank's process is looked at."""
+_BRIEF = 1.0
 
 
 def report(
@@ -57,7 +58,12 @@ def report(
             found.away = 0.0 if session.ended is None else max(now - session.ended, 1e-9)
             found.parting, found.timing = session.parting, session.timing
             found.speed = session.speed
-            found.wait = _wait(replica, session, now, wait_edges)
+            if session.waiting and not _is_brief_poll(session, session.waiting, now):
+                found.wait = _wait(replica, session, session.waiting, now, wait_edges)
+            elif polled := _next_poll(session):
+                found.poll = _wait(replica, session, polled, now, wait_edges)
+            for asked in session.asked.values():
+                asked.failure = None
             stopped = not found.wait and found.idle > _IDLE and session.peer.is_stopped()
             found.reason = "stopped by a signal or a debugger" if stopped else session.reason
         if member or found.away == 0:
@@ -65,13 +71,26 @@ def report(
     return ranks, merge_wait_edges(wait_edges)
 
 
+def _is_brief_poll(session: RankSession, waiting: Waiting, now: float) -> bool:
+    """Its timeout may be about to run out, so it must not complete a deadlock."""
+    polled = any(asked.tickets[-1] == waiting.ticket for asked in session.polls())
+    return polled and now - waiting.since < _BRIEF
+
+
+def _next_poll(session: RankSession) -> Waiting | None:
+    """If a rank polls several inputs, the surveys take them in turn."""
+    for asked in session.polls():
+        session.asked[asked.name] = session.asked.pop(asked.name)
+        return Waiting(asked.tickets[-1], "get", asked.name, asked.time, asked.since)
+    return None
+
+
 def _wait(
-    replica: Replica, session: RankSession, now: float, wait_edges: list[WaitEdge]
+    replica: Replica, session: RankSession, waiting: Waiting, now: float, wait_edges: list[WaitEdge]
 ) -> Wait | None:
-    waiting, role = session.waiting, replica.role
-    if waiting is None:
-        return None
-    wait = Wait(waiting.ticket, waiting.call, waiting.name, waiting.time, now - waiting.since)
+    role, asked = replica.role, session.asked.get(waiting.name)
+    since = asked.since if asked and waiting.ticket in asked.tickets else waiting.since
+    wait = Wait(waiting.ticket, waiting.call, waiting.name, waiting.time, now - since)
     if not isinstance(role, NearHolder):
         return wait
     if waiting.call == "put":
@@ -79,8 +98,9 @@ def _wait(
             wait_edges.append(edge)
             wait.shards += unheard
         return wait
-    reader = role.readers[f"{session.component}.{waiting.name}"]
-    wait.shards, planned = reader.awaited(session)
+    if (reader := role.readers.get(f"{session.component}.{waiting.name}")) is None:
+        return None
+    wait.shards, planned = reader.awaited(session, waiting.time)
     wait.asks_oldest_read = planned and reader.oldest_reads.missing(session.rank) is not None
     if not planned:
         wait_edges.append(WaitEdge(reader.coupling.key, "get", waiting.time, [session.rank], []))

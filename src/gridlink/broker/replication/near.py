@@ -246,6 +246,7 @@ class NearHolder:
         else:
             reader.passed(entry.rank, read.unread)
             if session is not None:
+                session.has_read(read.input, read.unread)
                 session.peer.send(m.Okay(read.ticket))
 
     def _put(
@@ -276,6 +277,8 @@ class NearHolder:
     def _changed(self, entry: m.LogEntry, session: RankSession | None) -> None:
         write = entry.write
         if isinstance(write, m.Close):
+            if session is not None:
+                session.asked.clear()
             self._segments.get(rank := (entry.component, entry.rank), {}).pop(
                 entry.attachment, None
             )

@@ -12,10 +12,11 @@ from typing import Any
 from gridlink.client.net.bootstrap import BootstrapConnections
 from gridlink.client.net.discovery import RunLocator
 from gridlink.client.net.pending_call import PendingCall, R
+from gridlink.client.net.poll import Poll
 from gridlink.client.net.poller import Connection, Poller
 from gridlink.client.net.signals import warn
 from gridlink.config.fingerprint import fingerprint
-from gridlink.errors import GridlinkError
+from gridlink.errors import GridlinkError, Timeout
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import local_address
@@ -29,6 +30,10 @@ TICK = 0.25
 _LATE = 0.1
 """A put that takes longer is reported, since a machine may be slow."""
 _PING_TICKS = 4
+_NOTICE_TICKS = 2
+"""A holder may take so long to say that it has a call in hand."""
+_TO_HEAR = 0.02
+"""A poll listens for so long before a tick that fell due since the last poll."""
 _LEAST_PATIENCE = 3.0
 _COMMITTED = m.PutAck(0, "same", 0)
 _FOR_NEAR = (m.RequestCredit, m.GetOldestRead, m.GetCoverage)
@@ -63,6 +68,8 @@ class Session:
         self._saved: dict[str, int] = {}
         self._late: dict[str, dict[int, float]] = {}
         """For each output, the times of its last two late puts, and how late they were."""
+        self.polls: dict[str, Poll] = {}
+        """By input: the read that it last had to ask the holders for, until that is made."""
         self.schedules: dict[str, Body] = {}
         self.row_plans: dict[str, tuple[m.MakeRows, Body | None]] = {}
         """By coupling: what the near holder has asked for since its output last looked."""
@@ -96,6 +103,11 @@ class Session:
             self._send(call)
         return call
 
+    def poll(self, input: str, time: int) -> Poll:
+        if input not in self.polls or self.polls[input].time != time:
+            self.polls[input] = Poll(time)
+        return self.polls[input]
+
     def unanswered_slots(self) -> list[int]:
         return [call.message.slot for call in self.calls.values() if type(call.message) is m.Put]
 
@@ -128,10 +140,16 @@ class Session:
         self._attach()
         self.torn = False
 
-    def wait(self, call: PendingCall[R], deadline: float = inf, patience: float | None = None) -> R:
+    def wait(
+        self,
+        call: PendingCall[R],
+        deadline: float = inf,
+        patience: float | None = None,
+        poll: Poll | None = None,
+    ) -> R:
         """For the answer. Raises the errors that calls can."""
         if call.reply is None:
-            self.wait_until(call, None, deadline, patience)
+            self.wait_until(call, None, deadline, patience, poll)
         assert call.reply is not None
         return call.reply
 
@@ -141,11 +159,18 @@ class Session:
         condition: Callable[[], bool] | None,
         deadline: float = inf,
         patience: float | None = None,
+        poll: Poll | None = None,
     ) -> None:
-        """As `wait`, but it also ends when the condition holds."""
+        """As `wait`, but it also ends when the condition holds.
+
+        After a `Timeout`, the next wait of the same poll goes on counting.
+        """
         poller = self.poller
         now = poller.now()
         tick_at, ticks, unserved = now + (TICK if call.body is None else _LATE), 0, 0
+        if poll and poll.tick_at is not None:
+            tick_at, ticks, unserved = max(poll.tick_at, now + _TO_HEAR), poll.ticks, poll.unserved
+            call.why = call.why or poll.why
         try:
             while call.reply is None and not (condition and condition()):
                 if failure := call.failure or self.fatal or self.evicted:
@@ -157,13 +182,24 @@ class Session:
                 if call.reply is None and (now := poller.now()) >= tick_at:
                     tick_at, ticks = now + TICK, ticks + 1
                     self.tend(ticks % _PING_TICKS == 0, waited=_LATE)
-                    unserved = 0 if call.taken and not self._uneasy else unserved + 1
-                    if unserved * TICK > (patience or self.patience):
+                    taken = call.taken
+                    if poll:
+                        taken, poll.heard = taken or poll.heard, False
+                    unserved = 0 if taken and not self._uneasy else unserved + 1
+                    if (unserved - _NOTICE_TICKS) * TICK > (patience or self.patience):
                         who, folder = (self.component, self.rank), self._locator.folder.path
                         raise call.unserved(unserved * TICK, who, self.placement, folder).error()
-        except GridlinkError:
+        except GridlinkError as error:
+            if poll and type(error) is Timeout:
+                poll.tick_at, poll.ticks, poll.unserved = tick_at, ticks, unserved
+                poll.heard, poll.why = poll.heard or call.taken, call.why
+                poll.given_up.append(call.message.ticket)
+            elif poll:
+                poll.tick_at, poll.why = None, ""
             self.drop(call)
             raise
+        if poll:
+            poll.heard = True
 
     def tend(self, ping: bool = False, waited: float = 0.0) -> None:
         """Mend what is broken. To be called now and then."""
@@ -244,6 +280,8 @@ class Session:
         self._detach()
         self.attachment, self._epoch = self.attachment + 1, placement.epoch
         self.row_plans.clear()
+        for poll in self.polls.values():
+            poll.forget_answers()
         poller, receive, near = self.poller, self._receive, None
         if placement.near.machine == self._locator.machine():
             near = poller.dial(local_address(placement.near.life), receive, share=True)
@@ -324,6 +362,8 @@ class Session:
                 self._confirmed(connection)
             elif reply.ticket == 0 and type(reply) is m.Failed:
                 self.fatal = self.fatal or reply.failure
+            elif self._holders and connection is self._holders[0]:
+                self._answer_late(reply, body)
         elif type(reply) is m.Notice:
             call.taken, call.why = True, reply.text or call.why
             if reply.aloud:
@@ -339,6 +379,14 @@ class Session:
             if type(reply) is not m.PutAck:
                 call.body = body
             self._finish(call, reply)
+
+    def _answer_late(self, reply: m.Reply, body: Body | None) -> None:
+        """The near holder sends a schedule and a read once, whichever get they are for."""
+        if type(reply) is m.Schedule and body:
+            self.schedules[reply.input] = body
+        for poll in self.polls.values():
+            if reply.ticket in poll.given_up:
+                poll.hear(reply, body, self.attachment)
 
     def _finish(self, call: PendingCall[Any], reply: m.Reply) -> None:
         message = call.message

@@ -118,7 +118,7 @@ class WaitCollector:
 
     def _rest_if_still(self, roots: list[Root], findings: Findings) -> float:
         """Models may compute for hours. No rest outlasts the time at which an error is due."""
-        ages = [report.wait.seconds for report in findings.ranks.values() if report.wait]
+        ages = [wait.seconds for r in findings.ranks.values() if (wait := r.wait or r.poll)]
         still = min([*ages, *(r.idle for r in roots if r.kind == "computing")], default=0.0)
         longest = max(_STILL_REST, 2 * _CALM_REST * len(self._brokers.known) / 100)
         limits = longest, self._view.spec.lost / 3, *(root.left for root in roots)
@@ -186,16 +186,17 @@ class WaitCollector:
             diagnoses: dict[object, m.Diagnosis] = {}
             for report in answer.ranks:
                 root = root_of.get((report.component, report.rank))
-                if root and report.wait and report.wait.seconds >= 0.2:
+                wait = report.wait or report.poll
+                if root and wait and wait.seconds >= 0.2:
                     fails = root.due and root.component not in guests
                     group = root.kind, root.component
                     speaks = speakers[report.component] == report.rank
-                    aloud = speaks and _worth_logging(root, report.wait.seconds)
+                    aloud = speaks and _worth_logging(root, wait.seconds)
                     failure = root.failure if fails else None
                     diagnosis = m.Diagnosis([], causes[group].text, aloud, failure)
                     diagnosis = diagnoses.setdefault(root if fails else (group, aloud), diagnosis)
                     diagnosis.calls.append(
-                        (report.component, report.rank, report.life, report.wait.ticket)
+                        (report.component, report.rank, report.life, wait.ticket)
                     )
             if diagnoses:
                 broker.peer.send(m.Diagnoses(list(diagnoses.values())))
@@ -226,6 +227,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
         first.unplanned |= report.unplanned
         first.reason = first.reason or report.reason
         first.parting, first.timing = first.parting or report.parting, first.timing or report.timing
+        first.poll = first.poll or report.poll
         first.speed = first.speed or report.speed
         if report.wait and (first.wait is None or report.wait.ticket > first.wait.ticket):
             first.wait = report.wait

@@ -41,11 +41,13 @@ class WaitForGraph:
         self._view, self._registry, self._earlier = view, registry, earlier
         self._ranks, self._unserved = findings.ranks, findings.unserved
         self._judge = RootCauseClassifier(view, registry, findings)
-        self._waits = {key: report.wait for key, report in self._ranks.items() if report.wait}
+        self._waits = {k: wait for k, r in self._ranks.items() if (wait := r.wait or r.poll)}
+        self._blocked = {key for key, report in self._ranks.items() if report.wait}
+        """A rank between polls is free to go on, so no chain leads through it."""
         self._needs: dict[object, list[object]] = {key: [] for key in self._waits}
         self._roots: dict[object, Root] = {}
         self._unregistered: dict[str, list[Rank]] = {}
-        self.memory = Memory({self._call(key) for key in self._waits})
+        self.memory = Memory({self._call(key) for key in self._blocked})
         for edge in sorted(findings.wait_edges, key=lambda h: h.coupling):  # for a steady text
             if coupling := view.couplings.get(edge.coupling):
                 self._link(coupling, edge)
@@ -102,7 +104,7 @@ class WaitForGraph:
         time = edge.time if puts else coupling.window(edge.time)[1]
         needs: list[object] = [
             key
-            if key in self._waits and not (puts and coupling.name in self._ranks[key].unplanned)
+            if key in self._blocked and not (puts and coupling.name in self._ranks[key].unplanned)
             else self._root(key, coupling, puts, time, seconds)
             for key in self._blockers(coupling, edge, time)
         ]
@@ -150,7 +152,7 @@ class WaitForGraph:
     def _has_gone_on(self, key: Rank) -> bool:
         """It has returned from a checkpoint, of which another rank of its shard was to tell."""
         complete = self._view.components[key[0]].checkpoint
-        return key in self._waits and max(self._ranks[key].marks, default=0) > complete
+        return key in self._blocked and max(self._ranks[key].marks, default=0) > complete
 
     def _overdue(self, coupling: Coupling, time: int) -> bool:
         checkpoint = self._view.components[coupling.consumer].checkpoint

@@ -1,0 +1,44 @@
+"""One read of one input, through all the gets that time out on it."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+
+_TICKETS = 4096
+"""An answer to an older get is thrown away, and the read is then fetched again."""
+
+
+class Delivered(NamedTuple):
+    reply: m.Delivery
+    body: Body | None
+    attachment: int
+
+
+@dataclass(slots=True)
+class Poll:
+    """What one long get would have: its count of ticks, and an answer however late it comes."""
+
+    time: int
+    tick_at: float | None = None
+    ticks: int = 0
+    unserved: int = 0
+    heard: bool = False
+    """Whether a broker has had one of its gets in hand since the last tick."""
+    why: str = ""
+    given_up: deque[int] = field(default_factory=lambda: deque(maxlen=_TICKETS))
+    late: Delivered | None = None
+
+    def hear(self, reply: m.Reply, body: Body | None, attachment: int) -> None:
+        """The near holder has answered a get that had timed out."""
+        self.heard = True
+        if type(reply) is m.Notice:
+            self.why = reply.text or self.why
+        elif type(reply) is m.Delivery and (body is not None or self.late is None):
+            self.late = Delivered(reply, body, attachment)
+
+    def forget_answers(self) -> None:
+        self.given_up.clear()
+        self.late = None

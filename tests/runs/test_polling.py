@@ -1,0 +1,112 @@
+"""Gets with a short timeout, made again and again, end as one long get does."""
+
+import time
+
+import numpy as np
+import pytest
+
+import gridlink
+from tests.harness import wait_until
+from tests.runs.stories import (
+    NORTH,
+    SOUTH,
+    Pending,
+    blames,
+    check,
+    exchange,
+    globe,
+    model,
+    pair,
+    put,
+    read,
+    table,
+)
+
+SOON_LOST = table("timeouts", lost=3)
+
+
+def poll(link, t, input="ocean", timeout=0):
+    try:
+        return [link.get(input, t, timeout=timeout)]
+    except gridlink.Timeout:
+        return []
+
+
+def polled(link, t, input="ocean"):
+    """With pauses, so that the rank is often between polls."""
+    return wait_until(lambda: poll(link, t, input), 40)[0]
+
+
+def test_a_poll_learns_that_its_producer_is_dead_and_then_that_it_is_back(story):
+    run = story(SOON_LOST + pair())
+    ocean, air = run.puppet("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    ocean.kill()
+    with blames(gridlink.PeerLost, "ocean"):
+        polled(air, 10)
+    put(run.link("ocean"), 10)
+    read(air, 10)
+
+
+def test_a_poll_is_not_held_by_a_late_rank_that_it_does_not_need(story):
+    run = story(pair({"ranks": 2}, {"ranks": 2}, delivery="bundled"))
+    oceans = [run.link("ocean", k, "b0", cells=c) for k, c in enumerate([SOUTH, NORTH])]
+    airs = [run.link("air", k, "b1", cells=c) for k, c in enumerate([SOUTH, NORTH])]
+    for ocean, cells in zip(oceans, [SOUTH, NORTH], strict=True):
+        put(ocean, 0, cells=cells)
+    for air, cells in zip(airs, [SOUTH, NORTH], strict=True):
+        read(air, 0, cells=cells)
+    put(oceans[0], 10, cells=SOUTH)
+    check(polled(airs[0], 10), 10, SOUTH)
+
+
+def test_a_poll_finds_restarted_brokers(story):
+    run = story(table("storage", durability="disk") + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    with air._lock:  # Polls that follow each other closely keep the progress thread out.
+        run.kill_broker(*run.broker_processes())
+        assert not poll(air, 10)
+        run.up()
+        put(ocean, 10)
+        check(polled(air, 10), 10)
+
+
+def test_a_poll_learns_that_its_brokers_are_gone(story):
+    run = story(SOON_LOST + pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    run.kill_broker(*run.broker_processes())
+    with pytest.raises(gridlink.PeerLost, match="have not answered"):
+        polled(air, 10)
+
+
+def test_ranks_that_poll_for_each_other_are_in_no_deadlock(story):
+    ocean = model("ocean", puts=True, reads={"air": {"lag": 10}})
+    run = story(SOON_LOST + ocean + model("air", puts=True, reads={"ocean": {}}))
+    ocean, air = run.link("ocean"), run.link("air")
+    waiting, end = Pending(read, air, 0), time.monotonic() + 5
+    while time.monotonic() < end:
+        assert not poll(ocean, 10, "air", timeout=0.6)
+    put(ocean, 0)
+    waiting.result()
+
+
+def test_a_frame_that_takes_longer_than_a_poll_is_sent_once_and_kept(story, monkeypatch):
+    run, grid = story(pair()), globe(600, 400)
+    ocean, air = run.link("ocean", grid=grid), run.link("air", grid=grid)
+    field = np.arange(240_000.0).reshape(400, 600)
+    ocean.put("out", 0, {"x": field})
+    session, bodies, held = air._session, [], []
+    answer = session._answer
+
+    def slowly(connection, reply, body):
+        """Each answer is handed over only when its get has timed out."""
+        held.append((connection, reply, body))
+        while held and held[0][1].ticket not in session.calls:
+            bodies.extend([held[0][2]] if type(held[0][1]).__name__ == "Delivery" else [])
+            answer(*held.pop(0))
+
+    monkeypatch.setattr(session, "_answer", slowly)
+    np.testing.assert_allclose(polled(air, 0)["x"], field)
+    assert sum(body is not None for body in bodies) <= 1
