@@ -240,7 +240,10 @@ def no_read_is_skipped_or_doubled(history):
 
 
 def replays_are_told_apart(history):
-    """ReplayMismatch is raised exactly when the valid values differ from the saved ones."""
+    """ReplayMismatch is raised exactly when the valid values differ from the saved ones.
+
+    It may also be raised when they differ from a put that a power cut took.
+    """
     for name in history.producers():
         exact = history.workload.components[name].replay == "exact"
         for lives in history.of(name):
@@ -249,9 +252,19 @@ def replays_are_told_apart(history):
                     if call.returned or call.error == "ReplayMismatch":
                         author = history.author(lives[:count], call.step)
                         differs = author is None or author.birth.variant != life.birth.variant
-                        if bool(call.error) != (exact and differs):
+                        may = exact and call.error and _lost_another(lives, author, life, call.step)
+                        if bool(call.error) != (exact and differs) and not may:
                             outcome = call.error or "no error"
                             yield f"{life}: the put at {call.step} gave {outcome}, after {author}"
+
+
+def _lost_another(lives, author, life, step):
+    return author is not None and any(
+        earlier.birth.power_cuts < author.birth.power_cuts
+        and earlier.birth.variant != life.birth.variant
+        and any(call.step == step for call in earlier.made("put"))
+        for earlier in lives
+    )
 
 
 def puts_wait_for_slow_consumers(history):

@@ -179,6 +179,15 @@ SPOILERS = {
     checker.replays_are_told_apart: {
         "a difference passes": lambda s: fail(s.replay, ""),
         "a first put is refused": lambda s: fail(s.ocean[1].calls[2], "ReplayMismatch"),
+        "a first put is refused after a power cut": lambda s: (
+            setattr(s.ocean[1].birth, "power_cuts", 1),
+            fail(s.ocean[1].calls[2], "ReplayMismatch"),
+        ),
+        "a lost put is refused though it is the same": lambda s: (
+            setattr(s.ocean[1].birth, "power_cuts", 1),
+            setattr(s.ocean[1].birth, "variant", 0),
+            setattr(s.join, "next", {OUTPUT: 4}),
+        ),
     },
     checker.puts_wait_for_slow_consumers: {
         "a put is one read too early": lambda s: setattr(s.read(1), "began", 3.2),
