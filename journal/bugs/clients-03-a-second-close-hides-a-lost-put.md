@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `tests/runs/test_calls_that_are_broken_off.py`, `test_a_close_that_could_not_save_its_put_may_be_made_again`.
+
+**What failed.** At first the link allowed other calls after its `Close` was sent: see `core2/01`.

@@ -17,3 +17,5 @@ read that a producer feeds.
 **Test.** `tests/runs/test_where_an_input_begins.py`, its first two tests.
 
 **What failed.** A test of merges had pinned the old answer of `next_time`. It now checks it before every read.
+
+**Later.** A close now keeps the place among these reads: see `core2/02` and `core2/03`.

@@ -18,3 +18,5 @@ takes the reads since the last write, as it takes the puts.
 
 **Test.** `tests/simulator/test_step.py`, `the_power_fails_while_a_backlog_is_read_from_slow_disks`. The referee now
 checks for repeated reads after a power cut of a synced run.
+
+**What failed.** At first every get waited for a sync, which starved readers on full and slow disks: see `core2/04` and `core2/08`.

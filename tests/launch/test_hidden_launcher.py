@@ -38,7 +38,8 @@ def test_a_launcher_in_a_script_is_caught_and_the_key_mends_the_same_run(scripte
 
 
 def test_so_it_is_under_slurm(scripted, submit):  # noqa: F811
-    submit(scripted).result()
+    """The copies of mpirun stay on their nodes, or they fail by chance before a rank starts."""
+    submit(scripted, within="OMPI_MCA_ras=^slurm OMPI_MCA_plm=isolated").result()
     output = (scripted.path / "slurm-1.out").read_text()
     assert "starts_ranks = true" in output and "Restarting" not in output
     say(scripted, "true")
