@@ -14,13 +14,19 @@ QUICK := tests/config tests/wire tests/plan/test_pieces.py tests/plan/test_sched
 CRYPTOGRAPHY := 42 43 44 45 46 47 48 49 50 51
 BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.c' -o -name '*.h')
 
-.PHONY: demo test quick lint bench chaos promises simulate fuzz model tls veros-jcm dist etcd system-packages clean
+.PHONY: demo test known-issues quick lint bench chaos promises simulate fuzz model tls veros-jcm dist etcd system-packages clean
 
 demo: .venv/installed
 	$(BIN)/gridlink demo $(ARGS)
 
 test: etcd lint
-	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra $(ARGS)
+	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra --ignore tests/known_issues $(ARGS)
+	$(MAKE) known-issues ARGS=
+
+# Each of these shows an open bug, and is expected to fail. None can fail the build.
+known-issues: etcd .venv/installed-for-tests
+	-timeout --signal INT --kill-after 30 200 \
+		$(BIN)/pytest -q -n $(JOBS) --maxprocesses 6 --timeout 60 -rxXs tests/known_issues $(ARGS)
 
 quick: .venv/installed-for-tests
 	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 --dist worksteal $(QUICK) $(ARGS)

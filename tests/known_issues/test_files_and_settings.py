@@ -1,0 +1,62 @@
+"""Open bugs of forcing files, means and run files."""
+
+import numpy as np
+
+from gridlink import ConfigError
+from gridlink.config import runfile
+from gridlink.config.coupling import couplings
+from gridlink.config.edits import with_settings
+from gridlink.plan.pieces import fold
+from gridlink.regrid.blocks import columns
+from tests.bindings.forced import DAY, run_file, saved
+from tests.bindings.netcdf_files import dataset, grid_of
+from tests.bindings.test_forcing_dates import opened
+from tests.bindings.test_forcing_labels import sea
+from tests.bindings.test_forcing_times import uniform
+from tests.harness import gridlink_command
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.plan.test_vector_gained_in_a_window import RUN, piece
+
+
+@open_bug("known/21")
+def test_records_that_are_missing_at_the_end_of_a_file_are_a_gap(tmp_path):
+    days = [0, 1, 2, 3, 5, 7, 9]
+    data = outcome(opened, [uniform(days, days)], tmp_path, until=9 * DAY)
+    promised(isinstance(data, ConfigError), "days 4, 6 and 8 are interpolated")
+
+
+@open_bug("clients1/01")
+def test_zeros_over_land_in_one_record_of_a_long_file_are_refused(tmp_path):
+    lands = np.where(np.arange(100) == 2, 0, np.nan)
+    files = [sea(lands, np.arange(100))]
+    got = outcome(lambda: opened(files, tmp_path, until=99 * DAY).at("out", 2 * DAY))
+    promised(isinstance(got, ConfigError) or not (got["x"] == 0).any(), "land is put as 0 K")
+
+
+@open_bug("user/02")
+def test_a_stand_in_puts_values_in_cells_that_its_first_job_found_missing(start_run, tmp_path):
+    def job(corner, until):
+        values = np.ones((2, 2, 4))
+        values[:, 0, 0] = corner
+        paths = saved([dataset(values, days=[0, 1])], tmp_path)
+        run.start(gridlink_command("stand-in", "files", *paths, "--until", until)).result()
+
+    run = start_run(run_file())
+    with run.join("model", grid=grid_of(4)) as link:
+        job(np.nan, "0")
+        link.get("in", 0)
+        job(1, "1d")
+        promised(not np.ma.is_masked(link.get("in", DAY)["x"]), "the file's value is not put")
+
+
+@open_bug("tools1/12")
+def test_a_mean_that_gains_a_vector_is_the_vectors_mean_or_the_two_scalars():
+    before = runfile.parse(RUN)
+    after = with_settings(
+        before, runfile.parse(RUN.replace('"mean"', '"mean", vectors = ["u", "v"]'))
+    )
+    old, new = (couplings(run.components)["air.i"] for run in (before, after))
+    pieces = [piece(None, 2.0), piece(4.0, None), piece(8.0, None)]
+    total = fold(new, fold(old, None, pieces[:2]), pieces[2:])
+    sums = [plane.values[0] for plane in columns(total)]
+    promised(sums in ([12, 2], [0, 0]), f"the sums are {sums}")

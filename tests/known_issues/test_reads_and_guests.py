@@ -1,0 +1,139 @@
+"""Open bugs of gets, guests and replays, on real brokers."""
+
+import os
+import signal
+import sys
+import threading
+import time
+from concurrent.futures import wait
+
+import psutil
+
+import gridlink
+from tests.harness import wait_until
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.runs.mishaps import cut_power
+from tests.runs.stories import GRID, INDEX, Pending, exchange, globe, model, pair, put, read, values
+from tests.runs.test_calls_that_are_broken_off import after_the_read_is_noted, striking
+
+OCEAN = {"ocean": {"from": "ocean.out"}}
+
+
+@open_bug("core1/01")
+def test_a_guest_gets_the_steps_that_are_put_after_it_has_attached(story):
+    run = story(model("ocean", puts=True), brokers=4)
+    ocean = run.link("ocean", broker="b3")
+    put(ocean, 0, 10)
+    run.guest("earlier", OCEAN).close()
+    time.sleep(0.5)
+    run.pause_broker("b3")
+    waker = threading.Timer(0.6, run.resume_broker, ["b3"])  # A mended attach may wait for it.
+    waker.start()
+    guest = run.guest("notebook", OCEAN)
+    time.sleep(0.1)
+    put(ocean, 20, 30, 40)
+    waker.join()
+    promised((first := guest.next_time("ocean")) == 20, f"it begins at {first}")
+
+
+@open_bug("core2/05")
+def test_a_second_guest_of_one_name_replaces_all_ranks_of_the_first_or_none(story):
+    run = story(model("ocean", puts=True))
+    run.link("ocean")
+    names = [
+        run.guest("probe", OCEAN, cells=INDEX[row], rank=rank, ranks=2).component
+        for rows in ((0, 1), (0, 2))
+        for rank, row in enumerate(rows)
+    ]
+    promised(names[2] == names[3], f"the four ranks are {names}")
+
+
+@open_bug("known/01")
+def test_a_get_that_is_interrupted_lets_no_held_put_through(story):
+    run = story(pair(max_behind=2))
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0)
+    put(ocean, 10, 20)
+    held = Pending(put, ocean, 30).still_waits()
+
+    def interrupt():
+        wait([held], 3)
+        raise KeyboardInterrupt
+
+    striking(after_the_read_is_noted, interrupt)
+    try:
+        air.get("ocean", 10)
+    except KeyboardInterrupt:
+        pass
+    finally:
+        sys.setprofile(None)
+    assert air.next_time("ocean") == 10
+    promised(not held.done(), "three reads are unread, and max_behind is 2")
+
+
+def stops_at_the_end_of_a_get():
+    link = gridlink.join("air", rank=0, grid=GRID)
+    read(link, 0, 10, 20)
+    striking(after_the_read_is_noted, lambda: os.kill(os.getpid(), signal.SIGSTOP))
+    link.get("ocean", 30)
+
+
+@open_bug("record/14")
+def test_a_get_in_which_a_rank_dies_with_its_broker_is_unread(story):
+    run = story(pair(max_behind=8), brokers=4)
+    put(run.link("ocean", broker="b0"), 0, 10, 20, 30, 40)
+    air = run.spawn(stops_at_the_end_of_a_get, broker="b3")
+    wait_until(lambda: psutil.Process(air.pid).status() == psutil.STATUS_STOPPED)
+    time.sleep(2)  # For its broker to pass the note on.
+    run.kill_broker("b3"), air.kill()
+    offered = run.link("air", broker="b1").next_time("ocean")
+    promised(offered <= 30, f"the get of 30 never returned, and next_time is {offered}")
+
+
+@open_bug("record/09")
+def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(story, monkeypatch):
+    run = story(pair(delivery="bundled"), brokers=4)
+    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
+    put(ocean, 0, 10, 20, 30), read(old, 0, 10, 20)
+    flow = old._inputs["ocean"]
+    with old._lock, monkeypatch.context() as cut_off:
+        wait_until(lambda: not old._poller.wait(0) and flow.cursor.is_saved())
+        wait_until(lambda: flow._source.await_rows(30, 0))
+        run.pause_broker("b3")
+        read(run.link("air", broker="b1"), 30)
+        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
+        got = outcome(old.get, "ocean", 30, timeout=2)
+    promised(isinstance(got, gridlink.GridlinkError), "both lives have read 30")
+
+
+@open_bug("known/12")
+def test_a_step_put_just_before_a_power_cut_is_compared_with_its_replay(story):
+    run = story(pair({"checkpoint_every": 20}, max_behind=20), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    exchange(ocean, air, 0, 10)
+    ocean.checkpoint(20)
+    exchange(ocean, air, 20)
+    time.sleep(1)
+    synced = {file: file.read_bytes() for file in run.dir.glob("data/*/*.digests")}
+    assert synced
+    exchange(ocean, air, 30)
+    cut_power(run, [ocean, air])
+    for file, content in synced.items():  # The last write had not been synced.
+        file.write_bytes(content)
+    ocean = run.up().link("ocean", broker="b1")
+    put(ocean, 20)
+    got = outcome(ocean.put, "out", 30, {"x": values(30) + 0.5})
+    promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
+
+
+@open_bug("clients1/10")
+def test_a_replay_on_more_ranks_knows_which_have_sources(story, tmp_path, monkeypatch):
+    run = story(pair())
+    put(run.link("ocean", grid=globe(6, 4, INDEX >= 12)), 0)
+    with monkeypatch.context() as recording:
+        recording.setenv("GRIDLINK_RECORD", str(tmp_path / "tape"))
+        run.link("air").get("ocean", 0)
+    monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "tape"))
+    with gridlink.join("air", grid=GRID, cells=INDEX[:2]) as over_land:
+        assert over_land.get("ocean", 0)["x"].mask.all()
+        promised(not over_land.has_sources("ocean"), "a rank over land has sources")
