@@ -48,7 +48,8 @@ damaged as soon as the partner had none. Random read errors in the simulator sho
 wait for the operator, so the mark now takes 5 s of failures.
 
 **For a log that cannot be read at the start.** Refusing to start is simple, but one bad sector would then keep a machine
-out of the run. The broker starts, reports the shard as `UNREAD`, and keeps trying.
+out of the run. The broker starts, reports the shard as `UNREAD`, and keeps trying. A synced shard does without it after half
+of `lost` if the other holder's disk is sound: see `copies2/04`.
 
 **For spares.** "The other holder is alive" is not enough, since that one may be silent and not yet noticed. The shard
 must have moved. A move takes about a second and a spare waits four, so one lost machine is replaced as soon as before,

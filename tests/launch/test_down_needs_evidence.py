@@ -92,6 +92,9 @@ def test_an_earlier_stop_does_not_count_while_a_seed_runs(start_run):
     wait_until(lambda: job.folder.card("m0").pid == seed.pid)
     down = cli("down", "--dir", run.path / "disk3")
     assert down.returncode == 1 and "others may" in down.stderr
+    seed.kill()
+    seed.wait()
+    assert cli("down", "--dir", run.path / "disk3").returncode == 0
 
 
 def test_a_full_disk_does_not_keep_the_brokers_running(start_run, monkeypatch):

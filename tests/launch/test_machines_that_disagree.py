@@ -107,6 +107,30 @@ def test_one_seed_on_the_folder_of_a_copy_that_has_gone_on_harms_neither_run(sta
         read(air, 0)
 
 
+def test_one_seed_on_the_original_s_folder_in_a_copy_s_first_job_harms_neither_run(start_run):
+    job = Job(run := start_run(pair(), up=False))
+    with job.join("ocean", 3) as ocean:
+        put(ocean, 0)
+    wait_until(lambda: sum(bool(b.votes) for b in admin.status(job.folder, PATIENCE).brokers) == 3)
+    job.stop()
+    run.id, branch = ocean.run_id, start_run(pair(), up=False)
+    subprocess.run(["cp", "-a", *run.path.glob("disk?"), branch.path], check=True)
+    job = Job(run)
+    with job.join("ocean", 3) as ocean:
+        put(ocean, 10, 20)
+    job.stop()
+
+    before, seeds = contents(run.path / "disk0/data/m0"), free_seeds()
+    folders = run, branch, branch, branch
+    odd, *right = (start(each, seeds, index) for index, each in enumerate(folders))
+    assert odd.wait() == 1 and "belongs to another run" in odd.output
+    after = contents(run.path / "disk0/data/m0")
+    assert all(after[file] == before[file] for file in before if "etcd/disk" in str(file))
+    assert all(broker.alive for broker in right)
+    with gridlink.join("ocean", grid=GRID, run=branch.path / "disk3") as ocean:
+        assert ocean.next_time("out") == 10
+
+
 def test_an_etcd_is_claimed_for_one_list_of_seeds_before_any_rank_joins(tmp_path):
     with closing(SqliteStore(tmp_path / "store")) as store:
         first, fellow = (Tenancy(store, lambda: "", ["a:1", "b:1"]) for _ in range(2))

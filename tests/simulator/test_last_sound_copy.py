@@ -218,6 +218,28 @@ def test_a_log_that_can_never_be_read_is_replaced_from_the_other_disk():
     assert not play(one_way(air=BUNDLED), story).beyond
 
 
+@pytest.mark.parametrize("bad", [0, 1], ids=["near", "far"])
+def test_after_a_power_cut_a_synced_shard_goes_on_without_a_log_that_is_never_read(bad):
+    def story(world):
+        unread_step(world)
+        disk = world.disks[[HOME, far_holder(world)][bad]]
+        faults._end_generation(world, spare_ranks=False)
+        unreadable = set(disk.content)
+
+        def read(shard, number, *span, read=disk.read):
+            if (shard, number) in unreadable & disk.content.keys():
+                raise OSError(errno.EIO, "I/O error")
+            return read(shard, number, *span)
+
+        disk.read = read
+        start(world)
+        sleep(world.scenario.run.lost / 2)
+        expect(world.whole)
+        start_ranks(world)
+
+    assert not play(one_way(air=BUNDLED, run=SYNCED), story).beyond
+
+
 @pytest.fixture
 def _memory_may_run_out(monkeypatch):
     monkeypatch.setattr(broker, "_EXPECTED", (*broker._EXPECTED, MemoryError))

@@ -30,17 +30,20 @@ def identity_by_seeds(
 ) -> Identity | None:
     """Whether the records were copied, where machines share no folder. None while it is open.
 
-    The records lie on the seeds' disks, so those decide. The coordinator's alone would not do: it
-    may be empty, or the only one that is a copy.
+    The records lie on the seeds' disks, so most of those decide. The coordinator's alone would not
+    do: it may be empty, or the only one that is a copy.
     """
     if not recorded.run or own.identity.run:
         return recorded
     disks = [card.identity for card in seeds.values() if not why_foreign(card, recorded)]
     copies = [disk for disk in disks if {*disk.copy_of} - {*recorded.copy_of}]
-    if any(disk.run or (disk.copy_of and disk not in copies) for disk in disks):
-        return recorded
-    if len(copies) < SEEDS - 1 and len(seeds) < SEEDS and not last_call:
-        return None
+    if len(copies) < SEEDS - 1:
+        originals = sum(bool(disk.run or disk.copy_of) for disk in disks) - len(copies)
+        undecided = not originals or (originals < SEEDS - 1 and own.identity.copy_of)
+        if undecided and len(seeds) < SEEDS and not last_call:
+            return None
+        if originals:
+            return recorded
     parents = {recorded.run, *recorded.copy_of}.union(*(disk.copy_of for disk in copies))
     return Identity(f"{own.life:016x}", tuple(sorted(parents))) if copies else recorded
 

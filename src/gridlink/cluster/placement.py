@@ -256,7 +256,10 @@ class Placer:
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
         emptied = all(map(brokers.gone, old.complete))
-        back = emptied and not away
+        # A lasting read error is taken as damage is, if the other holder's disk is sound.
+        unread_only = all(map(brokers.named, away)) and brokers.overdue(self._view.spec.lost)
+        held = {holder.name for holder in old.complete} & {h.name for h in sources if h in sound}
+        back = emptied and (not away or (unread_only and bool(held)))
         if newest is not None and newest >= old.closed_at:
             return "disk", sources
         # A holder that seems dead may only be cut off, so no timeout ends the wait for it. One disk

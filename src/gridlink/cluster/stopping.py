@@ -28,6 +28,8 @@ _VOTE_TICKS = 600
 """How long it waits for a seed that is rejoining etcd, and so has none of the records."""
 _LAST_CHANCE_TICKS = 20
 """How long it waits for a broker that is silent or whose disk fails, if none can take its place."""
+_RETURN_TICKS = 50
+"""How long the end of a run waits for a share's broker to start again, and hear of it."""
 _NAMED = 4
 """How many shards with one copy an error describes."""
 
@@ -86,7 +88,7 @@ class Stopping:
         self._last_chance = self._last_chance or brokers.ticks + _LAST_CHANCE_TICKS
         sound = (broker for broker in brokers.live() if not broker.health.disk_error)
         due = brokers.by_name.values() if brokers.ticks < self._last_chance else sound
-        if self.over or awaited or not all(broker.stored for broker in due):
+        if self.over or awaited or self._returning() or not all(broker.stored for broker in due):
             return
         self.over, run = True, self._view.run
         unsaved: list[str] = []
@@ -128,6 +130,18 @@ class Stopping:
             self.failure = Failure("NotSaved", text)
         else:
             self._publish("run", replace(run, saved_in=run.generation))
+
+    def _returning(self) -> bool:
+        """Whether a machine whose broker has just died may yet be told that all has finished."""
+        brokers, run = self._brokers, self._view.run
+        began = self._last_chance - _LAST_CHANCE_TICKS
+        if not run.finished or run.saved_in == run.generation:
+            return False
+        return brokers.ticks < began + _RETURN_TICKS and any(
+            record.card.share and record.generation == run.generation and brokers.missing(name)
+            for name, record in brokers.known.items()
+            if not record.draining
+        )
 
     def _voteless(self) -> list[str]:
         live = self._brokers.live()

@@ -151,8 +151,9 @@ def _settle_apart(folder: RunFolder, refusal: GridlinkError | None, was_idle: bo
     unanswered = isinstance(refusal, Timeout)
     if unanswered and note.saved and (not was_idle or all(map(_refuses, folder.manifest().seeds))):
         return
-    with suppress(OSError):
-        stop_note.write(folder, replace(note, saved=refusal is None))
+    if not unanswered:  # Silence does not disprove the note either.
+        with suppress(OSError):
+            stop_note.write(folder, replace(note, saved=refusal is None))
     if isinstance(refusal, NotSaved):
         raise refusal
     if refusal:

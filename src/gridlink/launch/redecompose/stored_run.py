@@ -26,7 +26,7 @@ from gridlink.launch.redecompose.outline import outline
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, load_component
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import NEVER
+from gridlink.wire.records import NEVER, Placement
 
 
 class StoredRun:
@@ -54,9 +54,9 @@ class StoredRun:
         """Those that the newest copy of some shard could not go back to. It reads no steps."""
         view, found = self.view, set[int]()
         listed = self._listed()
-        for shard, placement in view.placements.items():
-            logs = (self._log(disk, shard, files) for disk, files in listed)
-            usable = [log for log in logs if log and log[-1].state.stamp >= placement.floor]
+        for placement in view.placements.values():
+            logs = self._logs(listed, placement)
+            usable = [log for _, log in logs if log[-1].state.stamp >= placement.floor]
             if usable:
                 state = self._replayed(max(usable, key=lambda log: log[-1].state.stamp))
                 found |= state.lacking(view.cuts(), view.readers())
@@ -86,12 +86,8 @@ class StoredRun:
                     "its last job did not end with `gridlink down`. Run `gridlink up` as it was "
                     "then, and `gridlink down`."
                 )
-            copies = [
-                (disk, log)
-                for disk, files in listed
-                if (log := self._log(disk, shard, files))
-                and log[-1].state.stamp >= placement.closed_at
-            ]
+            logs = self._logs(listed, placement)
+            copies = [copy for copy in logs if copy[1][-1].state.stamp >= placement.closed_at]
             state = next(self._sound(shard, copies), None)
             if state is None:
                 raise ConfigError(
@@ -130,6 +126,26 @@ class StoredRun:
     def _listed(self) -> list[tuple[FolderDisk, dict[str, dict[int, int]]]]:
         disks = [FolderDisk(path) for path in sorted(self.folder.data_dir("").glob("*/"))]
         return [(disk, disk.files()) for disk in disks]
+
+    def _logs(
+        self, listed: list[tuple[FolderDisk, dict[str, dict[int, int]]]], placement: Placement
+    ) -> list[tuple[FolderDisk, list[Record]]]:
+        """One that cannot be read is passed over only if another has all that was acknowledged."""
+        logs, failure = [], None
+        for disk, files in listed:
+            try:
+                if log := self._log(disk, placement.shard, files):
+                    logs.append((disk, log))
+            except OSError as error:
+                failure = error
+        synced = placement.synced and placement.closed_at == NEVER
+        needed = placement.floor if synced else placement.closed_at
+        if failure and not any(log[-1].state.stamp >= needed for _, log in logs):
+            raise ConfigError(
+                f"a copy of the steps of the ranks on {placement.shard} cannot be read, and no "
+                f"other is known to have them all: {failure}"
+            )
+        return logs
 
     def _log(self, disk: FolderDisk, shard: str, files: dict[str, dict[int, int]]) -> list[Record]:
         log = read_log(disk, shard, files.get(shard, {})) or []

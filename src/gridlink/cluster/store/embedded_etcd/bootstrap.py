@@ -36,6 +36,8 @@ class Answer(Struct, frozen=True):
     """The others are to start from its disk, since the quorum is lost for good."""
     runs: tuple[str, ...] = ()
     """The run that its disk is stamped with. None if it is new, or a copy that has yet to start."""
+    copy_of: tuple[str, ...] = ()
+    """If it is a copy that has yet to start, the runs that it was copied from."""
 
 
 class Move(Enum):
@@ -49,7 +51,21 @@ def is_stranger(me: Answer, other: Answer) -> bool:
 
     Such a seed counts as absent, until it is refused or admitted.
     """
+    if {*me.runs} & {*other.copy_of} or {*me.copy_of} & {*other.runs}:
+        return True
     return bool(me.runs and other.runs and not {*me.runs} & {*other.runs})
+
+
+def fellows(me: Answer, others: Sequence[Answer]) -> list[Answer]:
+    """The seeds that count as present.
+
+    A copy that has yet to start cannot tell its own run from another copy of its original. One
+    such seed follows the others, but two have a quorum, and their own records tell.
+    """
+    kin = [other for other in others if not is_stranger(me, other)]
+    if sum(bool(seed.copy_of) for seed in (me, *others)) < SEEDS - 1:
+        return kin
+    return [other for other in kin if bool(other.runs) == bool(me.runs)]
 
 
 def partners(me: Answer, others: Sequence[Answer]) -> list[Answer]:

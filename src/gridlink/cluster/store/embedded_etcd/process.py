@@ -68,12 +68,12 @@ class EtcdProcess:
             mark = Mark(history="damaged", revision=0)
         founding = (self._folder / FOUNDING).exists()
         running = self._process is not None
-        mark, runs = mark if has_log else None, self._runs()
-        return Answer(self._index, running, has_log, mark, founding=founding, runs=runs)
-
-    def _runs(self) -> tuple[str, ...]:
-        found = stamp.read(self._folder.parent)
-        return (found.identity.run,) if found and found.identity.run else ()
+        answer = Answer(self._index, running, has_log, mark if has_log else None, founding=founding)
+        if (found := stamp.read(self._folder.parent)) is None:
+            return answer
+        if found.identity.run:
+            return msgspec.structs.replace(answer, runs=(found.identity.run,))
+        return msgspec.structs.replace(answer, copy_of=found.identity.lineage)
 
     def end_founding(self, refusal: str = "") -> None:
         if refusal:

@@ -16,7 +16,7 @@ from http.client import HTTPConnection, HTTPException
 
 import msgspec
 
-from gridlink.cluster.store.embedded_etcd.bootstrap import Answer, is_stranger
+from gridlink.cluster.store.embedded_etcd.bootstrap import Answer, fellows, is_stranger
 from gridlink.cluster.store.etcd_http import Json, Login
 
 Address = tuple[str, int]
@@ -66,7 +66,7 @@ class TlsProxy:
             return await asyncio.gather(*map(self._ask, self._others))
 
         answers = asyncio.run_coroutine_threadsafe(ask_all(), self._loop).result()
-        return [answer for answer in answers if answer]
+        return fellows(self._answer(), [answer for answer in answers if answer])
 
     def members(self, index: int) -> dict[str, bool]:
         """The members' peer URLs that a seed knows, and whether each votes. Empty if it is silent.
@@ -107,7 +107,8 @@ class TlsProxy:
         self, index: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
-            if await self._ask(index):  # etcd itself cannot tell a copy's members from its own.
+            # etcd itself cannot tell a copy's members from its own.
+            if (answer := await self._ask(index)) and not is_stranger(self._answer(), answer):
                 await _splice((reader, writer), await self._dial(index, PEER))
 
     async def _ask(self, index: int) -> Answer | None:
@@ -118,7 +119,7 @@ class TlsProxy:
             answer = msgspec.json.decode(line, type=Answer)
         except (OSError, msgspec.DecodeError):
             return None
-        return answer if answer.index == index and not is_stranger(self._answer(), answer) else None
+        return answer if answer.index == index else None
 
     async def _dial(self, index: int, service: str) -> Stream:
         async with asyncio.timeout(DIAL_TIMEOUT):

@@ -1,0 +1,19 @@
+# One unreadable log stopped a synced run after a power cut
+
+`copies2/04`
+
+**Found by** an independent tester (a model) of the fixes to copies and the launcher.
+
+**How it showed.** `join` raised `NotSaved` and advised `drain --lost`, which was refused since that broker answered.
+
+**Cause.** After the fix of `storage/12`, a broker with an `UNREAD` log counted as away for ever, and a synced shard
+that was not closed waits for both disks.
+
+**Fix.** Once the coordinator has run for half of `timeouts.lost`, such a log is taken as a damaged one is, if the other
+holder is back with a usable, undamaged copy. That has every acknowledged put.
+
+**Cost.** That wait. If the other disk is also an old one, a second fault, its state is taken, as it is beside a damaged
+disk. With no sound copy the shard still waits, and `drain --lost` is still refused until that broker is stopped.
+
+**Test.** `test_after_a_power_cut_a_synced_shard_goes_on_without_a_log_that_is_never_read`. Its first version gave up
+before the wait was over.

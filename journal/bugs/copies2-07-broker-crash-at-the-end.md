@@ -1,0 +1,17 @@
+# A broker's crash as a `--share` run ended failed its machine's command
+
+`copies2/07`
+
+**Found by** an independent tester (a model) of the fixes to copies and the launcher.
+
+**How it showed.** Every rank had finished, and that machine exited with 1: the seeds were gone.
+
+**Cause.** After the fix of `launch/04`, a machine needs its own broker's note. The seeds did not wait for a broker that
+had just died and held no shard.
+
+**Fix.** A stop that is a finish waits up to 5 s for the missing brokers of machines with shares.
+
+**Cost.** Those 5 s, if such a machine is lost. A broker that takes longer, or dies between the coordinator's last word
+and its note, still gives 1, since its machine cannot know.
+
+**Test.** `tests/cluster/test_end_of_a_shared_run.py`.
