@@ -13,7 +13,7 @@ from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
-from gridlink.grids.earlier_release import refusals_deferred
+from gridlink.grids.earlier_release import as_in_0_4, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.launch import staying
 from gridlink.wire.folder import RunFolder
@@ -108,6 +108,10 @@ class RunHandle:
         Pass what is made to `kept_grids`, which refuses it if the run was not.
         """
         return refusals_deferred(self.begun_by_0_3)
+
+    def reading_grids_as_0_4(self) -> AbstractContextManager[None]:
+        """Within this, files are read as 0.4.0 read them. Use only what `stored_grids` names."""
+        return as_in_0_4()
 
     def kept_grids(
         self, component: str, rank: int, grids: Mapping[str, Grid]

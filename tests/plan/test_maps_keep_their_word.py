@@ -140,3 +140,17 @@ def test_a_second_order_map_conserves_value_times_fraction_beside_invalid_source
     exchange = Exchange(couple(weights=second_order(tmp_path)[0]), globe(8, 1), globe(16, 1))
     values, fractions = exchange.read({"f": flux})["f"]
     assert values.filled(0) @ fractions / 2 == pytest.approx(flux.sum(), 1e-12)
+
+
+@pytest.mark.parametrize("why", ["weight_by", "merge"])
+def test_a_second_order_map_gives_fraction_times_value_where_a_merge_needs_it(tmp_path, why):
+    path, fields = second_order(tmp_path)[0], {"f": FieldSpec(), "c": FieldSpec(units="1")}
+    cover = np.array([0, 0, 0.9, 0.9, 0.2, 0, 0.5, 0])
+    reads = {"f": ReadField(source="f", weight_by="c" * (why == "weight_by"))}
+    merged = {"merge_begins": 0} if why == "merge" else {}
+    coupling = couple(fields, reads, weights=path, normalize="cell", **merged)
+    flux = np.ma.array(np.full(8, 100.0), mask=(cover == 0) & (why == "merge"))
+    found = Exchange(coupling, globe(8, 1), globe(16, 1)).read({"f": flux, "c": cover})
+    values, fractions = found["f"]
+    np.testing.assert_allclose(values.filled(0), 100 * fractions, 1e-12, 1e-12)
+    assert values.sum() / 2 == pytest.approx(400 if merged else 250, 1e-12)

@@ -3,8 +3,9 @@
 import heapq
 import logging
 from collections.abc import Iterator
+from contextlib import suppress
 
-from gridlink import ConfigError, EndOfStream, Link, RunHandle, join
+from gridlink import ConfigError, EndOfStream, GridlinkError, Link, RunHandle, join
 from gridlink.forcing import Forcing, ForcingData
 
 log = logging.getLogger(__name__)
@@ -14,24 +15,51 @@ _CHECKPOINT, _PUT, _GET = range(3)
 
 
 def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
-    def joined(data: ForcingData) -> Link:
-        return join(component, rank=data.rank, run=handle.path, grid=data.grids, cells=data.cells)
-
-    data = ForcingData(handle, component, forcing)
     try:
-        link = joined(data)
+        link, data = _join(handle, component, forcing)
     except ConfigError:
-        # Cells and masks are fixed by the first join, which may have had other files or readers.
-        begun = handle.stored_cells(component)
-        if not (begun or data.narrowed):
+        if not (earlier := _as_in_0_4(handle, component, forcing)):
             raise
-        link = joined(data := ForcingData(handle, component, forcing, narrow=False, begun=begun))
+        link, data = _joined(handle, component, earlier), earlier
+        log.warning(
+            "%s goes on with its grid as Gridlink 0.4.0 made it. A new run would correct its "
+            "cells, mask or the angle of its vectors, or refuse it.",
+            component,
+        )
     if link.rank == 0 and link.run_id and not link.spec.checkpoint_every:
         handle.declare_timeless(component)
     if data.narrowed:
         log.warning("%s puts only the region that the run reads. The rest is masked.", component)
     with link:
         _serve(link, data)
+
+
+def _joined(handle: RunHandle, component: str, data: ForcingData) -> Link:
+    return join(component, rank=data.rank, run=handle.path, grid=data.grids, cells=data.cells)
+
+
+def _join(handle: RunHandle, component: str, forcing: Forcing) -> tuple[Link, ForcingData]:
+    data = ForcingData(handle, component, forcing)
+    try:
+        return _joined(handle, component, data), data
+    except ConfigError:
+        # Cells and masks are fixed by the first join, which may have had other files or readers.
+        begun = handle.stored_cells(component)
+        if not (begun or data.narrowed):
+            raise
+    data = ForcingData(handle, component, forcing, narrow=False, begun=begun)
+    return _joined(handle, component, data), data
+
+
+def _as_in_0_4(handle: RunHandle, component: str, forcing: Forcing) -> ForcingData | None:
+    """On the grids that 0.4.0 made of these files, if the run was begun on just those."""
+    with suppress(GridlinkError), handle.reading_grids_as_0_4():
+        if begun := handle.stored_cells(component):
+            data = ForcingData(handle, component, forcing, narrow=False, begun=begun)
+            stored = handle.stored_grids(component)
+            if all(g.digest in stored[name] for name, g in data.grids.items() if name in stored):
+                return data
+    return None
 
 
 def _serve(link: Link, data: ForcingData) -> None:

@@ -55,7 +55,7 @@ def stored_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
 
 def changed_since_0_4(grids: Grids) -> bool:
     with suppress(ConfigError):
-        return any(grid.earlier("0.4.0").digest != grid.digest for grid in grids.values())
+        return any(g.earlier("0.4.0").digest != g.digest or g.refusal for g in grids.values())
     return False
 
 

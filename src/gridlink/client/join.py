@@ -114,7 +114,9 @@ def join(
     except ConfigError:
         from gridlink.client.earlier_grids import changed_since_0_4, stored_digests
 
-        if not (manifest.begun_by_0_3 or changed_since_0_4(_grids(spec, _grid_names(spec), grid))):
+        with refusals_deferred():
+            grids = _grids(spec, _grid_names(spec), grid)
+        if not (manifest.begun_by_0_3 or changed_since_0_4(grids)):
             raise
     stored, release = (
         stored_digests(folder, component),

@@ -17,6 +17,7 @@ from gridlink.config.spec import GridSource
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
+from gridlink.grids.earlier_release import as_in_0_4
 from gridlink.grids.files import open_outline, rotated
 from gridlink.grids.files.angles import read_angle
 from gridlink.grids.files.assemble import assemble
@@ -187,7 +188,7 @@ def _angle(
     east = by_kind.get("eastward") or by_kind.get("northward")
     named = {variable.name for variable in declared if variable.component}
     unnamed = next((v for v in declared if named.isdisjoint(v.vector)), None)
-    turned, stated = along or unnamed, None
+    turned, stated = None if as_in_0_4 else along or unnamed, None
     if turned and not isinstance(options.angle, str) and (declared or not east):
         stated = _angle_beside(turned, outline)
     if east and turned and declared and (_turns(stated) or (unnamed and _turns(given))):

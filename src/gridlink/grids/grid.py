@@ -3,7 +3,7 @@
 import math
 import os
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from copy import copy
 from functools import cached_property
 from typing import Any, cast
@@ -66,7 +66,7 @@ class Grid:
         self.read_from: tuple[str, Mapping[str, Any]] | None = None
         """The file and options by which 0.3.0 would have made this grid, if any."""
         self.refusal = ""
-        """Why only a run that 0.3.0 began on this grid may join with it, if that is so."""
+        """Why only a run that was begun on this grid may join with it, if that is so."""
 
     @classmethod
     def rectilinear(
@@ -195,12 +195,13 @@ class Grid:
     def despite(
         cls, refusal: ConfigError, path: str | os.PathLike[str], options: Mapping[str, Any]
     ) -> "Grid":
-        """What 0.3.0 made of a file that is now refused, while `refusals_deferred`."""
+        """What an earlier release made of a file that is now refused, while `refusals_deferred`."""
+        from gridlink.grids.files import read_grid
         from gridlink.grids.files.earlier import earlier_grid
 
-        with suppress(ConfigError):
-            if refusals_deferred:
-                grid = earlier_grid(cls, path, options)
+        for read in (earlier_grid, read_grid) if refusals_deferred else ():
+            with suppress(ConfigError), as_in_0_4() if read is read_grid else nullcontext():
+                grid = read(cls, path, options)
                 grid.refusal = str(refusal)
                 return grid
         raise refusal

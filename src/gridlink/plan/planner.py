@@ -27,7 +27,7 @@ from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
 from gridlink.plan.vectors_and_totals import refuse_doubts
-from gridlink.plan.weighting import Weighting, budget_areas, weighting
+from gridlink.plan.weighting import Overrun, Weighting, budget_areas, weighting
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.sparse_operator import SparseOperator
 
@@ -109,7 +109,8 @@ def _demands(
                 )
             refuse_doubts(coupling, field_group.fields, known[kind].rows, sources.cells, target)
         except ConfigError as error:
-            raise ConfigError(f"input {coupling.key}: {error}") from None
+            kind_of_error = Overrun if isinstance(error, Overrun) else ConfigError
+            raise kind_of_error(f"input {coupling.key}: {error}") from None
         demands.append(
             _Demand(field_group, Router(field_group, sources, target, known[kind]), cells)
         )

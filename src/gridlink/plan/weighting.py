@@ -23,6 +23,10 @@ _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
 
 
+class Overrun(ConfigError):
+    """0.4.0 made a plan all the same, and a run that has one goes on with it."""
+
+
 class Weighting(NamedTuple):
     rows: Rows
     cover: Floats
@@ -53,9 +57,10 @@ def weighting(
             mapfile.refuse_local(read.weights)
         signed = (by_cell or field_group.weighted) and mapfile.is_second_order(read.weights)
         rows = mapfile.read_rows(read.weights, source, target, undivided=signed)
-        if signed and by_cell:
+        needs_fractions = field_group.weighted or read.merge_begins is not UNSET
+        if signed and (field_group.extensive or not needs_fractions):
             rows, ratios = mapfile.without_signs(read.weights, rows, target)
-        elif signed:  # Its slopes would not conserve between unlike covers.
+        elif signed:  # With slopes, it could not both conserve and be fraction times value.
             rows = mapfile.first_order(rows, source, target)
     else:
         rows = weights(method, source, target)
@@ -108,7 +113,7 @@ def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
         if role == "producer":
             wrong = extensive & (east - west <= edges.ROUND_OFF)
         if wrong[cells.unmasked().rows_and_columns()[1]].any():
-            raise ConfigError(
+            raise Overrun(
                 f"the {role}'s lon_edges run from {cells.lon[0]:g} to {cells.lon[-1]:g}, so its "
                 "last columns overlap its first without repeating them, and no total can be kept. "
                 "End the edges after 360 degrees, or mask those columns."

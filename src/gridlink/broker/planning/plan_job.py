@@ -4,22 +4,27 @@ The task is idempotent and belongs to the shard, not to a broker: if the near ho
 one starts it again. Its result is logged like any write, and the first one stands.
 """
 
+import logging
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
 from gridlink.broker.context import ShardEndpoint
 from gridlink.broker.epoch import ShardEpoch
-from gridlink.broker.planning.registry import Ranks, Registry
+from gridlink.broker.planning.registry import Ranks, Registry, as_failure
 from gridlink.config.coupling import Coupling
+from gridlink.errors import ConfigError
 from gridlink.plan import codec, offload, planner, repeats, tiles
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.splicing import splice
-from gridlink.plan.vectors_and_totals import plan_name
+from gridlink.plan.vectors_and_totals import earlier_plan_name, plan_name
+from gridlink.plan.weighting import Overrun
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 _BEFORE_THE_TILES = -1
@@ -35,7 +40,14 @@ class PlanRequest(NamedTuple):
     @property
     def name(self) -> str:
         """Its key in the shard. A job that never stored its plan may have assigned other cells."""
-        name = plan_name(self.coupling)
+        return self._of_its_cells(plan_name(self.coupling))
+
+    @property
+    def earlier_name(self) -> str:
+        """Its key up to 0.4.0."""
+        return self._of_its_cells(earlier_plan_name(self.coupling))
+
+    def _of_its_cells(self, name: str) -> str:
         return f"{name}/{self.assignment.digest.hex()}" if self.assignment else name
 
 
@@ -50,6 +62,7 @@ class PlanJob:
         self._epoch, self._registry, self._request = epoch, registry, request
         self._coupling = coupling = request.coupling
         self._failed = failed
+        self._earlier = epoch.state.schedules.get(request.earlier_name)
         self._tiles: list[tiles.Tile] = []
         self._planned: list[ShardSchedule] = []
         self._schedule: Body | None = None
@@ -137,15 +150,23 @@ class PlanJob:
     def _build(self, answers: dict[str, Buffer]) -> None:
         tile, cores = self._tiles[len(self._planned)], self._epoch.context.cores
 
-        def build() -> ShardSchedule:
+        def build() -> ShardSchedule | str:
             source_cells = {
                 s: codec.decode(answer, planner.SourceCells) for s, answer in answers.items()
             }
-            return planner.build(self._coupling, tile, source_cells, cores)
+            try:
+                return planner.build(self._coupling, tile, source_cells, cores)
+            except Overrun as refusal:
+                if self._earlier is None:
+                    raise ConfigError(str(refusal)) from None
+                return str(refusal)
 
         self._work(build, self._tile_built)
 
-    def _tile_built(self, schedule: ShardSchedule) -> None:
+    def _tile_built(self, schedule: ShardSchedule | str) -> None:
+        if isinstance(schedule, str):
+            why = f"A new run would be refused: {schedule}"
+            return self._with_earlier(partial(self._kept, why))
         self._planned.append(schedule)
         if len(self._planned) < len(self._tiles):
             self._work(self._queries, self._scatter)
@@ -159,8 +180,41 @@ class PlanJob:
         return Body.of(codec.encode(splice(self._planned), compact=True))
 
     def _built(self, schedule: Body) -> None:
+        def choose(earlier: Buffer) -> Body:
+            old, new = (codec.decode(each, ShardSchedule) for each in (earlier, schedule.data))
+            if old.workers or _needs(new) <= _needs(old):  # Each worker has chosen for itself.
+                return schedule
+            why = "The right ones need producer ranks whose saved steps may be gone."
+            return self._kept(f"{why} Begin a new run to correct them.", earlier)
+
+        if self._earlier is None:
+            self._store(schedule)
+        else:
+            self._with_earlier(choose)
+
+    def _with_earlier(self, choose: Callable[[Buffer], Body]) -> None:
+        assert self._earlier is not None
+        self._epoch.compute(
+            "plan",
+            [self._earlier],
+            lambda buffers: choose(buffers[0]),
+            self._store,
+            lambda error: self._failed(as_failure(error, self._coupling.consumer)),
+        )
+
+    def _kept(self, why: str, earlier: Buffer) -> Body:
+        log.warning("%s keeps the weights of Gridlink 0.4.0. %s", self._coupling.key, why)
+        return Body.of(bytes(earlier))
+
+    def _store(self, schedule: Body) -> None:
         self._schedule, self._tiles, self._planned = schedule, [], []
         self.review()
 
     def _work(self, job: Callable[[], T], done: Callable[[T], None]) -> None:
         self._registry.work(self._coupling.consumer, job, done, self._failed)
+
+
+def _needs(schedule: ShardSchedule) -> set[tuple[int, int]]:
+    """Each consumer rank, with each producer rank that keeps its steps for it."""
+    needs = (each for table in schedule.tables.values() for each in table.needs.items())
+    return {(rank, producer) for rank, producers in needs for producer in producers}

@@ -68,7 +68,12 @@ def open_outline(
         for name in _CHOICES:
             if name in given and name not in _READERS[kind].OPTIONS:
                 raise file.error(f'the option {name} does not apply to the format "{kind}".')
-        outline = _READERS[kind].read(file, options)
+        try:
+            outline = _READERS[kind].read(file, options)
+        except ConfigError:
+            if kind != "cf" or not cice.settles(file, options):
+                raise
+            outline = cice.read(file, options)
         if options.mask is not False and not options.own_mask:
             outline.mask = _mask(file, options, outline)
         if options.area is not False and not options.own_area:

@@ -36,6 +36,14 @@ def recognises(file: File) -> bool:
     return not has_records and (not described or bool(is_grid))
 
 
+def settles(file: File, options: Options) -> bool:
+    """For a history file that is unclear as CF: whether it holds a whole grid, of known mask."""
+    if options.format or options.variable or options.grid or options.lon:
+        return False
+    with as_in_0_4():
+        return recognises(file) and (not options.own_mask or bool(_named(file, "tmask")))
+
+
 def read(file: File, options: Options) -> Outline:
     corners = _named(file, "ulon", "ulong"), _named(file, "ulat")
     centres = _named(file, "tlon", "tlong"), _named(file, "tlat")

@@ -1,0 +1,157 @@
+"""A run that 0.4.0 began on weights and grids that are now made otherwise, or refused.
+
+Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
+"""
+
+import re
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import gridlink
+from tests.grids.gridfiles import EAST, NORTH, SEA, sheared, write
+from tests.harness import Run, cli, gridlink_command
+from tests.runs import stored
+from tests.runs.stories import globe
+
+TEXT = """
+[components.ocean]
+ranks = 2
+grid = { file = "ocean.nc", variable = "sst" }
+outputs.out = { every = 1, fields.x = "K" }
+[components.air]
+ranks = 1
+grid = "air.nc"
+inputs.in = { from = "ocean.out", weights = "map.nc", fill = "nearest", max_behind = 8 }
+[components.sun]
+ranks = 1
+outputs.out = { every = 1, fields.x = "W m-2" }
+[components.land]
+ranks = 1
+inputs.in = { from = "sun.out", budget = true, max_behind = 8 }
+[components.ice]
+ranks = 1
+grid = { file = "iceh.nc", mask = "tmask" }
+outputs.out = { every = 1, fields.x = "1" }
+[components.shelf]
+ranks = 1
+grid = "shelf.nc"
+outputs.out = { every = 1, fields.x = "1" }
+[components.wind]
+ranks = 1
+outputs.out = { every = "1h", fields = { u = "m s-1", v = "m s-1" }, vectors = [["u", "v"]] }
+"""
+HALVES = np.arange(648).reshape(2, -1)
+PAST_A_TURN = np.cumsum(np.float32([0] + [1 / 3] * 1080)), [-90, 90]
+
+
+def write_files(folder):
+    lon, lat = np.arange(5, 360, 10.0), np.arange(-85, 90, 10.0)
+    sst = np.where((lat > -40) & (lat < 10), np.nan, 1)[:, None] + 0 * lon
+    axes = {"lon": ("lon", lon, EAST), "lat": ("lat", lat, NORTH)}
+    write(folder / "ocean.nc", axes | {"sst": ("lat lon", sst)})
+    lon, lat = np.arange(2.5, 40, 5), np.arange(-57.5, 5, 5)
+    write(folder / "air.nc", {"lon": ("lon", lon, EAST), "lat": ("lat", lat, NORTH)})
+    made = cli("weights", folder / "ocean.nc", folder / "air.nc", "-o", folder / "map.nc")
+    assert made.returncode == 0
+
+    history, on_cells = {}, {"coordinates": "TLON TLAT"}
+    for point, offset in ("T", 0), ("U", 0.5):
+        lon, lat = sheared(*SEA.shape, offset=offset)
+        history |= {f"{point}LON": ("nj ni", lon, EAST), f"{point}LAT": ("nj ni", lat, NORTH)}
+    history["HTN"] = "nj ni", np.ones(SEA.shape), on_cells
+    history["ANGLE"] = "nj ni", np.zeros(SEA.shape), {"coordinates": "ULON ULAT"}
+    history["aice"] = "nj ni", np.where(SEA, 0.8, np.nan), on_cells
+    write(folder / "shelf.nc", history)
+    write(folder / "iceh.nc", history | {"tmask": ("nj ni", SEA * 1.0, on_cells)})
+
+    speed = np.ones((4, 2, 4))
+    speed[0, 0, 0] = np.nan
+    component = "time lat lon", speed, {"units": "m s-1", "ancillary_variables": "angle"}
+    turn = {"standard_name": "angle_of_rotation_from_east_to_x", "units": "degree"}
+    axes = {
+        "time": ("time", np.arange(4.0), {"units": "hours since 2031-01-01"}),
+        "lat": ("lat", np.array([-45.0, 45]), NORTH),
+        "lon": ("lon", np.arange(45.0, 360, 90), EAST),
+    }
+    angle = "lat lon", np.full((2, 4), 30.0), turn
+    write(folder / "wind.nc", axes | {"angle": angle, "u": component, "v": component})
+
+
+def wind(run, until):
+    command = gridlink_command("stand-in", "wind", run.path / "wind.nc", "--until", until)
+    return run.start(command, 0).result()
+
+
+def store(archive):
+    with tempfile.TemporaryDirectory() as scratch:
+        write_files(Path(scratch))
+        run = Run(scratch, TEXT)
+        run.dir.mkdir()
+        run.folder.token_file.write_text("stored")
+        run.up()
+        for rank, cells in enumerate(HALVES):
+            with run.join("ocean", rank, cells=cells) as link:
+                for t in range(3):
+                    link.put("out", t, {"x": np.full(324, 280.0 + t)})
+        with run.join("sun", grid=globe(8, 4)) as link:
+            for t in range(2):
+                link.put("out", t, {"x": np.full((4, 8), float(t))})
+        with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
+            link.get("in", 0)
+        with run.join("air") as link:
+            link.get("in", 0)
+        for name in "ice", "shelf":
+            with run.join(name) as link:
+                link.put("out", 0, {"x": np.ones(SEA.shape)})
+        wind(run, "1h")
+        time.sleep(2)  # for the steps that nobody needs to be let go
+        run.down()
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "token", "../*.nc"))
+
+
+@pytest.fixture
+def run(start_run, tmp_path):
+    stored.unpack("begun_by_0.4.0.tar.gz", tmp_path)
+    run = start_run(re.sub(r"\w+\.nc", lambda name: str(tmp_path / name[0]), TEXT), up=False)
+    stored.unpack("begun_by_0.4.0.tar.gz", run.dir)
+    for path in run.dir.glob("*.nc"):
+        path.rename(run.path / path.name)
+    return run.up()
+
+
+def logged(run):
+    return "".join(log.read_text() for log in run.dir.glob("logs/b*"))
+
+
+def test_saved_steps_are_read_though_new_weights_would_need_other_ranks(run):
+    with run.join("air") as link:
+        for t in 1, 2:
+            np.testing.assert_allclose(link.get("in", t, timeout=60)["x"].filled(0), 280 + t)
+    assert "air.in keeps the weights of Gridlink 0.4.0" in logged(run)
+
+
+def test_edges_past_a_turn_go_on(run):
+    with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
+        np.testing.assert_allclose(link.get("in", 1, timeout=60)["x"].filled(0), 1)
+    assert "land.in keeps the weights of Gridlink 0.4.0" in logged(run)
+
+
+def test_a_history_file_that_is_unclear_as_cf_goes_on(run):
+    grid = gridlink.Grid.from_file(run.path / "iceh.nc", mask="tmask")
+    assert (grid.mask == SEA).all()
+    for name, given in ("ice", grid), ("shelf", None):
+        with run.join(name, grid=given) as link:
+            assert link.next_time("out") == 1
+
+
+def test_a_stand_in_whose_vectors_name_an_angle_goes_on(run):
+    assert "as Gridlink 0.4.0 made it" in wind(run, "3h")
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
