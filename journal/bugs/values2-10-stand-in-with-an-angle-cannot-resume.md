@@ -15,3 +15,5 @@ run has those digests.
 **Cost.** Its vectors stay unturned in that run, as they were.
 
 **Test.** `tests/runs/test_what_0_4_0_began_goes_on.py`, on a folder that 0.4.0 wrote.
+
+At first it asked the brokers before reading the files, so with no broker a bad file was refused only after a long wait.

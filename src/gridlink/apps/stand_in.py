@@ -54,6 +54,7 @@ def _join(handle: RunHandle, component: str, forcing: Forcing) -> tuple[Link, Fo
 def _as_in_0_4(handle: RunHandle, component: str, forcing: Forcing) -> ForcingData | None:
     """On the grids that 0.4.0 made of these files, if the run was begun on just those."""
     with suppress(GridlinkError), handle.reading_grids_as_0_4():
+        ForcingData(handle, component, forcing, narrow=False)  # Bad files need no broker's word.
         if begun := handle.stored_cells(component):
             data = ForcingData(handle, component, forcing, narrow=False, begun=begun)
             stored = handle.stored_grids(component)
