@@ -7,8 +7,9 @@
 **How it showed.** The mixed start served in silence. The copy then had the original's `run_id` and later steps.
 
 **Cause.** An unstarted copy met the original's seed in the roll call, whose higher revision won. One disk with the
-recorded identity then outvoted two copies. By the code, if both copies had enlisted first, the new identity would have
-been written into the original's etcd member too. That order was not reproduced.
+recorded identity then outvoted two copies. If both copies enlisted first, the original was harmed instead: in the test
+on the old code, its seed was refused as foreign after its etcd member had run with the copy's and been written to, so
+it took the copy's identity.
 
 **Fix.** In the roll call an unstarted copy names the runs that it was copied from, and is a stranger to their seeds, so
 no raft traffic passes either way. Two such seeds also do without a third that is stamped, which may be another copy's.
@@ -19,4 +20,5 @@ they must both be there, and start after 10 s. If two were, the run counts as a 
 copied too.
 
 **Test.** `test_one_seed_on_the_original_s_folder_in_a_copy_s_first_job_harms_neither_run`, which also checks that the
-original's etcd files are unchanged, and `tests/cluster/test_seeds_of_a_copy.py`.
+original's etcd files are unchanged, and `tests/cluster/test_seeds_of_a_copy.py`. Its first version could pass on the
+old code; it now waits until the original's disk is the newest.

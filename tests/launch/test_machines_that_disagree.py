@@ -8,6 +8,7 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from gridlink.cluster.agreement import Agreement
+from gridlink.cluster.store.embedded_etcd.process import EtcdProcess
 from gridlink.cluster.store.etcd_tenancy import Tenancy
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import SqliteStore
@@ -118,6 +119,12 @@ def test_one_seed_on_the_original_s_folder_in_a_copy_s_first_job_harms_neither_r
     job = Job(run)
     with job.join("ocean", 3) as ocean:
         put(ocean, 10, 20)
+
+    def revision(each, index):
+        disk = each.path / f"disk{index}/data/m{index}/etcd"
+        return mark.revision if (mark := EtcdProcess("", disk, index).answer().mark) else 0
+
+    wait_until(lambda: revision(run, 0) > max(revision(branch, index) for index in range(3)))
     job.stop()
 
     before, seeds = contents(run.path / "disk0/data/m0"), free_seeds()
