@@ -4,6 +4,7 @@ A new label or level axis changes the header's length, and so every value's plac
 each form is therefore kept, and a later rank writes its values behind that one.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,8 +15,8 @@ from gridlink.util.durable import write_whole
 
 
 class Forms:
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, finished: Callable[[], list[Path]]) -> None:
+        self._folder, self._finished = folder, finished
         self.layouts: dict[str, Layout] = {}
 
     def keep(self, layout: Layout) -> None:
@@ -25,6 +26,8 @@ class Forms:
             write_whole(file, layout.opening(), 0o666)
 
     def refit(self, extents: Extents, own: str, form: str) -> Extents:
+        if not self._file(form).exists():
+            self._recover(self.layouts[own], form)
         with suppress(FileNotFoundError):
             fitted = self.layouts[own].behind(self._file(form).read_bytes(), form, extents)
             if fitted is not None:
@@ -34,6 +37,14 @@ class Forms:
             "this rank's values do not fit them. Undo the edit, and make it again after a job in "
             "which the archiver catches up: no read is lost."
         )
+
+    def _recover(self, layout: Layout, form: str) -> None:
+        """0.4.0 kept no headers, but each file whose first cells are written begins with one."""
+        drafts = [mark.with_name("data") for mark in self._folder.glob("*/*.draft/0-*written")]
+        for file in drafts + sorted(self._finished(), reverse=True):
+            if opening := layout.opening_in(file, form):
+                write_whole(self._file(form), opening, 0o666)
+                return
 
     def _file(self, form: str) -> Path:
         return self._folder / f"{form}.header"

@@ -72,7 +72,7 @@ class InputWriter:
                 f"{out} has files of {name} from another run, or with other fields, "
                 "times or another grid. Choose another folder with --out, or move them away."
             )
-        meaning, self._forms = Meaning(target), Forms(own)
+        meaning, self._forms = Meaning(target), Forms(own, lambda: self._steps.files(pattern))
         new_series = partial(
             Series,
             size=grid.size,
@@ -86,9 +86,13 @@ class InputWriter:
         self._own, self._pattern, self._meaning, self._monthly = own, pattern, meaning, monthly
 
     def _may_lack(self, name: str) -> bool:
-        """Ranks begin at different reads in a guest, and in a folder that is new to the run."""
-        files = self._steps.files(self._pattern)
-        return self._guest or all(order(file.name) > order(name) for file in files)
+        """Ranks begin at different reads in a guest, and in a folder that is new to the run.
+
+        An input that was removed and added again is owed no read from before its first.
+        """
+        if self._guest or order(name) < order(self.file_of(self._coupling.first)):
+            return True
+        return all(order(file.name) > order(name) for file in self._steps.files(self._pattern))
 
     def _resume(self) -> None:
         self._steps.finish()
@@ -192,7 +196,11 @@ class InputWriter:
         extents = list(layout.extents(begin, end, frame, self._cells))
         self._forms.keep(layout)
         # A power cut may bring a read again. Only with other values is it of another history.
-        if not read.repeated and self._steps.contradicts(name, extents, layout.form, layout.length):
+        if (
+            not (read.repeated or self._outlived_a_rewind(read))
+            and self._steps.contradicts(name, extents, layout.form, layout.length)
+            and not layout.is_in(self._out / name, frame, self._cells)
+        ):
             self._writers.refuse(read.link.run_id)
             raise self._another_runs()
         self._steps.write(name, extents, layout.form)
@@ -205,6 +213,11 @@ class InputWriter:
             if period and put % period + self._coupling.input.every >= period:
                 with suppress(Timeout):
                     month.copy_for_cut(end, self._ends_at_cuts)
+
+    def _outlived_a_rewind(self, read: Read) -> bool:
+        """Its file stays, as its puts are before the cut. But with checkpoints it is made again."""
+        coupling, cuts = self._coupling, read.link.rewinds
+        return any(coupling.first_after(c) <= read.time < coupling.first_forgotten(c) for c in cuts)
 
     def require(self, t: int) -> None:
         """The last life was given the read at `t`, and the run has let it go since."""

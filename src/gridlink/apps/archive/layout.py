@@ -9,7 +9,9 @@ memory. Every rank can then tell where its cells go without opening a file that 
 import math
 import struct
 from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import netCDF4
@@ -28,6 +30,7 @@ MOST_BYTES = (1 << 32) - 4
 _END_OF_TIME = struct.pack(">I4sII4sII", 4, b"axis", 2, 1, b"T", 6, 8)
 """In the header, the end of the first record variable's entry, up to its offset: its last
 attribute (axis, of type char, length 1, "T"), its type (double) and its size."""
+_MOST_HEADER = 1 << 20
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
 _FRACTION = np.dtype(">f4")
 
@@ -51,9 +54,7 @@ class Layout:
         }
         self._make_opening = partial(_opening, run, target, plain)
         opening = self._make_opening()
-        # The library may pad the image, so only the header can say where the record begins.
-        begin = opening.index(_END_OF_TIME) + len(_END_OF_TIME)
-        (self._record_at,) = struct.unpack_from(">Q", opening, begin)
+        self._record_at = _record_at(opening)
         self.form = self._form(self._record_at)
         """The same for layouts that have each value at the same place."""
         fraction = 0 if plain else _FRACTION.itemsize
@@ -77,6 +78,26 @@ class Layout:
             return None
         shift = len(opening) - self._record_at
         return [(at + shift, content) if at else (0, opening) for at, content in extents]
+
+    def opening_in(self, path: Path, form: str) -> bytes | None:
+        """That of a file, if it has this form and these variables."""
+        with suppress(FileNotFoundError, ValueError, struct.error), path.open("rb") as file:
+            record_at = _record_at(start := file.read(_MOST_HEADER))
+            if self._form(record_at) == form:
+                opening = start[:record_at] + file.read(max(0, record_at - len(start)))
+                return opening if len(opening) == record_at else None
+        return None
+
+    def is_in(self, path: Path, frame: Frame, cells: range) -> bool:
+        """Whether a finished file has these values, though it may have been compressed since."""
+        with suppress(OSError, IndexError, ValueError), netCDF4.Dataset(path) as file:
+            for name, dtype in self._dtypes.items():
+                found = np.ma.filled(file[name][:], FILL).reshape(-1, self._size)
+                own = np.atleast_2d(frame[name].filled(FILL).astype(dtype))
+                if not np.array_equal(found[:, cells.start : cells.stop], own, equal_nan=True):
+                    return False
+            return True
+        return False
 
     def _with_one_record(self, opening: bytes) -> bytes:
         return opening[:4] + struct.pack(">I", 1) + opening[8 : self._record_at]
@@ -110,6 +131,12 @@ class Layout:
             for level in (level for each in variables for level in np.atleast_2d(each)):
                 yield at + cells.start * level.itemsize, level.tobytes()
                 at += self._size * level.itemsize
+
+
+def _record_at(opening: bytes) -> int:
+    """The library may pad the image, so only the header can say where the record begins."""
+    begin = opening.index(_END_OF_TIME) + len(_END_OF_TIME)
+    return int(struct.unpack_from(">Q", opening, begin)[0])
 
 
 def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:

@@ -89,8 +89,9 @@ class RecordingLink(Link):
             self._tracks[name] = track = Track.create(root, coupling, share)
             self._reels[name] = [*reels, track]  # The last vouches for the others.
             with suppress(FileNotFoundError, ValueError):
-                if track.read(begun := int(self._note(name).read_bytes())) is None:
-                    self._unreturned[name] = begun
+                begun, cells = self._note(name).read_text().split()
+                if cells == track.path.stem and track.read(int(begun)) is None:
+                    self._unreturned[name] = int(begun)
 
     def _coverage(self, coupling: Coupling) -> Floats:
         found, share = super()._coverage(coupling), self._shares[coupling.input.grid]
@@ -150,7 +151,7 @@ class RecordingLink(Link):
     def _note_get(self, input: str, time: int) -> None:
         """In place, so that it is never found empty."""
         with open(os.open(self._note(input), os.O_WRONLY | os.O_CREAT, BY_UMASK), "wb") as file:
-            file.write(b"%20d" % time)
+            file.write(f"{time:20} {self._tracks[input].path.stem}".encode())
 
     def _write(self, write: Callable[[], None], deadline: float = inf) -> None:
         with _writing(self._root, deadline):

@@ -16,7 +16,7 @@ from gridlink.launch import map_digests
 from gridlink.launch.redecompose import last_edit, refusals
 from gridlink.launch.redecompose.carryover import bequeath
 from gridlink.launch.redecompose.positions import Reading, reading
-from gridlink.launch.redecompose.progress import progress, restart_time
+from gridlink.launch.redecompose.progress import is_archiver, progress, restart_time
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.util.durable import sync_folder
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
@@ -151,6 +151,6 @@ class _Change:
             whole_from={each.name: self._readings[each.key].whole_from for each in inputs},
             detached=old.detached,
             timeless=old.timeless,
-            archives=old.archives,
+            archives=old.archives and is_archiver(self._stored_run, self.run, name),
             history=view.run.history,
         )

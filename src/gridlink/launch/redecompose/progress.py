@@ -39,10 +39,16 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
     if period:
         oldest = min(view.cuts(), default=run.begin - run.begin % period + period)
         cuts = range(oldest, max(unput.values(), default=0) + period, period)
-    archivers = {name for name, spec in run.components.items() if own_program(spec) == "archive"}
-    archivers |= {name for name, record in view.components.items() if record.archives}
+    archivers = {name for name in run.components if is_archiver(stored_run, run, name)}
     refused = dict(_refused_fields(stored_run, run))
     return Progress(unput, past, dict(_reads(stored_run)), cuts, archivers, refused)
+
+
+def is_archiver(stored_run: StoredRun, run: RunSpec, name: str) -> bool:
+    """In the edited `run`. What a program said when it joined holds only for the same command."""
+    view, spec = stored_run.view, run.components[name]
+    same = name in view.spec.components and view.spec.components[name].command == spec.command
+    return own_program(spec) == "archive" or (same and view.components[name].archives)
 
 
 def _reads(stored_run: StoredRun) -> Iterator[tuple[str, Reads]]:

@@ -1,0 +1,137 @@
+"""What a job leaves behind is not mistaken for something else after an edit or a rewind."""
+
+import os
+
+import numpy as np
+import pytest
+import xarray
+
+from gridlink.config.runfile import load
+from tests.apps import test_archiver_started_by_hand as by_hand
+from tests.apps.ocean import DAY
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_histories import (
+    DAILY,
+    NORTHERN,
+    SEA,
+    daily_job,
+    means,
+    put_daily,
+    rewind,
+)
+from tests.apps.test_archive_jobs import names
+from tests.harness import results, wait_until
+from tests.runs.stories import GRID
+
+LAGGED = 'checkpoint_every = "2d"\ninputs.sea = {{ from = "ocean.surface", lag = "1d"{} }}'
+
+
+def edit(run, text):
+    run.file.write_text(text)
+    run.spec = load(run.file)
+
+
+def test_a_model_that_takes_over_from_an_archiver_gets_its_own_units(start_run):
+    by_hand.job(run := start_run(by_hand.text(2), up=False), by_hand.text(2))
+    by_hand.job(run, by_hand.text(4), archived=False)
+    edit(run, by_hand.text(6, more=', fields.x.units = "degC"') + 'command = "python model.py"')
+    with run.up().join("ocean", grid=GRID), run.join("archiver", grid=GRID) as model:
+        np.testing.assert_allclose(model.get("sea", 2)["x"], 6.85)
+
+
+def test_a_recorded_model_repeats_no_read_on_other_cells(start_run, tmp_path, monkeypatch):
+    text = DAILY.format(ranks=1, archiver=ROOMY)
+    run = start_run(text)
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, range(3))
+    monkeypatch.setenv("GRIDLINK_RECORD", str(tmp_path / "recording"))
+    model = run.join("archiver", grid=NORTHERN)
+    for day in range(2):
+        model.get("sea", day * DAY)
+    wait_until(lambda: any(rank.inputs.get("sea") == 2 * DAY for rank in run.status().ranks))
+    run.down()
+    model.abort()
+    edit(run, text.replace("archiver]\nranks = 1", "archiver]\nranks = 2"))
+    run.up()
+    links = [run.join("archiver", r, grid=NORTHERN, cells=NORTHERN.index[:, r::2]) for r in (0, 1)]
+    assert [link.next_time("sea") for link in links] == [2 * DAY] * 2
+    for link in links:
+        link.abort()
+
+
+def half_written(start_run, text, behind):
+    """Gives a run that is down, and in which one of two ranks has yet to write days 1 to 3."""
+    run = start_run(text)
+    ranks = [start_archiver(run, rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, [0])
+        wait_until(lambda: names(run.dir / "archive"))
+        ranks[behind].kill()
+        put_daily(ocean, range(1, 4))
+    ranks[1 - behind].result()
+    run.down()
+    return run
+
+
+def job(run, days):
+    ranks = [start_archiver(run, rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, days)
+    results(ranks)
+
+
+ROOMY = 'inputs.sea = { from = "ocean.surface", max_behind = 9 }'
+TWO_RANKS = DAILY.format(ranks=1, archiver=ROOMY).replace("r]\nranks = 1", "r]\nranks = 2")
+
+
+@pytest.mark.parametrize("behind", [0, 1])
+def test_drafts_of_a_release_that_kept_no_headers_outlive_an_edit(start_run, behind):
+    run = half_written(start_run, TWO_RANKS, behind)
+    (header,) = run.dir.glob("archive/.gridlink/*/*.header")
+    header.unlink()
+    edit(run, TWO_RANKS.replace('["x"]', '{ x.long_name = "A label that needs more room" }'))
+    job(run.up(), range(4, 6))
+    assert means(run.dir / "archive") == list(range(6))
+
+
+def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run):
+    other = '\n[components.other]\nranks = 1\ninputs.sea = { from = "ocean.surface", every = "9d" }'
+    run = half_written(start_run, TWO_RANKS + other, 0)
+    edit(run, TWO_RANKS.partition("[components.archiver]")[0] + other)
+    with run.up().join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, range(4, 6))
+    run.down()
+    edit(run, TWO_RANKS + other)
+    job(run.up(), range(6, 8))
+    assert means(run.dir / "archive") == [0, 6, 7]
+
+
+def test_the_read_at_a_cut_keeps_its_file_though_an_edit_changes_its_values(start_run):
+    def text(more=""):
+        return DAILY.format(ranks=1, archiver=LAGGED.format(more))
+
+    run, coarse = start_run(text()), ("--grid", "4x3")
+    daily_job(run, range(4), *coarse).result()
+    rewind(run, "2d")
+    edit(run, text(', normalize = "cell"'))
+    daily_job(run, range(2, 5), *coarse).result()
+    found = means(run.dir / "archive")
+    assert found[:2] == pytest.approx([0, 1])
+    assert len(found) == 5
+
+
+def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run):
+    run = start_run(DAILY.format(ranks=1, archiver=f'{SEA}\ncheckpoint_every = "2d"'))
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        rank = start_archiver(run)
+        put_daily(ocean, range(1))
+        wait_until(lambda: names(run.dir / "archive"))
+        rank.kill()
+        (file,) = run.dir.glob("archive/*.nc")
+        small = file.with_suffix(".small")
+        xarray.load_dataset(file, decode_cf=False).to_netcdf(small, encoding={"x": {"zlib": True}})
+        os.replace(small, file)
+        rank = start_archiver(run)
+        put_daily(ocean, range(1, 3))
+    rank.result()
+    assert means(run.dir / "archive") == [0, 1, 2]
