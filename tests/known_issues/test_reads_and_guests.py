@@ -1,5 +1,6 @@
 """Open bugs of gets, guests and replays, on real brokers."""
 
+import errno
 import os
 import signal
 import sys
@@ -7,6 +8,7 @@ import threading
 import time
 from concurrent.futures import wait
 
+import numpy as np
 import psutil
 
 import gridlink
@@ -137,3 +139,52 @@ def test_a_replay_on_more_ranks_knows_which_have_sources(story, tmp_path, monkey
     with gridlink.join("air", grid=GRID, cells=INDEX[:2]) as over_land:
         assert over_land.get("ocean", 0)["x"].mask.all()
         promised(not over_land.has_sources("ocean"), "a rank over land has sources")
+
+
+@open_bug("connectors/16")
+def test_a_guest_s_rank_over_land_begins_where_its_other_rank_does(story):
+    run = story(model("ocean", puts=True))
+    put(run.link("ocean", grid=globe(6, 4, INDEX >= 12)), *range(0, 200, 10))
+    ranks = [
+        run.guest("archiver", OCEAN, cells=cells, rank=rank, ranks=2)
+        for rank, cells in enumerate((INDEX[:2], INDEX[2:]))
+    ]
+    land, sea = (rank.next_time("ocean") for rank in ranks)
+    promised(land == sea, f"they begin at {land} and {sea}")
+
+
+@open_bug("core2/07")
+def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(story):
+    large = globe(1440, 720)
+    ocean = story(model("ocean", puts=True)).link("ocean", grid=large)
+    fields, struck, swallowed = {"x": np.ones((720, 1440))}, set(), []
+
+    def at_a_new_place(frame, event, argument):
+        place = (frame.f_code.co_qualname, frame.f_lineno)
+        is_inside = frame.f_globals is not globals()
+        if event in ("call", "c_return") and is_inside and place not in struck:
+            struck.add(place), swallowed.append(place)
+            raise TimeoutError(errno.ETIMEDOUT, "the watchdog")  # This also ends the hook.
+
+    for t in range(0, 3000, 10):
+        try:
+            sys.setprofile(at_a_new_place)
+            ocean.put("out", t, fields)
+        except TimeoutError:
+            swallowed.pop()
+            ocean.put("out", t, fields)
+        finally:
+            sys.setprofile(None)
+    promised(not swallowed, f"it was swallowed in {swallowed}")
+
+
+@open_bug("clients1/13")
+def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(story):
+    run = story(pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    land = np.zeros(INDEX.shape, bool)
+    arrays = [np.ma.array(np.zeros(INDEX.shape), mask=land) for _ in range(2)]
+    for t, array in zip((0, 10), arrays, strict=True):
+        ocean.put("out", t, {"x": np.ma.array(values(t), mask=t == INDEX)})
+        outcome(air.get, "ocean", t, out={"x": array})
+    promised(not arrays[0].mask.flat[10], "the first array has the second's mask")
