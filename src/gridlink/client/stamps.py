@@ -14,6 +14,8 @@ _DAY = 86400
 _YEAR = 365 * _DAY
 _UNEVEN = 5 * _DAY
 """Records this far apart follow the calendar, so one may last longer than any before it."""
+_WIDENING = 4
+"""Closer ones may lie this many times further apart than before, as a forecast's do."""
 
 
 class Stamps:
@@ -45,6 +47,8 @@ class Stamps:
         allowed = step or spacing
         if not step and spacing >= _UNEVEN:
             allowed += spacing // 4
+        elif not step and spacing:
+            allowed = _WIDENING * spacing - 1
         if allowed and not self._is_near(stamp, t, max(allowed, every)):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '

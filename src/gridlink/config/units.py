@@ -68,16 +68,22 @@ _PARTS = {r"(?i)\bpp[mbtq]v": {"volume", "moles"}, r"(?i)\bpp[mbtq][mw]": {"mass
 _PERIOD = r"(?:s|sec(?:ond)?s?|min(?:ute)?s?|h|hrs?|hours?|d|days?|months?|yr|years?|a)"
 _NAME = r"(?:[^\W\d]|[%°])++"
 _FACTOR = rf"(?:{_NAME}|\d++(?:\.\d+)?+(?:e[-+]?\d+)?+|\([^()]*\))(?!\^?-\d)(?:\^?\d+)?+"
+_COUNT = r"(?:\d*\.)?\d+"
+_SPEED = rf"(?<= )(?:[ck]?m|(?:centi)?met[er]+s?)/{_PERIOD}\b"
 _GROUPED = {
+    rf"(?<=[^/(] )(\d*\.\d+)-?({_NAME})(?=\^?-1\b)": r"(\1 \2)",
     rf"(?<=[^/(] )(\d+)[ -]?({_NAME})(?=\^?-1\b)": r"(\1 \2)",
-    rf"^(?!\d+ ?/)(.*(?:/|\bper ) ?)(\d+)[ -]?({_PERIOD})\b(?![-^])": r"\1(\2 \3)",
+    rf"^(?!\d+ ?/)(.*(?:/|\bper ) ?)({_COUNT})[ -]?({_PERIOD})\b(?![-^])": r"\1(\2 \3)",
 }
 """`mm 3h-1` and `mm/3h` are for each three hours. UDUNITS would take the 3 by itself."""
 _LOOSELY = {
-    rf"(/|\bper ) ?({_FACTOR}(?:[ -]?(?!per\b){_FACTOR})+)": r"\1(\2)",
-    rf"(^\d+|(?<=[^/(] )\d+ ?)({_NAME})(?=\^?-\d)": r"(\1 \2)",
+    rf"(/|\bper ) ?({_FACTOR}(?:[ -]?(?!per\b|{_SPEED}){_FACTOR})+)": r"\1(\2)",
+    rf"(^{_COUNT}|(?<=[^/(] ){_COUNT} ?)({_NAME})(?=\^?-\d)": r"(\1 \2)",
 }
-"""What a person may mean, though UDUNITS does not: `kg/m2s` as `kg/(m2 s)`."""
+"""What a person may mean, though UDUNITS does not: `kg/m2s` as `kg/(m2 s)`.
+
+A speed is a factor of its own, as in `mol/m3 m/s`.
+"""
 
 
 @lru_cache(1024)

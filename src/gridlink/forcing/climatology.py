@@ -24,7 +24,7 @@ _SHORTEST_YEAR = 360 * DAY
 def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years) -> TimeAxis:
     """With each record's bounds in the year or day of its stamp. The axis counts in `units`."""
     if axis.bounds is None:
-        return axis
+        return _seasons(file, axis, units)
     bounds = axis.bounds
     years = cycle.count if isinstance(cycle, Years) else cycle // _SHORTEST_YEAR
     period = 0 if isinstance(cycle, Years) or years else cycle
@@ -43,7 +43,30 @@ def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years) -> TimeAx
             "the time bounds of some records of this climatology span whole cycles, and so do not "
             "say for which part of one they stand. Make it from whole seasons, or correct them."
         )
-    return replace(axis, bounds=bounds if np.diff(bounds).any() else None)
+    if not np.diff(bounds).any():
+        return replace(axis, bounds=None)
+    if axis.is_climatology:
+        return replace(axis, bounds=bounds, method=axis.method or "mean")
+    # CDO leaves a climatology the cell_methods of what went into it.
+    is_mean = axis.method in ("", "point") and not np.array_equal(bounds, axis.bounds)
+    return replace(axis, bounds=bounds, method="mean" if is_mean else axis.method)
+
+
+def _seasons(file: File, axis: TimeAxis, units: str) -> TimeAxis:
+    """`cdo yseasmean` dates a season by its last record, and leaves no sign but in the history."""
+    if len(axis.stamps) != 4 or "yseas" not in file.text(None, "history"):
+        return axis
+    with any_year():
+        dates = cftime.num2date(axis.stamps, units, axis.calendar)
+    if all(date.day >= 28 for date in dates):
+        return replace(axis, method="mean") if axis.method in ("", "point") else axis
+    if any(date.month % 3 != 1 for date in dates):
+        raise file.error(
+            "by its history it holds seasons from CDO, which are dated by their last records and "
+            "have no time bounds. Give them bounds, or date each in its middle month: January, "
+            "April, July and October."
+        )
+    return axis
 
 
 def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:

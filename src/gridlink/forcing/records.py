@@ -196,7 +196,8 @@ def first_gap(records: Sequence[Record], allowed: int) -> tuple[Record, Record] 
 def _odd_steps(steps: list[int], inside: set[int]) -> set[int]:
     """Long steps, unless enough of them in a row show that the frequency has changed.
 
-    Only one that is `inside` a file can show that. Between files, others may have been left out.
+    Between files, others may have been left out. So one must be `inside` a file, or if every file
+    has a single record, there must be more of them.
     """
     runs: list[list[int]] = []
     for n, step in enumerate(steps):
@@ -207,7 +208,7 @@ def _odd_steps(steps: list[int], inside: set[int]) -> set[int]:
     for k, run in enumerate(runs):
         around = runs[max(k - 1, 0) : k] + runs[k + 1 : k + 2]
         shorter = [other for other in around if steps[other[0]] < steps[run[0]]]
-        is_frequency = len(run) >= 3 and not inside.isdisjoint(run)
+        is_frequency = len(run) >= 3 and not inside.isdisjoint(run) if inside else len(run) >= 6
         if (shorter and not is_frequency) or sum(len(other) > 1 for other in shorter) == 2:
             odd.update(run)
     return odd

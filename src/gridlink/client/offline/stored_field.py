@@ -94,15 +94,25 @@ class StoredField:
         if not is_kelvin and not re.fullmatch(_STATES_OF_THE_SEA, self.standard_name):
             return
         values = np.atleast_2d(self.read(record, cells))[0]
-        zeros, others = np.count_nonzero(values == 0), values[abs(values) > 0]
+        zeros, others = int(np.count_nonzero(values == 0)), values[abs(values) > 0]
         if not (zeros and others.size):
             return
-        if others.min() > 150 if is_kelvin else zeros > max(100, others.size / 20):
+        many = max(100, others.size / 20)
+        if not is_kelvin and zeros > many and self.standard_name.endswith("temperature"):
+            zeros = self._never_thawed(cells[values == 0])
+        if others.min() > 150 if is_kelvin else zeros > many:
             raise ConfigError(
                 f"{self} is exactly 0 in {zeros:,} unmasked cells, which is how some models mark "
                 "land. Those zeros would be taken for values. Give the variable a missing_value of "
                 f'0, or the grid mask = "{self.variable}" and mask_drop = 0.'
             )
+
+    def _never_thawed(self, cells: NDArray[Any]) -> int:
+        """A frozen lake is at 0 degC too, but has other values elsewhere in the file."""
+        for record in np.unique(np.linspace(0, self.records - 1, 5).astype(int)).tolist():
+            if cells.size:
+                cells = cells[~(abs(np.atleast_2d(self.read(record, cells))[0]) > 0)]
+        return cells.size
 
     def _labels_in(self, file: File) -> list[Any]:
         sizes = [(d, d == self.time_dimension or n) for d, n in file.sizes(self.variable).items()]
@@ -200,9 +210,19 @@ def _times(file: File, variable: str, dimension: str) -> tuple[str, str]:
     names.sort(key=lambda name: file.text(name, "standard_name") == "forecast_reference_time")
     first = next(iter(names), "")
     for name in names[1:] if first == dimension else ():
-        if name != first and file.text(name, "standard_name") in ("", "time"):
+        if name != first and _is_valid_time(file, name):
             return name, first
     return first, ""
+
+
+def _is_valid_time(file: File, name: str) -> bool:
+    """Whether a coordinate says that it dates the values, and not, say, their forecast's start."""
+    words = f"{name} {file.text(name, 'long_name')}".lower()
+    if re.search(r"(?<![a-z])(ref|init|analysis|base)", words):
+        return False
+    if standard := file.text(name, "standard_name"):
+        return standard == "time"
+    return name in ("time_instant", "time_centered", "valid_time")
 
 
 def _level_coordinate(file: File, variable: str, dimension: str) -> str:
