@@ -15,3 +15,6 @@
 
 **Test.** `tests/runs/test_calls_that_are_broken_off.py`,
 `test_a_handler_s_timeout_error_is_not_taken_for_the_network_s`.
+
+**What failed.** The first fix missed a copy of the old rule in `wire/segment.py`, so the script still failed now and
+then. `test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised` strikes every place of a put.

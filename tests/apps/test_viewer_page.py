@@ -249,7 +249,8 @@ def test_the_page_logs_lost_brokers_and_says_when_the_run_is_held(start_run, pag
         expect(components).to_contain_text("1 running")
         run.kill_broker("b2")
         run.up()
-        expect(events).to_contain_text(re.compile("b2 was lost, and has restarted"))
+        told = "b2 was lost, and has restarted|b2 has restarted.*b2 was lost"  # In one or two.
+        expect(events).to_contain_text(re.compile(told))
         run.kill_broker("b1", "b2")
         expect(page.locator("#headline")).to_contain_text("The run is held")
         expect(components.get_by_text("1 held")).to_have_count(2)

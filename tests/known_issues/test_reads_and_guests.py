@@ -1,6 +1,5 @@
 """Open bugs of gets, guests and replays, on real brokers."""
 
-import errno
 import os
 import signal
 import sys
@@ -151,31 +150,6 @@ def test_a_guest_s_rank_over_land_begins_where_its_other_rank_does(story):
     ]
     land, sea = (rank.next_time("ocean") for rank in ranks)
     promised(land == sea, f"they begin at {land} and {sea}")
-
-
-@open_bug("core2/07")
-def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(story):
-    large = globe(1440, 720)
-    ocean = story(model("ocean", puts=True)).link("ocean", grid=large)
-    fields, struck, swallowed = {"x": np.ones((720, 1440))}, set(), []
-
-    def at_a_new_place(frame, event, argument):
-        place = (frame.f_code.co_qualname, frame.f_lineno)
-        is_inside = frame.f_globals is not globals()
-        if event in ("call", "c_return") and is_inside and place not in struck:
-            struck.add(place), swallowed.append(place)
-            raise TimeoutError(errno.ETIMEDOUT, "the watchdog")  # This also ends the hook.
-
-    for t in range(0, 3000, 10):
-        try:
-            sys.setprofile(at_a_new_place)
-            ocean.put("out", t, fields)
-        except TimeoutError:
-            swallowed.pop()
-            ocean.put("out", t, fields)
-        finally:
-            sys.setprofile(None)
-    promised(not swallowed, f"it was swallowed in {swallowed}")
 
 
 @open_bug("clients1/13")

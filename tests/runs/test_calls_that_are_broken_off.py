@@ -18,7 +18,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel
 from gridlink.wire.shared_memory import SharedMemory
 from tests.harness import wait_until
-from tests.runs.stories import GRID, Pending, exchange, globe, pair, put, read, table, values
+from tests.runs.stories import GRID, Pending, exchange, globe, model, pair, put, read, table, values
 
 SOON_LOST = table("timeouts", lost=3)
 
@@ -112,6 +112,30 @@ def test_a_handler_s_timeout_error_is_not_taken_for_the_network_s(linked, place,
         with pytest.raises(TimeoutError, match="the watchdog"):
             put(ocean, 20)
     exchange(ocean, air, 20)
+
+
+def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(story):
+    large = globe(1440, 720)
+    ocean = story(model("ocean", puts=True)).link("ocean", grid=large)
+    fields, struck, swallowed = {"x": np.ones((720, 1440))}, set(), []
+
+    def at_a_new_place(frame, event, argument):
+        place = (frame.f_code.co_qualname, frame.f_lineno)
+        is_inside = frame.f_globals is not globals()
+        if event in ("call", "c_return") and is_inside and place not in struck:
+            struck.add(place), swallowed.append(place)
+            raise TimeoutError(errno.ETIMEDOUT, "the watchdog")  # This also ends the hook.
+
+    for t in range(0, 3000, 10):
+        try:
+            sys.setprofile(at_a_new_place)
+            ocean.put("out", t, fields)
+        except TimeoutError:
+            swallowed.pop()
+            ocean.put("out", t, fields)
+        finally:
+            sys.setprofile(None)
+    assert not swallowed
 
 
 def test_a_handler_that_closes_the_link_leaves_its_get_unread(linked):

@@ -48,6 +48,45 @@ def test_a_poll_learns_that_its_producer_is_dead_and_then_that_it_is_back(story)
     read(air, 10)
 
 
+def test_a_verdict_from_between_two_polls_does_not_fail_a_get_after_the_return(story):
+    run = story(SOON_LOST + pair() + model("ice", reads={"ocean": {}}))
+    ocean, air, ice = run.puppet("ocean"), run.link("air"), run.link("ice")
+    assert not poll(air, 0, timeout=0.3) and not poll(air, 0, timeout=0.3)
+    ocean.kill()
+    with blames(gridlink.PeerLost, "ocean"):
+        ice.get("ocean", 0)
+    again = run.link("ocean")
+    pending = Pending(read, air, 0)
+    pending.still_waits(0.2)
+    put(again, 0)
+    pending.result()
+
+
+def test_a_poll_that_was_given_up_does_not_shorten_another_rank_s_wait(story):
+    run = story(table("timeouts", lost=3, stalled=5) + pair() + model("ice", reads={"ocean": {}}))
+    air, ice = run.link("air"), run.link("ice")
+    assert not poll(air, 0, timeout=0.3) and not poll(air, 0, timeout=0.3)
+    for _ in range(2):
+        began = time.monotonic()
+        with blames(gridlink.PeerStalled, "ocean"):
+            ice.get("ocean", 0)
+        assert time.monotonic() - began > 4
+
+
+def test_a_life_that_was_replaced_does_not_use_an_answer_that_came_between_polls(story):
+    run = story(pair())
+    ocean, air = run.link("ocean"), run.link("air")
+    assert not poll(air, 0, timeout=0.3) and not poll(air, 0, timeout=0.3)
+    put(ocean, 0)
+    session = air._session
+    with air._lock:
+        wait_until(lambda: session.poller.wait(0) >= 0 and session.polls["ocean"].late)
+        successor = run.link("air")
+        read(successor, 0)
+        with pytest.raises(gridlink.UsageError):
+            air.get("ocean", 0)
+
+
 def test_a_poll_is_not_held_by_a_late_rank_that_it_does_not_need(story):
     run = story(pair({"ranks": 2}, {"ranks": 2}, delivery="bundled"))
     oceans = [run.link("ocean", k, "b0", cells=c) for k, c in enumerate([SOUTH, NORTH])]

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from gridlink.client.net.signals import warn
+from gridlink.util.signals import warn
 
 
 def test_an_alarm_is_not_swallowed_with_the_warning():

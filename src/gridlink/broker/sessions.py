@@ -50,7 +50,10 @@ class Asked:
     tickets: deque[int] = field(default_factory=lambda: deque(maxlen=256))
     why: str = ""
     failure: Failure | None = None
-    """From the latest survey, for its next get."""
+    """From the latest survey. It may be out of date by the rank's next get."""
+    failing: bool = False
+    """Whether there was one at its last get too, so that one long get would have failed."""
+    last: float = 0.0
 
 
 @dataclass(slots=True, eq=False)
@@ -88,6 +91,7 @@ class RankSession:
         if asked is None or asked.time != get.time:
             asked = self.asked[get.input] = Asked(get.input, get.time, now)
         asked.tickets.append(get.ticket)
+        asked.last = now
         return asked
 
     def wants(self, get: m.Get) -> bool:

@@ -1,7 +1,7 @@
 """Reads whose bundles the rank finds on its machine's board. `wire.inbox` has the layout."""
 
 from gridlink.client.net.session import Session
-from gridlink.client.net.signals import pass_on_interrupt
+from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.inbox import PENDING, READY, STATE, board_words

@@ -213,6 +213,8 @@ class Input:
         def has_late() -> bool:
             return poll.late is not None and session.attached and not session.fatal
 
+        if poll.late is not None:
+            session.poller.wait(0)  # This life may have been replaced since.
         get = m.Get(self._name, poll.time, True, self._assembler is None, board)
         call = session.submit(get, m.Delivery)
         session.wait_until(

@@ -23,7 +23,6 @@ from gridlink.client.model_time import model_time, step_seconds
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.progress_thread import ProgressThread
 from gridlink.client.net.session import Session
-from gridlink.client.net.signals import is_foreign
 from gridlink.client.output import Output
 from gridlink.client.parting import is_unwinding, parting
 from gridlink.client.stopwatch import Stopwatch
@@ -42,6 +41,7 @@ from gridlink.errors import (
 )
 from gridlink.grids.arrays import Floats
 from gridlink.plan.registration import Registration
+from gridlink.util.signals import is_foreign
 from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.report import Failure

@@ -10,7 +10,6 @@ from gridlink.client.direct import Packets, Sender
 from gridlink.client.mismatch import DIFFERS, MISMATCHES, REPLACES, explain
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
-from gridlink.client.net.signals import warn
 from gridlink.config.spec import ComponentSpec
 from gridlink.errors import DataLost, GridlinkError, NotSaved, ReplayMismatch, UsageError
 from gridlink.plan import codec
@@ -19,6 +18,7 @@ from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.schedule import SendTable
 from gridlink.regrid.blocks import padded
 from gridlink.regrid.sparse_operator import Program
+from gridlink.util.signals import warn
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.report import Failure

@@ -36,6 +36,8 @@ class Wait(Struct, array_like=True):
     """The shards that have not answered for it."""
     asks_oldest_read: bool = False
     """It only asks those shards what they keep, and so waits for no rank."""
+    unasked: float = 0.0
+    """Of a poll's seconds, those since its last get. It may have been given up."""
 
 
 class RankReport(Struct, array_like=True):

@@ -14,6 +14,7 @@ from collections.abc import Container, Iterable, Iterator
 
 import msgspec
 
+from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire.body import Buffer
 from gridlink.wire.messages import Put
 from gridlink.wire.shared_memory import Allocator, SharedMemory
@@ -78,8 +79,7 @@ class RankSegment:
         try:
             slot = allocator.take(size)
         except OSError as error:
-            if error.errno is None:  # It is a signal handler's.
-                raise
+            pass_on_interrupt(error)
             return -1
         self._taken += 1
         self._ends[slot] = slot + size

@@ -154,7 +154,8 @@ class ReadServer:
         else:
             self.fetcher.pull_again(read, [rank])
             self._deliver(read)
-        if asked.failure and session.waits_on(get.ticket):
+        was_failing, asked.failing = asked.failing, asked.failure is not None
+        if was_failing and asked.failure and session.waits_on(get.ticket):
             session.fail(get.ticket, asked.failure)
         elif len(asked.tickets) > 1 and session.wants(get):
             session.peer.send(m.Notice(get.ticket, asked.why, False))

@@ -91,6 +91,8 @@ def _wait(
     role, asked = replica.role, session.asked.get(waiting.name)
     since = asked.since if asked and waiting.ticket in asked.tickets else waiting.since
     wait = Wait(waiting.ticket, waiting.call, waiting.name, waiting.time, now - since)
+    if asked and waiting.call == "get" and not session.waits_on(waiting.ticket):
+        wait.unasked = now - asked.last
     if not isinstance(role, NearHolder):
         return wait
     if waiting.call == "put":

@@ -8,7 +8,7 @@ send it again. See journal/separate-machines.md.
 import socket
 import struct
 
-from gridlink.client.net.signals import pass_on_interrupt
+from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire.body import Body
 
 _TCP_INFO = struct.Struct("68xI76xI8xQ")

@@ -8,9 +8,9 @@ from select import EPOLLIN, EPOLLOUT, epoll
 from typing import Any
 
 from gridlink.client.net.congestion import Congestion
-from gridlink.client.net.signals import pass_on_interrupt
 from gridlink.client.net.waker import Waker
 from gridlink.config.spec import RunSpec
+from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body, SharedFile
 from gridlink.wire.channel import Channel

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 
 from gridlink.client.net.session import Session
-from gridlink.client.net.signals import without_signals
+from gridlink.util.signals import without_signals
 
 _ROUND = 1.0
 

@@ -14,9 +14,9 @@ from gridlink.client.net.discovery import RunLocator
 from gridlink.client.net.pending_call import PendingCall, R
 from gridlink.client.net.poll import Poll
 from gridlink.client.net.poller import Connection, Poller
-from gridlink.client.net.signals import warn
 from gridlink.config.fingerprint import fingerprint
 from gridlink.errors import GridlinkError, Timeout
+from gridlink.util.signals import warn
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import local_address

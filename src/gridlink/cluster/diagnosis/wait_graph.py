@@ -100,7 +100,7 @@ class WaitForGraph:
         ]
         if not waiters:
             return
-        seconds = max(self._waits[waiter].seconds for waiter in waiters)
+        seconds = max(self._waits[each].seconds - self._waits[each].unasked for each in waiters)
         time = edge.time if puts else coupling.window(edge.time)[1]
         needs: list[object] = [
             key
