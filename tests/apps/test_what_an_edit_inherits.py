@@ -124,14 +124,16 @@ def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run):
     run = start_run(DAILY.format(ranks=1, archiver=f'{SEA}\ncheckpoint_every = "2d"'))
     with run.join("ocean", grid=NORTHERN) as ocean:
         rank = start_archiver(run)
-        put_daily(ocean, range(1))
-        wait_until(lambda: names(run.dir / "archive"))
+        put_daily(ocean, range(3))
+        wait_until(lambda: len(names(run.dir / "archive")) == 3)
+        wait_until(lambda: not any(run.dir.glob("archive/.gridlink/*/steps/*.draft")))
+        wait_until(lambda: run.status().components[1].restart_time == 2 * DAY)
         rank.kill()
-        (file,) = run.dir.glob("archive/*.nc")
+        file = max(run.dir.glob("archive/*.nc"))
         small = file.with_suffix(".small")
         xarray.load_dataset(file, decode_cf=False).to_netcdf(small, encoding={"x": {"zlib": True}})
         os.replace(small, file)
         rank = start_archiver(run)
-        put_daily(ocean, range(1, 3))
+        put_daily(ocean, [3])
     rank.result()
-    assert means(run.dir / "archive") == [0, 1, 2]
+    assert means(run.dir / "archive") == [0, 1, 2, 3]

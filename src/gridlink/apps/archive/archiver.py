@@ -1,6 +1,7 @@
 """One rank of the archiver. It asks for a read only when the one before is on disk."""
 
 import logging
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial
@@ -10,6 +11,7 @@ from gridlink import Grid, Link
 from gridlink.apps.archive.input_writer import InputWriter
 from gridlink.apps.archive.sourceless import Siblings, earliest_guest_read
 from gridlink.apps.archive.target import Target, bare
+from gridlink.apps.archive.termination import Terminated, Termination
 from gridlink.apps.archive.unfinished import unfinished
 from gridlink.apps.consumer import Consumer, OnFrame, Read, is_sourceless
 from gridlink.errors import ConfigError, RunStopped, Timeout
@@ -18,6 +20,8 @@ from gridlink.util.full_disk import when_there_is_room
 
 log = logging.getLogger(__name__)
 _MOST_MOVES = 3
+_LAST_READ = 1.0
+"""Seconds for a guest's other ranks to begin the file of a read that came as the run stopped."""
 
 
 def archive(
@@ -64,35 +68,63 @@ def archive(
 
     def store(read: Read) -> None:
         writer, alone = writers[read.name], is_sourceless(read.link, read.name)
-        if alone and read.time < earliest.get(read.name, 0) and not writer.is_begun(read.time):
-            return
-        _persistently(partial(writer.store, read), read.link, out)
         if alone:
+            latest[read.name] = read
+            if read.time < earliest.get(read.name, 0) and not writer.is_begun(read.time):
+                return
+        _persistently(partial(writer.store, read), read.link, out)
+
+    def take(read: Read) -> None:
+        if on_frame:
+            on_frame(read)
+        if not len(read.cells):  # There may be more ranks than cells.
+            return
+        if alone := is_sourceless(read.link, read.name):
+            termination.arm()
+        with termination.held():
+            store(read)
+        writer = writers[read.name]
+        if alone and (read.time >= earliest.get(read.name, 0) or writer.is_begun(read.time)):
             siblings.keep_near(writer, read)
 
+    def catch_up() -> None:
+        """Without sources a rank holds no step, so the files it is behind with cannot wait."""
+        for name, last in list(latest.items()):
+            for read in writers[name].begun_after(last):
+                store(read)
+
+    latest: dict[str, Read] = {}
+    """Of each input without sources."""
+    termination = Termination()
     links: list[Link] = []
     guest, siblings, earliest = consumer.inputs is not None, Siblings(consumer.handle), {}
     if guest and consumer.spec.ranks > 1:
         for name, coupling in consumer.couplings.items():
             earliest[name] = earliest_guest_read(consumer.handle, coupling)
-    with consumer.reads(
-        grids,
-        patient=guest,
-        leave_on=KeyboardInterrupt,
-        on_end=ended,
-        on_join=joined,
-        on_released=released,
-    ) as reads:
+    with (
+        consumer.reads(
+            grids,
+            patient=guest,
+            leave_on=KeyboardInterrupt,
+            on_end=ended,
+            on_join=joined,
+            on_released=released,
+        ) as reads,
+        termination.passed_on(),
+    ):
         try:
-            for read in reads:
-                if on_frame:
-                    on_frame(read)
-                if len(read.cells):  # There may be more ranks than cells.
-                    store(read)
+            with suppress(Terminated), termination.interruptible():
+                for read in reads:
+                    take(read)
         except RunStopped as error:  # The rest of the reads are for the ranks of its next job.
             if not consumer.handle.stopped:
                 log.warning("%s", error)
                 return
+        with suppress(RunStopped):  # It was rewound.
+            catch_up()
+            if guest and latest and consumer.handle.stopped:
+                time.sleep(_LAST_READ)
+                catch_up()
         for writer in writers.values():
             _persistently(writer.close, links[0], out)
 

@@ -3,9 +3,10 @@
 import hashlib
 import logging
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from math import inf
 from os.path import basename
 from pathlib import Path
@@ -230,6 +231,16 @@ class InputWriter:
     def is_begun(self, t: int) -> bool:
         """Whether some rank has left the file of this read half written."""
         return self._steps.is_begun(self.file_of(t))
+
+    def begun_after(self, last: Read) -> Iterator[Read]:
+        """For cells without sources: the later reads, as far as other ranks have begun files."""
+        spec, newest = self._coupling.input, order(self._steps.latest_draft())
+        version = version_at(spec, self._coupling.window(last.time)[0])
+        for t in count(last.time + spec.every, spec.every):
+            is_edited = version_at(spec, self._coupling.window(t)[0]) != version
+            if not newest or order(self.file_of(t)) > newest or is_edited:
+                return
+            yield earlier_read(last, slice(None), t)
 
     def is_far_ahead(self, read: Read) -> bool:
         """Whether another rank is more than `max_behind` reads behind this one, which is stored."""

@@ -107,9 +107,10 @@ class Series:
 
     def latest(self, pattern: re.Pattern[str]) -> str:
         """The last name that any rank has begun to write, or empty."""
-        files = [draft.stem for draft in self._drafts.glob("*.draft")]
-        files += [file.name for file in self.files(pattern)]
-        return max(files, key=order, default="")
+        return max([self.latest_draft(), *(file.name for file in self.files(pattern))], key=order)
+
+    def latest_draft(self) -> str:
+        return max((draft.stem for draft in self._drafts.glob("*.draft")), key=order, default="")
 
     def take_back(self, pattern: re.Pattern[str], first: str, to: Path) -> int:
         """Drop the drafts from this name on, and move such files. Gives how many were moved."""
