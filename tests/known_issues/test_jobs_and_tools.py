@@ -1,0 +1,86 @@
+"""Open bugs of the supervisor, the archiver and the viewer."""
+
+import os
+import signal
+
+import numpy as np
+import psutil
+
+from gridlink import Grid
+from gridlink.launch.local import is_alive
+from tests.apps import ocean
+from tests.apps import test_archive_histories as archived
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_gained_inputs import GLOBE, LAT, LON, MODELS
+from tests.bindings.forced import DAY
+from tests.harness import gridlink_command, wait_until
+from tests.known_issues.verdict import open_bug, promised
+from tests.launch import test_cause_of_a_crash as crash
+from tests.launch.test_run import supervise
+from tests.runs.test_edits import edit
+
+
+@open_bug("specs/05")
+def test_a_silent_crash_soon_after_an_error_that_was_survived_is_restarted(start_run):
+    survive = 'logging.exception("going on")'
+    status, output = crash.outcome(
+        start_run, on_mismatch=survive, second=6, death="os._exit(3)", main=crash.BARE
+    )
+    promised("A restart would meet the same" not in output, "the survived error was blamed")
+    assert status == 0, output
+
+
+@open_bug("launch/07")
+def test_a_child_in_its_own_group_ends_with_a_shell_that_is_killed(start_run):
+    run = start_run('[components.a]\nranks = 1\ncommand = "timeout 50 sh rank; true"', up=False)
+    (run.path / "rank").write_text("echo $$ > pid; exec sleep 50")
+    supervisor = supervise(run, "--restarts", 0)
+    pid = wait_until(lambda: (run.path / "pid").exists() and (run.path / "pid").read_text())
+    rank = psutil.Process(int(pid))
+    try:
+        os.kill(rank.parent().ppid(), signal.SIGKILL)
+        supervisor.wait()
+        promised(not is_alive(rank), "the rank has outlived `run`")
+    finally:
+        if is_alive(rank):
+            rank.kill()
+
+
+@open_bug("user/07")
+def test_a_viewer_outlives_the_model_that_its_map_was_made_for(start_run):
+    def job(day, **grids):
+        viewer = run.start(gridlink_command("view", "--component", "tool"))
+        links = [run.join(name, grid=grid) for name, grid in grids.items()]
+        for link in links:
+            link.put("out", day * DAY, {"x": np.zeros((4, 8))})
+        for link in links:
+            link.close()
+        viewer.wait(), run.down()
+        return viewer
+
+    tool = "[components.tool]\nranks = 1\n"
+    run = start_run(MODELS + tool + 'inputs.sea = "ocean.out"')
+    job(0, ocean=Grid.rectilinear(LON, LAT), ice=GLOBE).result()
+    edit(run, MODELS.partition("\n")[2] + tool + 'inputs.ice = "ice.out"').up()
+    viewer = job(1, ice=GLOBE)
+    promised("differs from" not in viewer.output, viewer.output)
+    viewer.result()
+
+
+@open_bug("experiments/06")
+def test_a_rank_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_path):
+    run = start_run(archived.DAILY.format(ranks=2, archiver=archived.SEA))
+    whole, halves = Grid.rectilinear(ocean.LON, ocean.LAT), archived.HALVES
+    oceans = [run.join("ocean", rank, grid=whole, cells=h) for rank, h in enumerate(halves)]
+    for link in oceans:
+        archived.put_daily(link, range(4))
+    for link in oceans:
+        link.close()
+    links = [run.join("archiver", r, grid=whole, cells=h.ravel()) for r, h in enumerate(halves)]
+    for day in range(4):
+        links[0].get("sea", day * DAY)
+    for link in links:
+        link.abort()
+    for rank in [start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in (0, 1)]:
+        rank.wait()
+    promised((days := archived.means(tmp_path / "new")) == [0, 1, 2, 3], f"it has only {days}")
