@@ -15,6 +15,7 @@ from tests.bindings.test_forcing_labels import sea
 from tests.bindings.test_forcing_times import uniform
 from tests.harness import gridlink_command
 from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.plan.test_maps_keep_their_word import Exchange, couple, globe, second_order
 from tests.plan.test_vector_gained_in_a_window import RUN, piece
 
 
@@ -60,3 +61,11 @@ def test_a_mean_that_gains_a_vector_is_the_vectors_mean_or_the_two_scalars():
     total = fold(new, fold(old, None, pieces[:2]), pieces[2:])
     sums = [plane.values[0] for plane in columns(total)]
     promised(sums in ([12, 2], [0, 0]), f"the sums are {sums}")
+
+
+@open_bug("values2/04")
+def test_a_second_order_map_gives_fraction_times_value_beside_invalid_sources(tmp_path):
+    coupling = couple(weights=second_order(tmp_path)[0], normalize="cell")
+    flux = np.ma.masked_equal([0, 0, 100, 100, 100, 0, 100, 0.0], 0)
+    values, fractions = Exchange(coupling, globe(8, 1), globe(16, 1)).read({"f": flux})["f"]
+    promised(np.allclose(values.filled(0), 100 * fractions), f"{values} with {fractions}")

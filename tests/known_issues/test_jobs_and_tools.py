@@ -10,6 +10,8 @@ from gridlink import Grid
 from gridlink.launch.local import is_alive
 from tests.apps import ocean
 from tests.apps import test_archive_histories as archived
+from tests.apps import test_archiver_started_by_hand as by_hand
+from tests.apps import test_what_an_edit_inherits as inherits
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_gained_inputs import GLOBE, LAT, LON, MODELS
 from tests.bindings.forced import DAY
@@ -17,6 +19,7 @@ from tests.harness import gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, promised
 from tests.launch import test_cause_of_a_crash as crash
 from tests.launch.test_run import supervise
+from tests.runs.stories import GRID
 from tests.runs.test_edits import edit
 
 
@@ -84,3 +87,26 @@ def test_a_rank_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_pa
     for rank in [start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in (0, 1)]:
         rank.wait()
     promised((days := archived.means(tmp_path / "new")) == [0, 1, 2, 3], f"it has only {days}")
+
+
+@open_bug("edits2/03")
+def test_a_model_that_takes_over_from_an_archiver_by_hand_gets_its_own_units(start_run):
+    by_hand.job(run := start_run(by_hand.text(2), up=False), by_hand.text(2))
+    by_hand.job(run, by_hand.text(4), archived=False)
+    inherits.edit(run, by_hand.text(6, more=', fields.x.units = "degC"'))
+    with run.up().join("ocean", grid=GRID), run.join("archiver", grid=GRID) as model:
+        found = model.get("sea", 2)["x"]
+    promised(np.allclose(found, 6.85), f"it got {found.flat[0]} degC")
+
+
+@open_bug("edits2/05")
+def test_drafts_with_no_header_outlive_an_edit_though_the_finished_files_are_gone(start_run):
+    run = inherits.half_written(start_run, inherits.TWO_RANKS, 0)
+    for file in [*run.dir.glob("archive/.gridlink/*/*.header"), *run.dir.glob("archive/*.nc")]:
+        file.unlink()
+    labelled = '{ x.long_name = "A label that needs more room" }'
+    inherits.edit(run, inherits.TWO_RANKS.replace('["x"]', labelled))
+    ranks = [start_archiver(run.up(), rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=archived.NORTHERN) as link:
+        archived.put_daily(link, range(4, 6))
+    promised([rank.wait() for rank in ranks] == [0, 0], ranks[0].output + ranks[1].output)
