@@ -252,18 +252,26 @@ def replays_are_told_apart(history):
                     if call.returned or call.error == "ReplayMismatch":
                         author = history.author(lives[:count], call.step)
                         differs = author is None or author.birth.variant != life.birth.variant
-                        may = exact and call.error and _lost_another(lives, author, life, call.step)
+                        may = exact and call.error
+                        may = may and _lost_another(history, lives[:count], author, call.step)
                         if bool(call.error) != (exact and differs) and not may:
                             outcome = call.error or "no error"
                             yield f"{life}: the put at {call.step} gave {outcome}, after {author}"
 
 
-def _lost_another(lives, author, life, step):
-    return author is not None and any(
-        earlier.birth.power_cuts < author.birth.power_cuts
+def _lost_another(history, lives, author, step):
+    """Whether the last of these lives differs from a lost put, and none has gone past those."""
+    life, cuts = lives[-1], author.birth.power_cuts if author else 0
+    before = [each for each in lives if each.birth.power_cuts < cuts]
+    last = max((call.step for each in before for call in each.made("put")), default=-1)
+    since = (each for each in lives[:-1] if each.birth.power_cuts == life.birth.power_cuts)
+    if any(call.returned and call.step > last for each in since for call in each.made("put")):
+        return False
+    return any(
+        history.author(before[:count], step) is earlier
         and earlier.birth.variant != life.birth.variant
         and any(call.step == step for call in earlier.made("put"))
-        for earlier in lives
+        for count, earlier in enumerate(before, 1)
     )
 
 
