@@ -11,7 +11,7 @@ another run's, for good.
 again. Any other bytes in the file then counted as another history.
 
 **Fix.** Such a read is not compared. For other reads, a file whose bytes differ is opened with netCDF, and only other
-values count. Left: a file that was compressed with loss, and whose read is made again after a crash, still counts as
+values count. Left: a file that was compressed with loss, and whose read is made again after a restore, still counts as
 another run's.
 
 **Cost.** One more read of a file whose bytes differ.

@@ -1,6 +1,7 @@
 """What a job leaves behind is not mistaken for something else after an edit or a rewind."""
 
 import os
+import shutil
 
 import numpy as np
 import pytest
@@ -120,20 +121,16 @@ def test_the_read_at_a_cut_keeps_its_file_though_an_edit_changes_its_values(star
     assert len(found) == 5
 
 
-def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run):
-    run = start_run(DAILY.format(ranks=1, archiver=f'{SEA}\ncheckpoint_every = "2d"'))
-    with run.join("ocean", grid=NORTHERN) as ocean:
-        rank = start_archiver(run)
-        put_daily(ocean, range(3))
-        wait_until(lambda: len(names(run.dir / "archive")) == 3)
-        wait_until(lambda: not any(run.dir.glob("archive/.gridlink/*/steps/*.draft")))
-        wait_until(lambda: run.status().components[1].restart_time == 2 * DAY)
-        rank.kill()
-        file = max(run.dir.glob("archive/*.nc"))
+def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run, tmp_path):
+    run, out = start_run(DAILY.format(ranks=1, archiver=SEA)), tmp_path / "out"
+    daily_job(run, range(2), "--out", out).result()
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    daily_job(run, range(2, 4), "--out", out).result()
+    for file in list(out.glob("*.nc")):
         small = file.with_suffix(".small")
         xarray.load_dataset(file, decode_cf=False).to_netcdf(small, encoding={"x": {"zlib": True}})
         os.replace(small, file)
-        rank = start_archiver(run)
-        put_daily(ocean, [3])
-    rank.result()
-    assert means(run.dir / "archive") == [0, 1, 2, 3]
+    shutil.rmtree(run.dir)
+    (tmp_path / "backup").rename(run.dir)
+    daily_job(run, range(2, 5), "--out", out).result()
+    assert means(out) == list(range(5))
