@@ -4,8 +4,8 @@
 
 **Found by** an independent tester (a model), before this round's fixes.
 
-**How it showed.** After an edit, or with next year's file, its join was refused for another mask. `user/02` and
-`user/10` are the same mistake.
+**How it showed.** After an edit, or with next year's file, its join was refused for another mask. `user/02`,
+`user/10` and `connectors/20` are the same mistake.
 
 **Cause.** The mask and the region were chosen anew in each job.
 

@@ -2,22 +2,28 @@
 
 import os
 import signal
+from functools import partial
 
 import numpy as np
 import psutil
 
 from gridlink import Grid
+from gridlink.client import admin
 from gridlink.launch.local import is_alive
+from gridlink.wire.folder import RunFolder
 from tests.apps import ocean
 from tests.apps import test_archive_histories as archived
+from tests.apps import test_archive_land_left_behind as behind
 from tests.apps import test_archiver_started_by_hand as by_hand
 from tests.apps import test_what_an_edit_inherits as inherits
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_gained_inputs import GLOBE, LAT, LON, MODELS
 from tests.bindings.forced import DAY
-from tests.harness import gridlink_command, wait_until
+from tests.cluster.seeds import etcd_or_skip
+from tests.harness import PATIENCE, gridlink_command, results, wait_until
 from tests.known_issues.verdict import open_bug, promised
 from tests.launch import test_cause_of_a_crash as crash
+from tests.launch.runs import coupled, free_seeds, start_machine
 from tests.launch.test_run import supervise
 from tests.runs.stories import GRID
 from tests.runs.test_edits import edit
@@ -110,3 +116,35 @@ def test_drafts_with_no_header_outlive_an_edit_though_the_finished_files_are_gon
     with run.join("ocean", grid=archived.NORTHERN) as link:
         archived.put_daily(link, range(4, 6))
     promised([rank.wait() for rank in ranks] == [0, 0], ranks[0].output + ranks[1].output)
+
+
+@open_bug("edits2/04")
+def test_a_rank_over_land_that_is_killed_leaves_no_gap_before_a_new_folder(start_run, tmp_path):
+    run = start_run(behind.text(4))
+    land, *sea = behind.archivers(run)
+    with run.join("ocean", grid=behind.SEA) as link:
+        behind.put(link, range(2))
+        wait_until((run.dir / "archive/sea_2030-02-02.nc").exists)
+        land.kill()
+        behind.put(link, range(2, 28))
+    results(sea), run.down(), run.up()
+    for rank in [start_archiver(run, "--out", tmp_path, rank=rank) for rank in range(4)]:
+        rank.wait()
+    days = {file.name for out in (run.dir / "archive", tmp_path) for file in out.glob("*.nc")}
+    promised(len(days) == 28, f"the two folders have {len(days)} days of 28")
+
+
+@open_bug("copies2/07")
+def test_a_machine_whose_broker_is_away_as_the_run_finishes_exits_with_0(start_run):
+    etcd_or_skip()
+    run, seeds = start_run(coupled(ranks=1).replace('"60s"', '"8s"'), up=False), free_seeds()
+    (hold := run.path / "hold-ocean-6").touch()
+    shares = ["0/4", "1/4", "3/4", "2/4"]  # The last has no ranks.
+    *others, late = (start_machine(run, seeds, *each) for each in enumerate(shares))
+    wait_until((run.path / "ocean.0.held").exists)
+    status = partial(admin.status, RunFolder(run.path / "disk0"), PATIENCE)
+    pid = wait_until(lambda: next((b.pid for b in status().brokers if b.name == "m3"), None))
+    late.pause(), os.kill(pid, signal.SIGKILL), hold.unlink()
+    results(others)
+    late.resume()
+    promised(late.wait() == 0, late.output)
