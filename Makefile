@@ -23,10 +23,9 @@ test: etcd lint
 	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra --ignore tests/known_issues $(ARGS)
 	$(MAKE) known-issues ARGS=
 
-# Each of these shows an open bug, and is expected to fail. None can fail the build.
+# Each of these shows an open bug, and is expected to fail.
 known-issues: etcd .venv/installed-for-tests
-	-timeout --signal INT --kill-after 30 200 \
-		$(BIN)/pytest -q -n $(JOBS) --maxprocesses 6 --timeout 60 -rxXs tests/known_issues $(ARGS)
+	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 6 --timeout 60 -rxXs tests/known_issues $(ARGS)
 
 quick: .venv/installed-for-tests
 	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 --dist worksteal $(QUICK) $(ARGS)

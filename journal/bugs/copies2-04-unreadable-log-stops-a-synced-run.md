@@ -17,3 +17,6 @@ disk. With no sound copy the shard still waits, and `drain --lost` is still refu
 
 **Test.** `test_after_a_power_cut_a_synced_shard_goes_on_without_a_log_that_is_never_read`. Its first version gave up
 before the wait was over.
+
+**Why it was not undone.** Waiting for ever would be safe against that second fault, but one bad disk would then stop a
+run that 0.4.0 resumed. 0.4.0 took the old disk too. The cure is a record, outside both disks, of how far each had got.
