@@ -18,3 +18,6 @@
 
 **What failed.** The first fix missed a copy of the old rule in `wire/segment.py`, so the script still failed now and
 then. `test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised` strikes every place of a put.
+
+That in turn took a lack of memory for a handler's error if code outside Gridlink raised it, as the simulator's does.
+`ENOMEM` now always counts as the system's.

@@ -1,5 +1,6 @@
 """Keeping a model's signals out of the places where they would go astray."""
 
+import errno
 import logging
 import signal
 from collections.abc import Callable
@@ -25,7 +26,7 @@ def is_foreign(error: BaseException) -> bool:
 
 def pass_on_interrupt(error: OSError) -> None:
     """A watchdog's TimeoutError is an OSError too, and says nothing of the system."""
-    if not isinstance(error, ConnectionError) and is_foreign(error):
+    if not isinstance(error, ConnectionError) and error.errno != errno.ENOMEM and is_foreign(error):
         raise error
 
 
