@@ -8,10 +8,9 @@ A lead of the tester of `values2`.
 
 **Cause.** The fix of `clients1/01` looks at records all through the series, each by itself.
 
-**Fix.** For a temperature that is not in kelvin, a cell does not count if it has another value in one of five records
-spread over the same file. Left: a file in which many cells never thaw is refused. Other files are no evidence, since
-one of them may have its land filled in.
+**What failed.** A cell was excused if it had another value in one of five records of the same file. A tester of that
+fix then showed `last3/04`: land that is filled in for some records and 0 in others was put as data. A wrong answer is
+worse than a refusal, so the fix was undone, and this bug is open.
 
-**Cost.** Up to five more reads, only of a file that would be refused.
-
-**Test.** tests/bindings/test_forecasts_and_means.py.
+**Test.** `tests/known_issues/test_forecasts_and_means.py` shows the refusal. For `last3/04`,
+`test_zeros_over_land_are_refused_though_other_records_have_it_filled_in` replaces the test of the undone fix.

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import xarray
 
+from gridlink import ConfigError
 from gridlink.config.runfile import load
 from tests.apps import test_archiver_started_by_hand as by_hand
 from tests.apps.ocean import DAY
@@ -38,6 +39,14 @@ def test_a_model_that_takes_over_from_an_archiver_gets_its_own_units(start_run):
     edit(run, by_hand.text(6, more=', fields.x.units = "degC"') + 'command = "python model.py"')
     with run.up().join("ocean", grid=GRID), run.join("archiver", grid=GRID) as model:
         np.testing.assert_allclose(model.get("sea", 2)["x"], 6.85)
+
+
+def test_a_new_command_does_not_let_an_edit_drop_what_an_archiver_has_yet_to_write(start_run):
+    by_hand.job(run := start_run(by_hand.text(2), up=False), by_hand.text(2))
+    by_hand.job(run, by_hand.text(4), archived=False)
+    edit(run, by_hand.text(6).replace(', y = "K"', "") + 'command = "sh archive.sh"')
+    with pytest.raises(ConfigError, match="would lose saved steps"):
+        run.up()
 
 
 def test_a_recorded_model_repeats_no_read_on_other_cells(start_run, tmp_path, monkeypatch):

@@ -92,13 +92,10 @@ def test_the_names_of_roms_and_of_images_order_every_tile(start_run, dims, turn)
 
 
 @pytest.mark.parametrize("summer", [12, 0])
-def test_zeros_that_thaw_are_no_land(summer, tmp_path):
+def test_zeros_over_land_are_refused_though_other_records_have_it_filled_in(summer, tmp_path):
     values = np.full((3, 2, 360), 15.0)
     values[:, 0] = [[summer], [0], [summer]]
     data = dataset(values, days=[0, 1, 2], units="degC")
     data.x.attrs["standard_name"] = "sea_surface_temperature"
-    if summer:
-        assert put(opened([data], tmp_path, run_file('["x"]')), [0, 1]) == [12, 0]
-    else:
-        with pytest.raises(ConfigError, match="exactly 0"):
-            opened([data], tmp_path, run_file('["x"]'))
+    with pytest.raises(ConfigError, match="exactly 0"):
+        opened([data], tmp_path, run_file('["x"]'), until=2 * 86400)

@@ -9,7 +9,7 @@ from tests.bindings.forced import DAY, run_file
 from tests.bindings.netcdf_files import dataset
 from tests.bindings.test_arrays_as_meant import GRID, TILES, TRUTH, join_tiles, run_of
 from tests.bindings.test_dates_and_zeros import put_dated
-from tests.bindings.test_forcing_dates import opened
+from tests.bindings.test_forcing_dates import opened, ymonmean
 from tests.bindings.test_forcing_times import uniform
 from tests.known_issues.verdict import open_bug, outcome, promised
 
@@ -60,3 +60,13 @@ def test_a_winter_s_file_with_frozen_lakes_is_taken(tmp_path):
     summer.x.attrs = winter.x.attrs
     got = outcome(opened, [winter, summer], tmp_path, run_file('["x"]'))
     promised("exactly 0" not in str(got), got)
+
+
+@open_bug("last3/02")
+def test_a_climatology_whose_february_moved_in_a_leap_year_is_taken(tmp_path):
+    data = ymonmean(2004, "standard", bounded=False)
+    data["time_bnds"] = data["time_bnds"].astype(float)
+    data["time_bnds"][1, 1] += 0.5
+    data = data.assign_coords(time=("time", data["time_bnds"].values[:, 1], data.time.attrs))
+    got = outcome(opened, [data], tmp_path, cycle=Years(1))
+    promised(not isinstance(got, ConfigError), got)

@@ -49,6 +49,8 @@ class Progress:
     archivers: set[str]
     refused: Mapping[str, set[str]]
     """By `component.input`: fields, as they are served, for which no plan could be made."""
+    former_archivers: frozenset[str] = frozenset()
+    """They archived in the last job, and may go on under another command."""
 
     def unput_of(self, coupling: Coupling) -> int:
         parts = coupling.each_part()
@@ -65,7 +67,8 @@ def with_versions(
     reads = [progress.reads.get(part.key, (old.first,) * 3) for part in before]
     oldest, unfinished, awaited = (old.window(min(each))[0] for each in zip(*reads, strict=True))
     refused = set[str]().union(*(progress.refused.get(part.key, ()) for part in before))
-    if archived := new.consumer in progress.archivers:
+    archived = new.consumer in progress.archivers
+    if archived or new.consumer in progress.former_archivers:
         _refuse_unarchived(old, new, unfinished, unput)
     spanning = (s for cut in progress.cuts if (s := old.window(old.first_after(cut))[0]) < cut)
     awaited = min(awaited, next(spanning, awaited))

@@ -97,22 +97,12 @@ class StoredField:
         zeros, others = int(np.count_nonzero(values == 0)), values[abs(values) > 0]
         if not (zeros and others.size):
             return
-        many = max(100, others.size / 20)
-        if not is_kelvin and zeros > many and self.standard_name.endswith("temperature"):
-            zeros = self._never_thawed(cells[values == 0])
-        if others.min() > 150 if is_kelvin else zeros > many:
+        if others.min() > 150 if is_kelvin else zeros > max(100, others.size / 20):
             raise ConfigError(
                 f"{self} is exactly 0 in {zeros:,} unmasked cells, which is how some models mark "
                 "land. Those zeros would be taken for values. Give the variable a missing_value of "
                 f'0, or the grid mask = "{self.variable}" and mask_drop = 0.'
             )
-
-    def _never_thawed(self, cells: NDArray[Any]) -> int:
-        """A frozen lake is at 0 degC too, but has other values elsewhere in the file."""
-        for record in np.unique(np.linspace(0, self.records - 1, 5).astype(int)).tolist():
-            if cells.size:
-                cells = cells[~(abs(np.atleast_2d(self.read(record, cells))[0]) > 0)]
-        return cells.size
 
     def _labels_in(self, file: File) -> list[Any]:
         sizes = [(d, d == self.time_dimension or n) for d, n in file.sizes(self.variable).items()]

@@ -41,7 +41,8 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
         cuts = range(oldest, max(unput.values(), default=0) + period, period)
     archivers = {name for name in run.components if is_archiver(stored_run, run, name)}
     refused = dict(_refused_fields(stored_run, run))
-    return Progress(unput, past, dict(_reads(stored_run)), cuts, archivers, refused)
+    former = frozenset(name for name, record in view.components.items() if record.archives)
+    return Progress(unput, past, dict(_reads(stored_run)), cuts, archivers, refused, former)
 
 
 def is_archiver(stored_run: StoredRun, run: RunSpec, name: str) -> bool:
