@@ -17,3 +17,6 @@ past those steps, or the run is rewound.
 What remains: the file is one write behind, so a step that was put within one sync of the power cut cannot be compared. Nor can
 any, if the source's disk was full or stuck. A model that drifts is still caught at an earlier step, unless all its steps since the
 checkpoint are among those. `replay = "rewind"` and `durability = "disk"` have no such gap.
+
+The file is written anew after 128 KiB of appends. At 1 MiB, its rise and fall on two holders now and then failed the
+test that a long run's disk stays flat.

@@ -24,6 +24,13 @@ def say(run, starts_ranks):
     )
 
 
+def mend(run):
+    """Copies of a rank may have read before the first job was ended."""
+    say(run, "true")
+    for file in run.path.glob("*.reads"):
+        file.unlink()
+
+
 def run_here(run):
     process = run.start(gridlink_command("run", run.file, "--dir", run.folder.path))
     return process.wait(), process.output
@@ -32,7 +39,7 @@ def run_here(run):
 def test_a_launcher_in_a_script_is_caught_and_the_key_mends_the_same_run(scripted):
     status, output = run_here(scripted)
     assert status == 1 and "starts_ranks = true" in output and "Restarting" not in output
-    say(scripted, "true")
+    mend(scripted)
     assert run_here(scripted)[0] == 0
     assert reads(scripted, "atmosphere", 2) == EVERY_STEP
 
@@ -42,7 +49,7 @@ def test_so_it_is_under_slurm(scripted, submit):  # noqa: F811
     submit(scripted, within="OMPI_MCA_ras=^slurm OMPI_MCA_plm=isolated").result()
     output = (scripted.path / "slurm-1.out").read_text()
     assert "starts_ranks = true" in output and "Restarting" not in output
-    say(scripted, "true")
+    mend(scripted)
     submit(scripted).result()
     assert reads(scripted, "atmosphere", 2) == EVERY_STEP
 

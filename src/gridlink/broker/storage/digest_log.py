@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 
 _HEADER = struct.Struct("<I16s")
 """The length and the digest of the MessagePack that follows. A record is padded to a block."""
-_MOST_APPENDED = 1 << 20
+_MOST_APPENDED = 1 << 17
 _RETRY = 5.0
 
 Output = tuple[str, int, str]
