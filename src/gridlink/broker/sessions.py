@@ -179,6 +179,8 @@ class Sessions:
         if earlier and earlier.attachment > attachment:
             if earlier.attachment[0] > attach.life:
                 peer.send(m.Failed(0, FENCED))
+            else:  # Records that went back may have given this life's number again.
+                peer.close()
             return None
         env = self._env
         session = RankSession(env, peer, *key, attachment, attach.generation, env.now())

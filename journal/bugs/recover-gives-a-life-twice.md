@@ -1,0 +1,18 @@
+# After `recover`, a join was never answered
+
+`life-given-twice`
+
+**Found by** the test suite, under load.
+
+**How it showed.** `test_brokers_that_kept_running_follow_a_coordinator_whose_terms_have_gone_back` failed in 4 of 14
+runs side by side.
+
+**Cause.** The recovered records had forgotten a life, and gave its number again. A holder that had kept running knew a
+later attachment of that life, and ignored the new one in silence.
+
+**Fix.** It closes such a connection. A rank that is alive then attaches again, with the next number.
+
+**Cost.** None. The number of a life can still be given twice after `recover`, which matters if the earlier process
+lives on.
+
+**Test.** That test, and `tests/cluster/test_a_life_that_is_given_twice.py`.
