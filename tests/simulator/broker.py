@@ -69,7 +69,7 @@ class Broker(Process):
         for address in (self.card.address, local_address(life)):
             world.network.listeners[address] = self, "", partial(Peer, self)
         self.inbox = Inbox(Memory())
-        self.node = Node(self, world.scenario.run, self.card, disk, store)
+        self.node = Node(self, world.scenario.run, self.card, disk, store, marks=disk.marks)
         world.folder.post(self.card)
 
     def work(self, pool, job, done, failed):

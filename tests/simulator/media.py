@@ -9,12 +9,25 @@ from gridlink.cluster.store.interface import MAX_WRITES, StoreUnavailable
 from gridlink.wire.folder import RunFolder
 
 
+class Marks:
+    """They outlive every fault of the disk, which is when a wrong one would do most harm."""
+
+    def __init__(self):
+        self._marks = {}
+
+    def read(self):
+        return dict(self._marks)
+
+    def write(self, shard, mark, sync):
+        self._marks[shard] = mark
+
+
 class Disk:
     block = 16
 
     def __init__(self, random):
         self._random = random
-        self.content = {}
+        self.content, self.marks = {}, Marks()
         self.earlier = {}
         """The content at some time in the past."""
         self.full = self.tearing = False

@@ -53,6 +53,8 @@ class ShardEpoch:
         self.sealed = False
         self.brief = ALONE if context.cores < 2 else SHARED
         self.handlers: Handlers = {m.GetBlobs: self._lack, m.BlobData: self._fill}
+        self.note_synced: Callable[[int], None] = lambda _: None
+        """To be told the number of each write that is known to be on both disks."""
         self.note_put: Callable[[str, int, str], None] = lambda *_: None
         """To be told the component, rank and output of each put that this holder has taken."""
         self.note_fold: Callable[[str, int], None] = lambda *_: None

@@ -16,6 +16,7 @@ from gridlink.broker.health.speed_test import SpeedTester
 from gridlink.broker.health.wait_report import report
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession
+from gridlink.broker.storage.ack_mark import AckMark, Marks
 from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.cluster import membership
@@ -55,6 +56,7 @@ class Node:
         carried: Callable[[], int] = int,
         terms: Mapping[str, str] | None = None,
         digests: Disk | None = None,
+        marks: Marks | None = None,
     ) -> None:
         """Only a seed has a store. `carried` counts the bytes that the machine's network moves.
 
@@ -62,6 +64,7 @@ class Node:
         """
         self._env, self._card, self._disk, self._terms = env, card, disk, dict(terms or {})
         self.view, self._digests = ClusterMetadata(spec), digests
+        self._marks, self._old_marks = marks, marks.read() if marks else {}
         self._context = Context(env, self.view, card.holder, card.cores)
         self._pipes = self._context.tunnels.pipes
         self._subscriptions = self._context.subscriptions
@@ -171,7 +174,8 @@ class Node:
             partial(witness, self.view, shard),
         )
         digests = DigestLog(self._env, self._digests, shard) if self._digests else None
-        replica = self.replicas[shard] = Replica(self._context, storage, digests)
+        mark = AckMark(self._env, self._marks, shard) if self._marks else None
+        replica = self.replicas[shard] = Replica(self._context, storage, digests, mark)
         storage.read_again(self._enlist_again)
         self._subscriptions.follow(shard)
         if self._halting:
@@ -186,7 +190,8 @@ class Node:
         card = replace(card, identity=served) if served.run else card
         heard = [r.placement for r in self.replicas.values() if r.placement and self._terms]
         disks, health = self._disks(), self._health()
-        return m.RegisterBroker(card, disks, health, self._fingerprint, self._terms, heard)
+        marks = {s: mark for s, mark in self._old_marks.items() if disks.get(s, UNREAD) == UNREAD}
+        return m.RegisterBroker(card, disks, health, self._fingerprint, self._terms, heard, marks)
 
     def _enlist_again(self) -> None:
         """So that the coordinator learns what the disk has."""

@@ -22,6 +22,7 @@ from gridlink.broker.net.connection import Connection
 from gridlink.broker.net.failed_dial import FailedDial
 from gridlink.broker.net.poller import Poller
 from gridlink.broker.node import Node
+from gridlink.broker.storage.ack_mark import MarkFiles
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
@@ -146,9 +147,9 @@ class Server:
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
-        digests = self._disk.beside(".digests")
+        digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk)
         self.node = Node(
-            self, self._manifest.run, card, self._disk, store, _carried, terms, digests
+            self, self._manifest.run, card, self._disk, store, _carried, terms, digests, marks
         )
 
     @property

@@ -11,7 +11,9 @@ def command(
     lost: Annotated[
         bool,
         typer.Option(
-            "--lost", help="Give up a broker that does not answer, and any steps that only it has."
+            "--lost",
+            help="Give up a broker that does not answer or cannot read its disk, and any steps "
+            "that only it has.",
         ),
     ] = False,
 ) -> None:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.identity import Identity
-from gridlink.wire.records import ComponentRecord, DiskState, Placement, Witnessed
+from gridlink.wire.records import ComponentRecord, DiskState, Mark, Placement, Witnessed
 from gridlink.wire.status import SEEDS
 
 PATIENCE = 10.0
@@ -61,6 +61,13 @@ def caught_up(old: Placement, disk: DiskState) -> Placement | None:
     idle = replace(old, far=None, near=None, source=None, active=False, awaits=(), lost="")
     epoch = max(old.epoch, held) + 1
     return replace(idle, epoch=epoch, unheld=epoch - held, complete=past, floor=(held, 0))
+
+
+def marked(old: Placement, mark: Mark) -> Placement | None:
+    """The same epoch, if the mark is news of how far the last active one got."""
+    stamp = mark.epoch, mark.number
+    latest = (mark.generation, mark.epoch) == (old.complete_in, old.complete_epoch)
+    return replace(old, acked=stamp) if latest and stamp > old.acked else None
 
 
 def remembered(old: Placement, heard: Placement) -> Placement | None:

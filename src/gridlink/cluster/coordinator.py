@@ -13,6 +13,7 @@ from gridlink.cluster.admission import (
     identity_by_seeds,
     lacked_checkpoints,
     lacks_stop,
+    marked,
     records_older_than,
     remembered,
     run_identity,
@@ -271,6 +272,9 @@ class Coordinator:
             return peer.send(m.Shutdown())
         if run.waking and self._brokers.known[broker.holder.name].generation <= run.generation:
             self._generations.stay()
+        for shard, mark in enlist.marks.items():
+            if (old := self.view.placements.get(shard)) and (new := marked(old, mark)):
+                self._publish(f"placement/{shard}", new)
         self._records.pace = len(self._brokers.known) * 5e-5
 
         def admit() -> None:
@@ -356,9 +360,20 @@ class Coordinator:
         record = self._brokers.known.get(drain.broker)
         if record and self._brokers.awaited(record.card.holder):
             return self._early.append((self._brokers.ticks, broker, drain))
-        why_not = self._brokers.give_up(drain.broker, drain.command)
+        write_off = partial(self._write_off, drain.broker)
+        why_not = self._brokers.give_up(drain.broker, drain.command, write_off)
         reply = refusal(drain, why_not) if why_not else m.Okay(drain.ticket)
         self._records.after(partial(broker.peer.send, reply))
+
+    def _write_off(self, name: str) -> bool:
+        """Give up the unreadable logs of a live broker that shards wait for. False if none does."""
+        waiting = Placer(self.view, self._brokers, False).waiting_for(name)
+        for old in waiting:
+            log.warning("%s's unreadable copy of shard %s is given up", name, old.shard)
+            new = replace(old, written_off=(*old.written_off, name))
+            self._publish(f"placement/{old.shard}", new)
+            self._brokers.changed = True
+        return bool(waiting)
 
     def _holder_ready(self, broker: Broker, ready: m.Ready) -> None:
         placement = self.view.placements.get(ready.shard)
@@ -385,6 +400,8 @@ class Coordinator:
             complete_in=placement.generation,
             synced=placement.durable,
             floor=(placement.epoch, 0) if stored else (0, 0),
+            acked=(0, 0),
+            written_off=(),
             closed_at=NEVER,
             damaged=() if all(each.whole for each in reports.values()) else placement.damaged,
         )

@@ -223,14 +223,18 @@ class Membership:
         """A copy of the command that comes late must not drain the broker's next life."""
         self._answer(command, "")
 
-    def give_up(self, name: str, command: int) -> str:
-        """Take a broker for lost, with its memory and its disk, or say why not."""
+    def give_up(self, name: str, command: int, write_off: Callable[[], bool]) -> str:
+        """Take a broker for lost, with its memory and its disk, or say why not.
+
+        Of one that answers, only what it cannot read is given up, by `write_off`.
+        """
         if command in self._refused:
             return self._refused[command]
         if (record := self.known.get(name)) is None:
             return self._unknown(name)
         if self.named(name):
-            return self._answer(command, f"{name} answers, so it is not lost. Leave out --lost.")
+            why_not = f"{name} answers, so it is not lost. Leave out --lost."
+            return self._answer(command, "" if write_off() else why_not)
         if not record.given_up:
             log.warning("broker %s is given up for lost", name)
             record.past = [*record.past, record.card.life]

@@ -21,6 +21,8 @@ from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement
 MOVES_AT_ONCE = 4
 """The most shards that are moved at a time when nothing has failed."""
 
+_GO_BACK = "To go back to the checkpoints, stop the run with `gridlink down`, and start it again"
+
 Start = Literal["memory", "empty", "disk", "rollback"]
 
 
@@ -114,6 +116,11 @@ class Placer:
             return replace(self._without_holders(old), awaits=awaits)
         return None
 
+    def waiting_for(self, name: str) -> list[Placement]:
+        """The shards that cannot go on for want of this broker's disk."""
+        placements = self._view.placements.values()
+        return [p for p in placements if name in p.awaits and name in self._away(p)]
+
     def _away(self, old: Placement) -> tuple[str, ...]:
         """The complete holders whose disks have not been seen, and have not been given up."""
         brokers = self._brokers
@@ -121,7 +128,8 @@ class Placer:
         def unseen(holder: Holder) -> bool:
             if (broker := brokers.named(holder.name)) is None:
                 return brokers.missing(holder.name)
-            return broker.holder != holder and broker.disks.get(old.shard) == UNREAD
+            unread = broker.holder != holder and broker.disks.get(old.shard) == UNREAD
+            return unread and holder.name not in old.written_off
 
         return tuple(holder.name for holder in old.complete if unseen(holder))
 
@@ -256,6 +264,13 @@ class Placer:
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
         emptied = all(map(brokers.gone, old.complete))
+        if newest is not None and newest < old.acked:
+            if away or not emptied:
+                return "disk", []
+            if old.lost:  # The operator has been told, and has started the run again.
+                return "rollback", sources
+            old_copy = f"the one disk that still has any, {sources[0].name}'s, is an old copy"
+            return "disk", f"{old_copy}. {_GO_BACK}"
         # A lasting read error is taken as damage is, if the other holder's disk is sound.
         unread_only = all(map(brokers.named, away)) and brokers.overdue(self._view.spec.lost)
         held = {holder.name for holder in old.complete} & {h.name for h in sources if h in sound}
@@ -273,10 +288,7 @@ class Placer:
         if not back:  # One that is only slow to return may still have its copy.
             return "disk", []
         names = " and ".join(holder.name for holder in old.complete)
-        return "disk", (
-            f"both of its holders, {names}, lost their copies. To go back to the checkpoints, stop "
-            "the run with `gridlink down`, and start it again"
-        )
+        return "disk", f"both of its holders, {names}, lost their copies. {_GO_BACK}"
 
     def _usable(self, placement: Placement, state: DiskState) -> bool:
         return state.stamp >= placement.floor and all(

@@ -1,7 +1,7 @@
 """The coordinator's records that brokers follow."""
 
 from collections.abc import Sequence
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -30,6 +30,14 @@ CHECKPOINT = "checkpoint/"
 Stamp = tuple[int, int]
 """How new a shard's state is: its epoch, and the count of writes in it."""
 NEVER: Stamp = (1 << 62, 0)
+
+
+class Mark(NamedTuple):
+    """A write that both holders of a shard have had on disk."""
+
+    generation: int
+    epoch: int
+    number: int
 
 
 class Holder(Struct, frozen=True):
@@ -73,6 +81,10 @@ class Placement(Struct, frozen=True, kw_only=True):
     """Whether that epoch was durable."""
     floor: Stamp = (0, 0)
     """A state on disk that is older than this is out of date."""
+    acked: Stamp = (0, 0)
+    """The mark of a holder that has lost its log. A state on disk that is older is an old copy."""
+    written_off: tuple[str, ...] = ()
+    """The holders whose unreadable logs the operator has given up."""
     closed_at: Stamp = NEVER
     """Where `down` left the shard. A state on disk that is this new lacks nothing."""
     lost: str = ""
@@ -99,9 +111,10 @@ def not_back(names: Sequence[str]) -> str:
     """Why a shard waits for these brokers, and the remedy."""
     return (
         f"broker {' or '.join(names)} has not come back, and may have the only sound copy of some "
-        "saved steps. Start it, or let it be reached. If it is lost for good, give it up with "
-        f"`gridlink drain {names[0]} --lost`, or start a broker of that name on any machine, with "
-        "`gridlink up` or `gridlink broker --name`"
+        "saved steps. Start it, or let it be reached; if it runs, mend its disk, which cannot be "
+        f"read. If it is lost for good, give it up with `gridlink drain {names[0]} --lost`, or "
+        "start a broker of that name on any machine, with `gridlink up` or "
+        "`gridlink broker --name`"
     )
 
 

@@ -43,6 +43,7 @@ class FarHolder:
             m.Close: self._close,
             m.StoreSchedule: self._store_schedule,
             m.Release: self._release,
+            m.Synced: self._synced,
         }
         self.review()
 
@@ -97,6 +98,9 @@ class FarHolder:
         if sync:
             synced = m.Synced(epoch.shard, epoch.number, entry.number)
             epoch.store.append(self._state, lambda: self._near.send(synced))
+
+    def _synced(self, _: Peer, synced: m.Synced, __: None) -> None:
+        self.epoch.note_synced(synced.number)
 
     def _member(self, session: RankSession) -> RankState | None:
         """The caller's state, if it is the present life of a rank."""

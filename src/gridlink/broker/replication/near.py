@@ -61,7 +61,7 @@ class NearHolder:
         """By rank and attachment. One outlives its word, for the puts that are still in the log."""
         self._unsynced: deque[tuple[int, int, Callable[[], None]]] = deque()
         """Answers in order, each with the write that this disk and the far one must have."""
-        self._synced_here = self._synced_there = 0
+        self._synced_here = self._synced_there = self._marked = 0
         self._unanswered_reads: deque[tuple[m.LogEntry, m.Get | m.ReadDone]] = deque()
         self._lines_changed = False
         self._log: Peer | None = None
@@ -337,7 +337,15 @@ class NearHolder:
         self._synced_there = max(self._synced_there, synced.number)
         self._answer()
 
+    def _mark(self) -> None:
+        both = min(self._synced_here, self._synced_there)
+        if both > self._marked and self.epoch.placement.durable and self._log:
+            self._marked = both
+            self.epoch.note_synced(both)
+            self._log.send(m.Synced(self.epoch.shard, self.epoch.number, both))
+
     def _answer(self) -> None:
+        self._mark()
         while self._unsynced and not self.epoch.sealed:
             here, there, answer = self._unsynced[0]
             if here > self._synced_here or there > self._synced_there:

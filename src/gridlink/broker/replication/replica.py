@@ -20,6 +20,7 @@ from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Donor, Joiner, begin_epoch
 from gridlink.broker.sessions import Sessions, vanished
 from gridlink.broker.state.shard_state import ShardState, freeze
+from gridlink.broker.storage.ack_mark import AckMark
 from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore
 from gridlink.wire import messages as m
@@ -37,8 +38,10 @@ _BACK_OFF = 1.0
 
 
 class Replica:
-    def __init__(self, context: Context, store: ShardStore, digests: DigestLog | None) -> None:
-        self._context, self._digests = context, digests
+    def __init__(
+        self, context: Context, store: ShardStore, digests: DigestLog | None, mark: AckMark | None
+    ) -> None:
+        self._context, self._digests, self._mark = context, digests, mark
         self.store = store
         self.sessions = Sessions(context.env)
         self.placement: Placement | None = None
@@ -233,6 +236,8 @@ class Replica:
         if self._digests and not placement.durable:
             self._digests.follow(self.state)
             epoch.note_put = self._digests.note
+        if self._mark and placement.durable:
+            epoch.note_synced = partial(self._mark.advance, placement.generation, placement.epoch)
         if isinstance(self._transfer, Donor) and not self._transfer.mended:
             epoch.scrub()
         self._transfer = None

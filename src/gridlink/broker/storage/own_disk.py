@@ -28,17 +28,21 @@ class OwnDisk(FolderDisk):
     def _path(self) -> Path:
         return self._folder.data_dir(self._broker)
 
+    @property
+    def path(self) -> Path:
+        return self._path
+
     def beside(self, suffix: str) -> FolderDisk:
         """The same folder, for files of another kind."""
         return _Beside(self, suffix)
 
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
         if not offset:  # An append goes to a file that is open, and so can reach no other disk.
-            self._require_own()
+            self.require_own()
         super().write(shard, number, offset, chunks)
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
-        self._require_own()
+        self.require_own()
         super().remove(shard, numbers)
 
     def stamp(self) -> None:
@@ -57,7 +61,7 @@ class OwnDisk(FolderDisk):
                 write_whole(file, run.encode())
             self._admitted = own
 
-    def _require_own(self) -> None:
+    def require_own(self) -> None:
         try:
             self.stamp()
         except ConfigError as error:
@@ -75,9 +79,9 @@ class _Beside(FolderDisk):
 
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
         if not offset:
-            self._own._require_own()
+            self._own.require_own()
         super().write(shard, number, offset, chunks)
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
-        self._own._require_own()
+        self._own.require_own()
         super().remove(shard, numbers)

@@ -4,7 +4,7 @@ from msgspec import Struct, field
 
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.messages.base import Message
-from gridlink.wire.records import DiskState, Holder, Placement, Stamp
+from gridlink.wire.records import DiskState, Holder, Mark, Placement, Stamp
 from gridlink.wire.report import Failure, Health, Pace, ProgressSummary, RankReport, WaitEdge
 
 
@@ -66,6 +66,8 @@ class RegisterBroker(Message):
     """What else must be the same on machines that share no folder, in a user's words."""
     placements: list[Placement] = []
     """Of its shards, as it last heard them. Seeds with folders of their own may have forgotten."""
+    marks: dict[str, Mark] = {}
+    """Of the shards whose logs it cannot read, or has lost."""
 
 
 class Update(Message):

@@ -59,6 +59,8 @@ class FoldsBehind(ToShard):
 
 
 class Synced(ToShard):
+    """From far: its disk has this write. From near: both disks have."""
+
     number: int
 
 

@@ -1,0 +1,101 @@
+"""How far both disks of a synced shard are known to have got, kept outside its log.
+
+After a power cut one log may be unreadable or damaged. The other disk then counts as whole, unless
+this mark shows it to be an old copy. A mark follows the answers, so no put waits for it, and it is
+never ahead of a sound disk.
+"""
+
+import logging
+import os
+import struct
+from contextlib import suppress
+from typing import Protocol
+
+from gridlink.broker.storage.own_disk import OwnDisk
+from gridlink.util.durable import sync_folder
+from gridlink.wire.body import Body, SharedFile
+from gridlink.wire.env import Env, Timer
+from gridlink.wire.records import Mark
+
+log = logging.getLogger(__name__)
+
+_MARK = struct.Struct("<3Q")
+_SUFFIX = ".acked"
+_SYNC_AFTER = 1.0
+
+
+class Marks(Protocol):
+    """Calls block."""
+
+    def read(self) -> dict[str, Mark]:
+        """By shard, those that can be read."""
+
+    def write(self, shard: str, mark: Mark, sync: bool) -> None: ...
+
+
+class MarkFiles:
+    """A small file for each shard, overwritten in place."""
+
+    def __init__(self, disk: OwnDisk) -> None:
+        self._disk = disk
+        self._open: dict[str, tuple[int, SharedFile]] = {}
+        """With the epoch in which it was opened. The file may since have been removed."""
+
+    def read(self) -> dict[str, Mark]:
+        found = {}
+        for file in self._disk.path.glob(f"*{_SUFFIX}"):
+            with suppress(OSError):
+                content = file.read_bytes()
+                if content == _with_digest(content[: _MARK.size]):
+                    found[file.stem] = Mark(*_MARK.unpack_from(content))
+        return found
+
+    def write(self, shard: str, mark: Mark, sync: bool) -> None:
+        epoch, file = self._open.get(shard, (0, None))
+        if file is None or epoch != mark.epoch:
+            self._disk.require_own()
+            path = self._disk.path / f"{shard}{_SUFFIX}"
+            file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666))
+            self._open[shard] = mark.epoch, file
+        os.pwrite(file.descriptor, _with_digest(_MARK.pack(*mark)), 0)
+        if sync:
+            os.fdatasync(file.descriptor)
+            sync_folder(self._disk.path)
+
+
+def _with_digest(content: bytes) -> bytes:
+    return content + Body.of(content).digest
+
+
+class AckMark:
+    """Keeps one shard's mark: in the page cache at once, and on the disk within a second."""
+
+    def __init__(self, env: Env, marks: Marks, shard: str) -> None:
+        self._env, self._marks, self._shard = env, marks, shard
+        self._mark = Mark(0, 0, 0)
+        self._busy = self._due = self._sync = self._failed = False
+        self._sync_timer = Timer(env, self._sync_now)
+
+    def advance(self, generation: int, epoch: int, number: int) -> None:
+        if (mark := Mark(generation, epoch, number)) > self._mark:
+            self._mark, self._due = mark, True
+            self._sync_timer.set(_SYNC_AFTER)
+            self._write()
+
+    def _sync_now(self) -> None:
+        self._due = self._sync = True
+        self._write()
+
+    def _write(self) -> None:
+        if self._due and not self._busy:
+            mark, sync = self._mark, self._sync
+            self._busy, self._due, self._sync = True, False, False
+            self._env.work(
+                "disk", lambda: self._marks.write(self._shard, mark, sync), self._done, self._done
+            )
+
+    def _done(self, error: Exception | None) -> None:
+        if error and not self._failed:
+            log.warning("cannot note how far %s's steps are saved: %s", self._shard, error)
+        self._busy, self._failed = False, error is not None
+        self._write()

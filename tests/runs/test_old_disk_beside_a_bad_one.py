@@ -1,0 +1,93 @@
+"""After a power cut, one holder of a synced shard has no log to show, and the other an old one."""
+
+import pytest
+
+import gridlink
+from gridlink.broker.storage.ack_mark import MarkFiles
+from gridlink.broker.storage.own_disk import OwnDisk
+from gridlink.broker.storage.shard_file import read_log
+from gridlink.wire.folder import RunFolder
+from tests.harness import cli, wait_until
+from tests.runs.mishaps import cut_power, stored
+from tests.runs.stories import pair, put, table
+
+SYNCED = table("storage", durability="disk") + table("timeouts", lost=6) + pair(max_behind=8)
+
+
+def make_unreadable(run, broker):
+    """A link to a folder can be listed, and not read."""
+    for file in stored(run, broker):
+        file.unlink()
+        file.symlink_to(run.path)
+
+
+def rot(run, broker):
+    for file in stored(run, broker):
+        file.write_bytes(bytes(8) + file.read_bytes()[8:])
+
+
+def stamp(run, broker):
+    disk = OwnDisk(RunFolder(run.dir), broker, str)
+    return read_log(disk, "b3", disk.files()["b3"])[-1].state.stamp
+
+
+def mark(run, broker):
+    return MarkFiles(OwnDisk(RunFolder(run.dir), broker, str)).read().get("b3", ())[1:]
+
+
+def crash(story, bad, spoil, old=True):
+    """The ocean has put up to 50, and the old disk has up to 10. Gives the bad disk's broker."""
+    run = story(SYNCED, brokers=4)
+    ocean = run.link("ocean", broker="b3")
+    run.link("air", broker="b0")
+    put(ocean, 0, 10)
+    holders = list(run.holders("ocean"))
+    bad, (other,) = holders.pop(bad), holders
+    copy = {file: file.read_bytes() for file in stored(run, other) if old}
+    before = stamp(run, other)
+    put(ocean, 20, 30, 40, 50)
+    wait_until(lambda: mark(run, bad) > before)
+    cut_power(run, [ocean])
+    for file, content in copy.items():
+        file.write_bytes(content)
+    spoil(run, bad)
+    return run, bad
+
+
+@pytest.mark.parametrize("bad", [0, 1], ids=["near", "far"])
+def test_the_shard_waits_for_the_unreadable_disk_until_that_is_given_up(story, bad):
+    run, bad = crash(story, bad, make_unreadable)
+    with pytest.raises(gridlink.GridlinkError, match=f"drain {bad} --lost"):
+        run.up().link("ocean")
+    assert cli("drain", bad, "--lost", "--dir", run.dir).returncode == 0
+    with pytest.raises(gridlink.DataLost, match="is an old copy"):
+        run.link("ocean")
+
+
+def test_beside_a_damaged_log_the_loss_is_told_and_the_next_job_goes_back(story):
+    run, _ = crash(story, 0, rot)
+    with pytest.raises(gridlink.DataLost, match=r"is an old copy.*gridlink down"):
+        run.up().link("ocean")
+    run.down()
+    ocean = run.up().link("ocean")
+    assert ocean.next_time("out") == 20
+    put(ocean, 20)
+
+
+@pytest.mark.parametrize("spoil", [make_unreadable, rot])
+def test_one_bad_disk_alone_loses_nothing(story, spoil):
+    run, _ = crash(story, 0, spoil, old=False)
+    assert run.up().link("ocean").next_time("out") == 60
+
+
+def test_an_unreadable_log_beside_an_empty_disk_can_be_given_up(story):
+    run, bad = crash(story, 0, make_unreadable)
+    for file in stored(run):
+        if file.name.startswith("b3.") and file.parent.name != bad:
+            file.unlink()
+    with pytest.raises(gridlink.GridlinkError, match=f"drain {bad} --lost"):
+        run.up().link("ocean")
+    assert cli("drain", bad, "--lost", "--dir", run.dir).returncode == 0
+    with pytest.raises(gridlink.DataLost, match="lost their copies"):
+        run.link("ocean")
+    assert "answers" in cli("drain", bad, "--lost", "--dir", run.dir).stderr
