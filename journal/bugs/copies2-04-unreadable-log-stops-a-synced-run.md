@@ -12,11 +12,10 @@ that was not closed waits for both disks.
 **Fix.** Once the coordinator has run for half of `timeouts.lost`, such a log is taken as a damaged one is, if the other
 holder is back with a usable, undamaged copy. That has every acknowledged put.
 
-**Cost.** That wait. If the other disk is also an old one, a second fault, its state is taken, as it is beside a damaged
-disk. With no sound copy the shard still waits, and `drain --lost` is still refused until that broker is stopped.
+**Cost.** That wait. This fix let [an old disk](copies2-04-old-disk-beside-an-unreadable-one.md) pass for the whole shard.
 
 **Test.** `test_after_a_power_cut_a_synced_shard_goes_on_without_a_log_that_is_never_read`. Its first version gave up
 before the wait was over.
 
 **Why it was not undone.** Waiting for ever would be safe against that second fault, but one bad disk would then stop a
-run that 0.4.0 resumed. 0.4.0 took the old disk too. The cure is a record, outside both disks, of how far each had got.
+run that 0.4.0 resumed. 0.4.0 took the old disk too.

@@ -131,8 +131,8 @@ def detach(folder: RunFolder, component: str, timeout: float = 10) -> None:
 def drain(folder: RunFolder, broker: str, timeout: float = 600, lost: bool = False) -> None:
     """Returns when the broker holds nothing any more. It then exits.
 
-    With `lost`, a broker that does not answer is given up at once, with whatever only it has. Of one
-    that answers, the unreadable copies that shards wait for are.
+    With `lost`, a broker that does not answer is given up at once, with whatever only it has.
+    Of one that answers, the unreadable copies that shards wait for are.
     """
     _ask(folder, m.Drain(1, broker, 1 + secrets.randbits(62), lost), timeout)
 

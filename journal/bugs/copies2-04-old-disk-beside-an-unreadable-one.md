@@ -1,0 +1,40 @@
+# An old disk beside an unreadable log passed for the whole shard
+
+`copies2/04`, what its first fix left
+
+**Found by** a review of that fix, by a model.
+
+**How it showed.** After a power cut, one holder's log could not be read and the other's disk was an old copy. The synced
+run went on from the old state, with no error. So it did beside a damaged log, in 0.4.0 too. And while the broker with the
+unreadable log ran, `drain --lost` was refused.
+
+**Cause.** Only the two logs said how far an epoch had got.
+
+**Fix.** Each holder keeps a mark, `SHARD.acked`: the last write that both disks are known to have. Near knows that when it
+answers, and tells far. A holder that comes back with no log to show hands its mark to the coordinator, which records it. A
+disk that is behind the mark is an old copy. The shard then waits for the unreadable log. If that is damaged or given up,
+calls raise `DataLost`, and the next job goes back to the checkpoints. `drain --lost` of a running broker gives up just the
+unreadable copies that shards wait for.
+
+A mark is never ahead of a sound disk, so one bad disk alone recovers as before.
+
+**Evidence that was weighed.**
+
+| Evidence | Verdict |
+| --- | --- |
+| The records' epochs, jobs and checkpoints | In use already. They miss a copy of the same epoch from after the last checkpoint |
+| Ranks that lived on | In use already: a rank says what it has saved when it attaches. A power cut seldom leaves one |
+| The unreadable files' numbers and sizes | No. Each holder takes snapshots in its own time, and files are padded with zeros ahead of their records |
+| Each holder's own last write | No. A power cut in the middle of a write leaves one sound disk behind the other |
+| A mark in a file's name | It could be read whenever the folder can be listed. But a rename at each put breaks `cp -a` of a running broker's folder |
+| Marks in the coordinator's records | They would outlive an emptied disk, but every synced step would then write to the store |
+
+**What no evidence tells.** A copy from within the mark's lag: one write if processes die, and about a second in a real power
+cut. And an old disk beside one that has lost its mark too, as when a whole data folder is gone. What is then left is byte
+for byte what one lost disk and an earlier power cut leave, and that must recover by itself.
+
+**Cost.** For each synced write, one small message and one write to the page cache on each holder, which no put waits for. One
+more sync a second for each busy shard. Placements have two more optional fields.
+
+**Test.** `tests/runs/test_old_disk_beside_a_bad_one.py`. In the simulator, marks outlive every fault of a disk, so a mark
+that is too high would stop a run there.
