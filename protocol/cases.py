@@ -54,6 +54,7 @@ CASES = [
     flaw("put", "no_drain", LOST),
     flaw("put", "guest_by_far", LOST, "GUEST=true"),
     flaw("put", "guest_by_near", LOST, "GUEST=true CRASHES=1"),
+    flaw("put", "attach_at_once", "after its attach", "GUEST=true"),
     # Rule 6
     flaw("put", "no_far_seal", LOST, "SUSPICIONS=1"),
     flaw("put", "no_close", LOST, "SUSPICIONS=1"),

@@ -9,7 +9,7 @@ type Flaw: enum {
   none, overwrite, direct_repeat, no_life_fence, show_slot, show_at_far, check_then_store,
   no_socket_check, no_close, no_seal_drain, reopen, no_far_seal, merge, no_drain, no_catch_up,
   no_pin, abandon_quietly, pin_for_new_life, no_attach_drain, close_any_word,
-  guest_by_far, guest_by_near, hedge };
+  guest_by_far, guest_by_near, attach_at_once, hedge };
 
 const
   FLAW: none;
@@ -56,7 +56,8 @@ var
   segment: array [Life] of Segment;
   lives: Life; crashes: 0..CRASHES; suspicions: 0..SUSPICIONS; retries: 0..RETRIES;
   calm, finished: boolean;
-  promised: Steps; guest_told: Time;     -- the referee's notes: what was acknowledged or seen
+  promised: Steps; guest_told: Time;     -- the referee's notes: what was acknowledged or seen,
+  begun, guest_due: Time;                -- the last put begun, and the first after `attach` returned
 
 function holds(p: Placement; b: Name): boolean; begin return p.far = b | p.near = b; end;
 function serves(b: Name): boolean; begin return broker[b].up & broker[b].view.active; end;
@@ -101,6 +102,9 @@ end;
 -- Flawed variants are spared this, so that their traces go on to real harm.
 invariant "both holders have all that was promised"
   FLAW = none -> forall b: Name do complete[b] -> has_all(b) end;
+
+invariant "a guest begins no later than the first put after its attach"
+  guest_due = 0 | guest_told <= guest_due;
 
 -------------------------------------------------------------------------------- Procedures
 
@@ -158,7 +162,7 @@ startstate begin
   end;
   rank[1].phase := ATTACHING; rank[1].call.bits := 1; rank[1].view := placement;
   lives := 1; crashes := CRASHES; suspicions := SUSPICIONS; retries := RETRIES;
-  calm := false; finished := false; guest_told := 0;
+  calm := false; finished := false; guest_told := 0; guest_due := 0; begun := 0;
 end;
 
 ruleset l: Life do alias r: rank[l]; far: broker[rank[l].view.far]; near: broker[rank[l].view.near] do
@@ -216,6 +220,7 @@ ruleset l: Life do alias r: rank[l]; far: broker[rank[l].view.far]; near: broker
     ==> var fresh: boolean; begin
       if l < far.attached & FLAW != no_life_fence then clear r; return; end;
       assert r.call.step <= first_without(r.view.far, PIECE) "an acknowledged step is lost";
+      if GUEST & r.call.step > begun then begun := r.call.step; end;
       alias old: far.state.steps[r.call.step] do
         fresh := old.form = NOTHING | (FLAW = overwrite & old.bits != r.call.bits);
         if fresh then old.bits := r.call.bits; old.form := PIECE; end;
@@ -295,6 +300,10 @@ ruleset b: Name do alias me: broker[b] do
     me.state.guest_from := first_without(b, PIECE);
     pass_on(b, COUPLINGS, 0, me.state.guest_from, 0);
   end;
+
+  rule "near reports the guest, whose attach returns"
+    GUEST & guest_due = 0 & is_near(b) & (me.state.guest_from > 0 | FLAW = attach_at_once)
+  ==> begin guest_due := begun + 1; end;
 
 -------------------------------------------------------------------------------- A failover
 

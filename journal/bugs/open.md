@@ -5,7 +5,6 @@ The README's known issues list every open bug. What a fix has left is in that bu
 
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
-| `core1/01` | A tester of the core | A guest misses steps that were put after `attach` returned, if the producer's broker pauses then | `attach` does not wait for the producers' shards, and puts overtake `SetCouplings` | No fix landed |
 | `core2/05` | A tester of the core's fixes | A second guest under a used name ends those ranks of the first whose cells are equal | `RankRegistry` names each rank by its own cells alone | No fix landed. It is what the fix of `record/11` left |
 | `known/30` | A review of the known issues | A namesake displaces a broker that is paused, which then exits with 0 | A silent broker cannot be told from a lost one, whose name must be free | No fix landed. The displaced one could at least exit with an error |
 | `clients1/26` | A tester of the clients | With 80,000 levels that each have their own mask, a mean's puts take seconds, and brokers pass for dead | As read, `share_masks` compares each mask with all earlier ones, inside the broker's turn | No fix landed |

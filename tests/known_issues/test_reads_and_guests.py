@@ -3,7 +3,6 @@
 import os
 import signal
 import sys
-import threading
 import time
 from concurrent.futures import wait
 
@@ -18,23 +17,6 @@ from tests.runs.stories import GRID, INDEX, Pending, exchange, globe, model, pai
 from tests.runs.test_calls_that_are_broken_off import after_the_read_is_noted, striking
 
 OCEAN = {"ocean": {"from": "ocean.out"}}
-
-
-@open_bug("core1/01")
-def test_a_guest_gets_the_steps_that_are_put_after_it_has_attached(story):
-    run = story(model("ocean", puts=True), brokers=4)
-    ocean = run.link("ocean", broker="b3")
-    put(ocean, 0, 10)
-    run.guest("earlier", OCEAN).close()
-    time.sleep(0.5)
-    run.pause_broker("b3")
-    waker = threading.Timer(0.6, run.resume_broker, ["b3"])  # A mended attach may wait for it.
-    waker.start()
-    guest = run.guest("notebook", OCEAN)
-    time.sleep(0.1)
-    put(ocean, 20, 30, 40)
-    waker.join()
-    promised((first := guest.next_time("ocean")) == 20, f"it begins at {first}")
 
 
 @open_bug("core2/05")
@@ -138,18 +120,6 @@ def test_a_replay_on_more_ranks_knows_which_have_sources(story, tmp_path, monkey
     with gridlink.join("air", grid=GRID, cells=INDEX[:2]) as over_land:
         assert over_land.get("ocean", 0)["x"].mask.all()
         promised(not over_land.has_sources("ocean"), "a rank over land has sources")
-
-
-@open_bug("connectors/16")
-def test_a_guest_s_rank_over_land_begins_where_its_other_rank_does(story):
-    run = story(model("ocean", puts=True))
-    put(run.link("ocean", grid=globe(6, 4, INDEX >= 12)), *range(0, 200, 10))
-    ranks = [
-        run.guest("archiver", OCEAN, cells=cells, rank=rank, ranks=2)
-        for rank, cells in enumerate((INDEX[:2], INDEX[2:]))
-    ]
-    land, sea = (rank.next_time("ocean") for rank in ranks)
-    promised(land == sea, f"they begin at {land} and {sea}")
 
 
 @open_bug("clients1/13")

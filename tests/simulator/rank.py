@@ -52,6 +52,7 @@ class Rank(Process):
         grid, mine = geometry.grid(name), geometry.cells(name, self._spec.ranks, number)
         link = enter(port, directory, name, self._spec, number, grid, mine, None, name == "guest")
         self.generation = link._session.generation
+        self._unbegun = self._referee.unbegun() if link._session.life == 1 else None
         self._referee.joined(self.key, self.generation, link.restart_time, before)
         self._world.happened(self, "join", 0)
         return link
@@ -70,6 +71,8 @@ class Rank(Process):
             return self.link.restart_time
         time, reader = self._call(self.link.next_time, name), (*self.key, name)
         if self.key[0] == "guest":
+            if self._unbegun is not None and not self.superseded:
+                self._referee.guest_begins(reader, time, self._unbegun)
             return time
         self._referee.resumes_gets(reader, time)
         if not (self.superseded or self._world.beyond or self.key[0] in self._world.detached):

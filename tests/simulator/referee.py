@@ -73,6 +73,15 @@ class Referee:
         if skipped and not (reader[:2] in self.left and self._passed(reader, min(skipped))):
             raise Breach("skipped", f"{reader} goes on at {time}, without {sorted(skipped)}")
 
+    def unbegun(self):
+        """The first step that no rank has begun to put."""
+        return max((piece[2] + 1 for piece, values in self._offered.items() if values), default=0)
+
+    def guest_begins(self, reader, time, unbegun):
+        """`unbegun` is as of when its `attach` returned."""
+        if time > (due := self.readers[reader].first_from(unbegun)):
+            raise Breach("skipped", f"{reader} begins at {time}, and attached before {due}")
+
     def repeats_one_at_most(self, reader, time):
         made = sorted(read for read in self.made[reader] if read >= time)
         if len(made) > 1 and (self._syncs or not (self.amnesia or self.has_forgotten)):

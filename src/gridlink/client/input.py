@@ -34,8 +34,9 @@ class Input:
         registration: Registration,
         joined: m.Joined,
         word: int,
-        guest: bool,
+        guest_begin: int | None,
     ) -> None:
+        """A guest has no read before `guest_begin`, even on a rank that has no sources."""
         self._session, self.coupling, self._registration = session, coupling, registration
         self._name, self._now = coupling.name, session.poller.now
         self.cursor = ReadCursor(session, coupling, word)
@@ -44,7 +45,8 @@ class Input:
         self._detached = coupling.name not in joined.inputs
         self.skipped_to = 0
         self.early_unread = joined.early.get(coupling.name, 0)
-        self._may_have_gaps = guest or joined.resumed or self._reach == m.ANY
+        self._begin = guest_begin or 0
+        self._may_have_gaps = guest_begin is not None or joined.resumed or self._reach == m.ANY
         """Whether reads after its cursor may have been released."""
         self._assembler: FrameAssembler | None = None
         self._direct: DirectSource | None = None
@@ -243,7 +245,7 @@ class Input:
 
     def _oldest(self, deadline: float, poll: Poll | None = None) -> int:
         call = self._session.submit(m.GetOldestRead(self._name), m.OldestRead)
-        return self._session.wait(call, deadline, poll=poll).time
+        return max(self._begin, self._session.wait(call, deadline, poll=poll).time)
 
     def _check_order(self, time: int, deadline: float) -> None:
         coupling, session = self.coupling, self._session

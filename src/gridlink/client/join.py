@@ -5,6 +5,7 @@ import socket
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
+from math import ceil
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -31,7 +32,7 @@ from gridlink.client.output import Output
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
-from gridlink.errors import ConfigError, GridlinkError, StepReleased
+from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
 from gridlink.grids.earlier_release import refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
@@ -215,6 +216,7 @@ def enter(
         join = m.Join(socket.gethostname(), os.getpid(), address, rank_carryover is not None)
         call = session.submit(join, m.Joined, rank_carryover or registered)
         joined = session.wait(call, patience=patience)
+        begins = _await_start(session, patience) if guest else None
         if recording:
             make_link = recorder(
                 Path(recording), locator.folder, run, component, rank, registration
@@ -227,7 +229,8 @@ def enter(
 
     def opened(kind: type[AnInput], coupling: Coupling) -> AnInput:
         word = read_word(spec.inputs, coupling.name)
-        return kind(session, coupling, registration, joined, word, guest)
+        begin = None if begins is None else begins.get(coupling.key, 0)
+        return kind(session, coupling, registration, joined, word, begin)
 
     inputs: dict[str, Input | MergedInput] = {}
     present = inputs_of({**run.components, component: spec}, component)
@@ -257,6 +260,18 @@ def _claim_as_guest(session: Session, wish: m.AttachGuest, patience: float) -> s
         with suppress(StepReleased):
             session.claim(component, wish.rank, patience)
             return component
+
+
+def _await_start(session: Session, patience: float) -> dict[str, int]:
+    """Until every later put is sure to be kept for this guest. Each refusal takes a second."""
+    for _ in range(ceil(patience)):
+        start = session.request(m.AwaitGuestStart(0, session.component), m.GuestStart, patience)
+        if not start.awaited:
+            return start.begins
+    raise PeerLost(
+        f"the brokers of shard {', '.join(start.awaited[:4])}, which may put for this guest, have "
+        f"not answered for {patience:.0f} s. See `gridlink status`."
+    )
 
 
 def _register(

@@ -28,6 +28,7 @@ from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.generations import Generations, awaited
+from gridlink.cluster.guest_starts import GuestStarts
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds, is_full
 from gridlink.cluster.metadata import ClusterMetadata, public
 from gridlink.cluster.namesakes import Namesakes
@@ -72,6 +73,7 @@ class Coordinator:
         self._brokers = Membership(records)
         self._registry = RankRegistry(self.view, records, self._brokers, self._publish)
         self._collector = WaitCollector(self.view, self._brokers, self._registry, card.name)
+        self._guests = GuestStarts(self.view, records, self._brokers, self._registry)
         self._slow = SlowMachines(self.view, self._brokers)
         self._generations = Generations(
             env, self.view, self._brokers, self._registry, self._publish
@@ -167,6 +169,8 @@ class Coordinator:
             self._slow.receive(broker, message)
         elif isinstance(message, m.ReportFootprint):
             self._registry.add_footprint(message)
+        elif isinstance(message, m.GuestsWired):
+            self._guests.hear(message)
         elif isinstance(message, m.Fault):
             self._registry.fault(message)
         elif isinstance(message, m.Flushed):
@@ -312,6 +316,8 @@ class Coordinator:
             return self._records.hurry(partial(broker.peer.send, registry.mark(request)))
         elif isinstance(request, m.AttachGuest):
             reply = registry.admit(request)
+        elif isinstance(request, m.AwaitGuestStart):
+            return self._guests.ask(broker, request)
         elif isinstance(request, m.Detach):
             reply = registry.detach(request)
         elif isinstance(request, m.Restart):
@@ -418,6 +424,7 @@ class Coordinator:
         self._brokers.tick(len(self.view.placements))
         self._namesakes.review()
         self._collector.tick()
+        self._guests.tick()
         self._slow.tick()
         if self._brokers.ticks % 10 == 0:
             self._answer_spares()

@@ -59,6 +59,8 @@ class Ranks(Struct):
     """By supervisor, the number of its last request."""
     cells: dict[int, bytes] = {}
     """By rank of a guest, the digest of its registration."""
+    begins: dict[str, int] = {}
+    """By coupling of a guest, once all its producers keep steps for it: its earliest read."""
 
 
 class RankRegistry:

@@ -81,6 +81,7 @@ class NearHolder:
             **self.flow.handlers,
         }
         self.review()
+        self._report_guests()
 
     def review(self) -> None:
         """The coordinator's records, or the shard's members, have changed."""
@@ -107,6 +108,17 @@ class NearHolder:
         self.flow.review()
         if closes_changed:
             self._members_changed()
+
+    def _report_guests(self) -> None:
+        """Their `attach` waits for this."""
+        state, shard, floors = self._state, self.epoch.shard, {}
+        for key, coupling in state.couplings.items():
+            if coupling.consumer not in self.epoch.view.spec.components:
+                ranks = state.members.get(coupling.producer, {})
+                least = min((state.feed(coupling, rank).floor for rank in ranks), default=m.ANY)
+                floors[key] = len(ranks), least
+        if floors:
+            self.epoch.context.tell(m.GuestsWired(shard, floors), f"guests/{shard}")
 
     def _members_changed(self) -> None:
         self.bundles.review()
@@ -284,6 +296,8 @@ class NearHolder:
             )
             if session is not None:  # or else a later attachment has the word
                 self._close_word(rank)
+        if isinstance(write, m.SetCouplings):
+            self._report_guests()
         if isinstance(write, m.StoreSchedule):  # A shard may have thousands of other inputs.
             key = write.coupling.partition("/")[0]
             if reader := self.readers.get(key):

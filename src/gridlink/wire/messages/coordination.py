@@ -147,6 +147,14 @@ class ReportFootprint(Message):
     footprint: bytes
 
 
+class GuestsWired(Message):
+    """Both of the shard's holders keep steps for these couplings."""
+
+    shard: str
+    floors: dict[str, tuple[int, int]]
+    """By coupling: how many producer ranks are here, and the earliest read that any keeps."""
+
+
 class Fault(Message):
     component: str
     text: str

@@ -48,6 +48,19 @@ class AttachGuestReply(Reply):
     component: str
 
 
+class AwaitGuestStart(Request):
+    """Asks whether every shard that may put for the guest now keeps its steps."""
+
+    component: str
+
+
+class GuestStart(Reply):
+    awaited: list[str]
+    """The shards that are not yet known to, after a second of waiting."""
+    begins: dict[str, int] = {}
+    """By coupling: the earliest read that any producer rank then kept."""
+
+
 class CommitCheckpoint(Request):
     """The last of a shard's ranks to take a checkpoint speaks for them all."""
 
