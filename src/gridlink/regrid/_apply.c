@@ -83,7 +83,7 @@ static bool prepare_job(Job *job) {
         }
     }
     job->first = keys + program->planes * blocks;
-    share_masks(&job->result, keys, blocks, job->first);
+    if (!share_masks(job->arena, &job->result, keys, blocks, job->first)) return false;
     job->divisors = borrow(job->arena, job->result.head.masks * program->sums * sizeof(double));
     return job->divisors != NULL;
 }

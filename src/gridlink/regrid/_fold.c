@@ -150,7 +150,7 @@ static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t pla
         fold->total.planes[p].width = 8;
     }
     fold->first = keys + planes * length;
-    share_masks(&fold->total, keys, length, fold->first);
+    if (!share_masks(&fold->arena, &fold->total, keys, length, fold->first)) return false;
     return (fold->seen = borrow(&fold->arena, head->rows)) != NULL;
 }
 

@@ -178,19 +178,61 @@ static inline PyObject *new_block(Arena *arena, Block *block) {
     return array;
 }
 
+/* Numbers a block's masks from 1, in order of first use. Each has a key of `bytes` bytes. */
+typedef struct {
+    Arena *arena;
+    Block *block;
+    size_t bytes;
+    struct Known { const char *key; uint32_t mask; } last, *table; /* hashed; most need none */
+} Masks;
+
+static inline struct Known *place_of(const Masks *masks, const char *key) {
+    size_t slots = 2 * (size_t)masks->block->head.planes, whole = masks->bytes & ~(size_t)7;
+    uint64_t hash = 0, word;
+    memcpy(&hash, key + whole, masks->bytes - whole);
+    for (size_t at = 0; at <= whole; at += 8) {
+        if (at < whole) memcpy(&word, key + at, 8), hash ^= word;
+        hash *= 0x9e3779b97f4a7c15u;
+        hash ^= hash >> 32;
+    }
+    size_t at = hash % slots;
+    while (masks->table[at].key && memcmp(masks->table[at].key, key, masks->bytes))
+        at = (at + 1) % slots;
+    return masks->table + at;
+}
+
+/* Gives a plane the mask of an equal key, or a new one, whose key must then stay as it is. */
+static inline bool give_mask(Masks *masks, size_t plane, const char *key) {
+    Header *head = &masks->block->head;
+    if (!masks->last.key) masks->last = (struct Known){key, ++head->masks};
+    else if (memcmp(masks->last.key, key, masks->bytes)) {
+        if (!masks->table) {
+            size_t size = 2 * (size_t)head->planes * sizeof(struct Known);
+            if (!(masks->table = borrow(masks->arena, size))) return false;
+            memset(masks->table, 0, size);
+            *place_of(masks, masks->last.key) = masks->last;
+        }
+        struct Known *known = place_of(masks, key);
+        if (!known->key) *known = (struct Known){key, ++head->masks};
+        masks->last = *known;
+    }
+    masks->block->planes[plane].mask = masks->last.mask;
+    return true;
+}
+
 /* Gives planes with equal keys one mask, and those whose key is all zeros none. Each key has
- * `length` numbers. Masks are numbered in order of first use; `first` gets each one's plane. */
-static inline void share_masks(Block *block, const uint32_t *keys, size_t length, uint32_t *first) {
+ * `length` numbers. `first` gets each mask's first plane. */
+static inline bool share_masks(Arena *arena, Block *block, const uint32_t *keys, size_t length,
+                               uint32_t *first) {
+    Masks masks = {arena, block, length * sizeof *keys};
     block->head.masks = 0;
     for (size_t p = 0; p < block->head.planes; p++) {
         const uint32_t *key = keys + p * length;
-        uint32_t any = 0, mask = block->head.masks;
+        uint32_t any = 0, before = block->head.masks;
         for (size_t k = 0; k < length; k++) any |= key[k];
-        while (any && mask && memcmp(key, keys + first[mask - 1] * length, length * 4)) mask--;
-        if (any && !mask) {
-            first[block->head.masks] = p;
-            mask = ++block->head.masks;
-        }
-        block->planes[p].mask = any ? mask : 0;
+        block->planes[p].mask = 0;
+        if (any && !give_mask(&masks, p, (const char *)key)) return false;
+        if (block->head.masks > before) first[before] = p;
     }
+    return true;
 }

@@ -62,23 +62,20 @@ static Py_ssize_t open_fields(Job *job, const Form *form, PyObject *fields, Bloc
 }
 
 /* Gives a plane its mask, if any owned cell is invalid. */
-VECTORISED static void write_mask(const Program *program, const Form *form, Block *piece,
+VECTORISED static bool write_mask(const Program *program, const Form *form, Masks *masks,
                                   size_t plane, const uint8_t *restrict invalid) {
     uint8_t any = 0;
     for (Py_ssize_t cell = 0; cell < form->cells; cell++) any |= invalid[cell] & -form->owned[cell];
-    if (!any) return;
+    if (!any) return true;
 
-    size_t rows = program->rows;
-    uint32_t mask = piece->head.masks;
-    uint8_t *restrict valid = (uint8_t *)mask_of(piece, mask + 1);
+    uint8_t *valid = (uint8_t *)mask_of(masks->block, masks->block->head.masks + 1);
     for (const Run *next = program->run; next < program->run + program->runs; next++) {
         const Run run = *next;
         for (size_t k = 0; k < (size_t)run.length; k++) valid[run.to + k] = !invalid[run.from.row + k];
     }
     for (const Move *move = program->move, *end = move + program->moves; move < end; move++)
         valid[move->to] = !invalid[move->from.row];
-    while (mask && memcmp(mask_of(piece, mask), valid, rows)) mask--;
-    piece->planes[plane].mask = mask ? mask : ++piece->head.masks;
+    return give_mask(masks, plane, (char *)valid);
 }
 
 VECTORISED static void clear_invalid(const Block *piece, size_t plane) {
@@ -190,8 +187,9 @@ static PyObject *write_piece(Job *job, const Form *form, PyObject *fields, PyObj
         return PyLong_FromSsize_t(unfit);
     }
     if (!locate(job->arena, piece, out)) return NULL;
+    Masks masks = {job->arena, piece, program->rows};
     for (size_t plane = 0; plane < program->planes; plane++)
-        if (invalid[plane]) write_mask(program, form, piece, plane, invalid[plane]);
+        if (invalid[plane] && !write_mask(program, form, &masks, plane, invalid[plane])) return NULL;
     seal_block(piece, out);
     rows.cached = *piece;
     rows.cached.values = source.values + program->planes;
