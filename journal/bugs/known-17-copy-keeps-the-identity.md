@@ -18,3 +18,16 @@ folder has come to another file system. The two may still share a `run_id`, but 
 What goes by `run_id` alone, an archive or a recording, cannot tell two such runs apart.
 
 **Test.** `tests/runs/test_copy_on_another_file_system.py`.
+
+## A second attempt
+
+**No rule can give such a copy another `run_id`.** Take a folder on a machine that has never seen the original's disk. Every byte
+within reach is the same whether the original was removed or not, and a moved folder must keep its `run_id`. Two ways to reach
+further were weighed. A hard link outside the folder would count whether the original still exists, and a list of folders in
+the user's home would let the second of the two find the first. Both leave files outside the run, and fail between sites, where
+such copies are mostly made. The list would also rename the original, since that starts second.
+
+**The harm can be stopped, though.** An archive compares a read that it has had before, and refuses the folder that differs. A
+recording did not: it set contradicted frames aside, so the two could write into it in turn, and a replay mixed their histories.
+It now lists the crossings that have written to it. A new one takes it over, and an earlier one is refused from then on. The copy
+can still move the original's later frames to `rewound/`, as a restored backup does.

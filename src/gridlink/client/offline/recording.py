@@ -2,6 +2,7 @@
 
 import os
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import msgspec
@@ -85,6 +86,23 @@ def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> 
             f"{path} was begun before an edit of `budget`, `normalize`, `areas`, `vectors` or "
             "`extensive`, which change its budgets. Record into another folder."
         )
+    _follow_crossing(path, folder.manifest().crossing)
+
+
+def _follow_crossing(path: Path, crossing: str) -> None:
+    """A folder that has come to another file system takes the recording over, as if it was moved.
+
+    If the folder that it came from then goes on too, it was a copy.
+    """
+    last = ""
+    for number in count(1):
+        file = path / f".crossing.{number}"
+        if last == crossing:
+            if file.exists():
+                raise _taken(path, "a copy of this run, on another file system")
+            return
+        _write_first(file, crossing.encode())
+        last = file.read_text()
 
 
 def adopt(path: Path, run_id: str, run: RunSpec) -> None:
