@@ -22,6 +22,8 @@ from gridlink.wire.report import Failure
 
 _MOVE_TICKS = 150
 """How long a stop waits for shards to get two sound holders."""
+_MOST_MOVES = 4
+"""The wait begins anew when a shard moves or its copy is made, but only for so many epochs."""
 _SLOWEST_COPY = 1e6
 """Bytes a second. A copy that is under way is waited for as if it were so slow."""
 _VOTE_TICKS = 600
@@ -45,6 +47,8 @@ class Stopping:
         self._view, self._records, self._brokers, self._publish = view, records, brokers, publish
         self.request: m.Stop | None = None
         self._began = self._last_chance = 0
+        self._stages: dict[str, dict[tuple[int, bool], int]] = {}
+        """By shard, the tick at which it was first seen in each epoch, inactive and active."""
         self._asked: set[tuple[Broker, str, int]] = set()
         self._flushed: dict[tuple[int, str], Stamp] = {}
         """What each life is known to have on disk of each shard."""
@@ -72,7 +76,7 @@ class Stopping:
                 brokers.shunned.add(broker.holder.life)
         placements, waited = view.placements.values(), brokers.ticks - self._began
         unready = [placement for placement in placements if not self._flush(placement)]
-        if any(waited < self._patience(placement) for placement in unready):
+        if max((self._patience(p) - self._waited(p) for p in unready), default=0) > 0:
             return
         if self._voteless() and waited < _VOTE_TICKS:
             return
@@ -147,6 +151,13 @@ class Stopping:
         live = self._brokers.live()
         self._voters |= {b.holder.life for b in live if b.health.votes is not False}
         return [b.holder.name for b in live if b.holder.life not in self._voters]
+
+    def _waited(self, placement: Placement) -> int:
+        """A stuck disk shows only some time after a write begins, and each stage may begin one."""
+        stages, ticks = self._stages.setdefault(placement.shard, {}), self._brokers.ticks
+        if len(stages) < 2 * _MOST_MOVES:
+            stages.setdefault((placement.epoch, placement.active), ticks)
+        return ticks - max(stages.values())
 
     def _patience(self, placement: Placement) -> float:
         """In ticks. A broker that an earlier coordinator has halted copies nothing."""
