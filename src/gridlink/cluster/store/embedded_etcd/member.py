@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 RESTART_PAUSE = 0.5
+_MOST_PATIENCE = 32
 
 
 def find_etcd() -> str:
@@ -171,6 +172,10 @@ class EtcdMember:
     def _hear(self, report: Report) -> None:
         self._recovered |= report.recovered
         self._established |= report.established
+        if report.left_out:
+            self._orders.patience = min(2 * self._orders.patience, _MOST_PATIENCE)
+        elif report.text == "serving":
+            self._orders.patience = 1
         if report.text != self.state:
             self.state = report.text
             level = logging.WARNING if report.serious else logging.INFO

@@ -45,6 +45,8 @@ POLL = 0.1
 MARK_EVERY = 3
 LEFT_OUT_LIMIT = 20.0
 """Seconds that a member may fail to serve while the others do, before it is replaced."""
+_BRIEF, _LONGEST_CALL = 0.5, 4.0
+"""Seconds for a call that is repeated until it succeeds."""
 
 _EVERYTHING: Json = {"key": b"\0", "range_end": b"\0"}
 
@@ -57,6 +59,9 @@ class Orders(Struct, kw_only=True):
     index: int
     listen: str
     broker_pid: int
+    patience: int = 1
+    """Multiplies the time that this member is given. One that is starved needs more of it, and to
+    replace it only makes it begin again."""
 
     def urls(self) -> list[str]:
         return [f"https://{host}:{port}" for host, port in self.proxies]
@@ -67,6 +72,8 @@ class Report(Struct):
     serious: bool = False
     established: bool = False
     """Whether the store may be used."""
+    left_out: bool = False
+    """Whether the member is replaced because its time is up."""
     recovered: bool = False
     """Whether the store has gone on from one seed's disk."""
 
@@ -82,6 +89,7 @@ class EtcdSupervisor:
         self._own = self._members[orders.index]
         self._others = Gateway(urls[: orders.index] + urls[orders.index + 1 :], login)
         self._established = False
+        self._brief = min(_BRIEF * orders.patience, _LONGEST_CALL)
         self._trusted = self._disputed = False
         self._has_written = self._founds = self._rejoined = self._recovered = False
 
@@ -220,12 +228,14 @@ class EtcdSupervisor:
                     ask_to_found(Path(self._orders.folder))
                 continue
             left_out_since = left_out_since or time.monotonic()
-            if time.monotonic() - left_out_since > LEFT_OUT_LIMIT or self._is_in_the_way():
-                return self._tell("the others serve without this member; replacing it", True)
+            overdue = time.monotonic() - left_out_since > LEFT_OUT_LIMIT * self._orders.patience
+            if overdue or self._is_in_the_way():
+                text = "the others serve without this member; replacing it"
+                return self._tell(text, serious=True, left_out=overdue)
             # etcd refuses this until the learner has caught up.
             with contextlib.suppress(StoreUnavailable):
                 if (member := self._find_self()) and member.get("isLearner"):
-                    self._others.call("cluster/member/promote", {"ID": member["ID"]}, 0.5)
+                    self._others.call("cluster/member/promote", {"ID": member["ID"]}, self._brief)
         self._tell(obituary, serious=True)
 
     def _mind_founding(self) -> None:
@@ -244,7 +254,7 @@ class EtcdSupervisor:
     def _serves(self) -> bool:
         """Whether this member is trusted and votes in a quorum. If so, mark its disk."""
         try:
-            mark = _read_mark(self._own, 0.5)
+            mark = _read_mark(self._own, self._brief)
             if not self._has_written:
                 # etcd notes on disk that a promotion is committed only with the next write.
                 self._own.call("kv/put", {"key": b"greeting"})
@@ -296,8 +306,8 @@ class EtcdSupervisor:
         answer = self._answer()
         return answer if self._founds else msgspec.structs.replace(answer, founding=False)
 
-    def _tell(self, text: str, serious: bool = False) -> None:
-        tell(Report(text, serious, self._established, self._recovered))
+    def _tell(self, text: str, serious: bool = False, left_out: bool = False) -> None:
+        tell(Report(text, serious, self._established, left_out, self._recovered))
 
 
 def _read_mark(gateway: Gateway, timeout: float = 1.0) -> Mark:
