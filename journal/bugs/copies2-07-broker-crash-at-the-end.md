@@ -15,3 +15,7 @@ had just died and held no shard.
 and its note, still gives 1, since its machine cannot know.
 
 **Test.** `tests/cluster/test_end_of_a_shared_run.py`.
+
+**Why the rest stays.** Such a machine has the same files and has heard the same, whether the run then finished or failed
+elsewhere, and every seed has gone. Exiting with 0 there is `launch/04` again. A longer wait only moves the limit, and delays
+the end of every run that has lost a machine with no ranks. The error says that the other machines' commands tell.

@@ -15,5 +15,7 @@ left to pass it on, so that MPI's ranks get only one, and SIGKILL after the 10 s
 
 **Test.** `test_a_rank_under_timeout_gets_sigterm_and_is_not_left_behind` in `tests/launch/test_run_needs_evidence.py`.
 
-**What is left.** If someone else kills only the shell, such a child is an orphan before the supervisor looks. It lives
-until its next call is refused.
+**A second fix.** If someone else killed only the shell, such a child was an orphan before the supervisor looked. Each start
+of a task now has a random `GRIDLINK_START`. When it crashes or is ended, the processes of the supervisor's session that
+have inherited that are killed. It costs one more scan. A subreaper would get the orphans, but not learn whose they were.
+See `tests/launch/test_orphans_of_a_task.py`.

@@ -17,5 +17,7 @@ checkpoint.
 
 **Test.** `tests/launch/test_cause_of_a_crash.py`.
 
-**What is left.** A model that prints such an error, goes on, and then exits silently with another status before its
-next checkpoint is still taken to have died of it. The run then ends with 1.
+**A second fix.** A model that printed such an error, went on, and then exited silently before its next checkpoint was
+still taken to have died of it. A rank's status now has the time of its last put or get. If that is later than the error's,
+the crash is restarted as any other. A wrong guess costs restarts, until it crashes at the same step again, and the error
+still calls for a rewind. A model that makes no call for a later time shows nothing that one which died of the error would not.

@@ -16,3 +16,5 @@ refusal, since it may be another run's disk, so the next `up` names it.
 **Test.** `test_the_run_goes_on_without_a_broker_that_cannot_start` in `tests/launch/test_run_needs_evidence.py`.
 
 **Elsewhere.** Under Slurm and `--share`, such a broker's machine counts as lost. Under Slurm, the first node's ends the job.
+That was read again, and kept. The first node's broker is the job's only seed, so no checkpoint or failover is possible without
+it. Any other's machine goes to a spare, or the job stops for the next. Each ends loudly, and loses nothing.

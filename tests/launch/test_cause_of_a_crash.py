@@ -52,6 +52,7 @@ def outcome(start_run, **parts):
         (6, "os.kill(os.getpid(), 9)", WITH),
         (6, "raise SystemExit(3)", WITH),
         (6, "1 / 0", BARE),
+        (6, "os._exit(3)", BARE),
         (9, "os._exit(3)", BARE),
     ],
 )

@@ -31,6 +31,8 @@ class Crash:
     log: Path
     error: str = ""
     """The name of the error that it died of, if no restart can cure that. See `diagnosed`."""
+    doubtful: bool = False
+    """Whether only its output tells of that error, and its ranks have made later calls."""
 
     @property
     def complaint(self) -> str:
@@ -57,9 +59,12 @@ def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
     the other ranks, which it killed, and their tracebacks follow that of the cause.
     """
     task, checkpoint, partings = crash.task, 0, set[str]()
+    reached = 0
     if status:
-        ranks = (rank for rank in status.ranks if rank.component == task.component)
-        partings = {r.parting for r in ranks if task.rank in (None, r.rank) and r.state != "absent"}
+        own = [r for r in status.ranks if r.component == task.component]
+        ranks = [rank for rank in own if task.rank in (None, rank.rank)]
+        partings = {rank.parting for rank in ranks if rank.state != "absent"}
+        reached = min((rank.time or 0 for rank in ranks), default=0)
         checkpoint = next(c.restart_time for c in status.components if c.name == task.component)
     if told := partings.intersection(_INCURABLE):
         return replace(crash, error=max(told))
@@ -68,8 +73,11 @@ def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
             return crash
         output = _CHAINED.sub("", output).rpartition(_TRACEBACK)[2]
     found = _OWN.findall(_SECONDARY.sub("", output))
-    ahead = [name for name, time in found if not time or int(time) >= checkpoint]
-    return replace(crash, error=ahead[-1]) if ahead else crash
+    ahead = [(name, time) for name, time in found if not time or int(time) >= checkpoint]
+    if not ahead:
+        return crash
+    name, time = ahead[-1]
+    return replace(crash, error=name, doubtful=bool(time) and reached > int(time))
 
 
 def root_cause(fatal: Crash, crashes: Sequence[Crash]) -> Crash:

@@ -30,7 +30,7 @@ class RestartPolicy:
         """Empty if the group is to start again, which then counts."""
         if not group:
             return "It has outputs but no checkpoint_every, so it cannot restart."
-        if crash.error:
+        if crash.error and not crash.doubtful:
             return f"A restart would meet the same {crash.error}."
         step = self._look(crash.task, group)
         tries = self.counts[crash.task]

@@ -9,6 +9,9 @@ from dataclasses import dataclass
 
 import psutil
 
+START = "GRIDLINK_START"
+"""A variable that is drawn anew for each start of a task, and that its descendants inherit."""
+
 
 @dataclass
 class _Stray:
@@ -55,6 +58,15 @@ class Strays:
     def kill(self) -> None:
         for stray in self._strays:
             _signal(stray.process, signal.SIGKILL)
+
+
+def kill_orphans(starts: Collection[str]) -> None:
+    """What these starts have left in our session. A daemon that they began has its own."""
+    session = os.getsid(0)
+    for process in psutil.process_iter() if starts else ():
+        with suppress(psutil.Error, OSError):
+            if os.getsid(process.pid) == session and process.environ().get(START) in starts:
+                process.kill()
 
 
 def _signal(process: psutil.Process, number: int) -> None:

@@ -20,6 +20,7 @@ from gridlink.launch.crash_report import Crash, RunFailed, diagnosed, failure, r
 from gridlink.launch.false_ends import FalseEnds, Misled
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.restart_policy import RestartPolicy
+from gridlink.launch.strays import kill_orphans
 from gridlink.launch.tasks import Task, TaskProcess, end
 from gridlink.wire.records import RESTARTING, REWOUND, STOPPED
 from gridlink.wire.status import Status
@@ -282,6 +283,7 @@ class _Supervisor:
             elif status == 0:
                 self._exited.append(task)
             self._show(life)
+        kill_orphans({life.start_id for _, life in crashed})
         known = None
         if not (self._signal or all(crash.complaint for crash, _ in crashed)):
             with suppress(GridlinkError):

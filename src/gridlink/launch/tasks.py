@@ -2,6 +2,7 @@
 
 import locale
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -15,7 +16,7 @@ from gridlink.client.net.discovery import ONE_RANK, RANK_VARIABLES, STARTED_BY, 
 from gridlink.config.spec import ComponentSpec
 from gridlink.grids import earlier_release
 from gridlink.launch.commands import starts
-from gridlink.launch.strays import Strays
+from gridlink.launch.strays import START, Strays, kill_orphans
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import RunFolder
 
@@ -96,7 +97,8 @@ class TaskProcess:
     ) -> None:
         self.task = task
         self.log = folder.log_file(f"{task.component}.{'all' if task.rank is None else task.rank}")
-        who = {"GRIDLINK_COMPONENT": task.component}
+        self.start_id = secrets.token_hex(8)
+        who = {"GRIDLINK_COMPONENT": task.component, START: self.start_id}
         if task.rank is not None:
             who["GRIDLINK_RANK"] = str(task.rank)
             who[ONE_RANK] = " ".join(launcher_ranks())
@@ -178,3 +180,4 @@ def end(lives: Collection[TaskProcess], told: Collection[Task] = ()) -> None:
     strays.kill()
     for life in lives:
         life.kill()
+    kill_orphans({life.start_id for life in lives})

@@ -70,6 +70,8 @@ class RankStatus(Struct, kw_only=True):
     """Whether its readers may have had `EndOfStream`, even if it is now being restarted."""
     parting: str = ""
     """The name of the error on which its last life left, if it said."""
+    time: int | None = None
+    """Of its last put or get."""
 
 
 class InputStatus(Struct, kw_only=True):

@@ -137,6 +137,7 @@ def _rank(
         speed=report.speed,
         ended=report.ended,
         parting=report.parting.kind if report.parting else "",
+        time=report.time,
     )
 
 

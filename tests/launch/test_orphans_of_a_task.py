@@ -1,0 +1,25 @@
+"""Someone kills only the shell of a rank's command."""
+
+import os
+import signal
+
+import psutil
+
+from gridlink.launch.strays import is_alive
+from tests.harness import wait_until
+from tests.launch.test_run import supervise
+
+
+def test_a_child_in_its_own_group_ends_with_a_shell_that_is_killed(start_run):
+    run = start_run('[components.a]\nranks = 1\ncommand = "timeout 500 sh rank; true"', up=False)
+    (run.path / "rank").write_text("echo $$ > pid; exec sleep 500")
+    supervisor = supervise(run, "--restarts", 0)
+    pid = wait_until(lambda: (run.path / "pid").exists() and (run.path / "pid").read_text())
+    rank = psutil.Process(int(pid))
+    try:
+        os.kill(rank.parent().ppid(), signal.SIGKILL)
+        assert supervisor.wait() == 1
+        wait_until(lambda: not is_alive(rank))
+    finally:
+        if is_alive(rank):
+            rank.kill()
