@@ -50,3 +50,12 @@ def test_it_takes_the_place_of_one_that_does_not(seeded, fate):
     getattr(seeded.brokers[3], fate)()
     second = namesake(seeded, "m3")
     wait_until(lambda: pids(seeded).get("m3") == second.pid)
+
+
+def test_one_that_wakes_and_has_lost_its_name_says_so(seeded):
+    wait_until(lambda: "m3" in pids(seeded))
+    (first := seeded.brokers[3]).pause()
+    second = namesake(seeded, "m3")
+    wait_until(lambda: pids(seeded).get("m3") == second.pid)
+    first.resume()
+    assert first.wait() != 0 and f"process {second.pid} on" in first.output

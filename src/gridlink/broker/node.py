@@ -222,7 +222,10 @@ class Node:
             self._context.tell(m.NameInUse(message.life))
         elif isinstance(message, m.Shutdown) and message.refusal:
             self.refusal = message.refusal
-            self.terminate()
+            if message.ousted:
+                self._env.exit()
+            else:
+                self.terminate()
         elif isinstance(message, m.Shutdown):
             leave = partial(self._leave_last, self._env.now() + LINGER)
             self._env.later(0.2, self._leave_unless_needed if message.drained else leave)

@@ -80,7 +80,7 @@ class Coordinator:
         )
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
         self._backlogs = Backlogs(self._brokers)
-        self._namesakes = Namesakes(self._brokers, self.receive)
+        self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
         self._served: set[str] = set()
         """The shards of which this coordinator has made an epoch active."""
         self._ready: dict[str, dict[int, m.Ready]] = {}
@@ -273,7 +273,7 @@ class Coordinator:
         run = self.view.run
         broker = self._brokers.enlist(peer, enlist, run.generation + run.waking)
         if broker is None:
-            return peer.send(m.Shutdown())
+            return peer.send(m.Shutdown(refusal=self._brokers.why_ousted(enlist.card), ousted=True))
         if run.waking and self._brokers.known[broker.holder.name].generation <= run.generation:
             self._generations.stay()
         for shard, mark in enlist.marks.items():

@@ -141,6 +141,17 @@ class Membership:
         self.changed = True
         return broker
 
+    def why_ousted(self, card: BrokerInfo) -> str:
+        """For a life that `enlist` has turned away."""
+        heir = self.known[card.name].card
+        if heir.life == card.life:
+            return "while it did not answer, it was given up with `gridlink drain --lost`."
+        return (
+            f"while it did not answer, process {heir.pid} on {heir.host} took its name, with its "
+            f"data in {heir.data_dir}. Unless that was meant to replace it, give each broker its "
+            "own --name."
+        )
+
     def admit(self, broker: Broker) -> None:
         broker.admitted = self.changed = True
         if broker.holder.life in self._arriving:

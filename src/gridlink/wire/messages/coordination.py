@@ -224,3 +224,5 @@ class Shutdown(Message):
     """If so, it stays should it be given a shard meanwhile."""
     refusal: str = ""
     """Why it is not let in, if it is not."""
+    ousted: bool = False
+    """Its life has been ended for it, so what it holds is out of date, and is not written."""
