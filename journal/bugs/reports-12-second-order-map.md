@@ -21,3 +21,8 @@ there conserves only nearly. To conserve, the slope of the source cell beside it
 a matrix does not say which of its weights are whose slope. Keeping the sum and bounding the divisor would spoil a
 constant field. Filling the absent source with an estimate sends part of the total to cells that are missing. Refusing
 would stop states, such as temperatures, that are right as they are.
+
+Two more ways were worked through on paper, and not built. The map's difference from first order can be written as fluxes
+between target cells, and those beside an absent source switched off. That conserves, but a constant field stays constant
+only if each flux vanishes for it, which needs a solve over the whole map and a new stage between ranks. Taking every
+such map as first order conserves too, but takes the second order from all who have no absent source.

@@ -16,6 +16,9 @@ which conserves and agrees with its fraction. Extensive fields keep the signed w
 
 **Test.** `tests/plan/test_maps_keep_their_word.py`.
 
-**What is left.** Outside merges, an unweighted field under `"cell"` keeps its total, but beside an absent source it is
-not exactly its fraction times a mean. The same holds for an extensive part of a merge. Signed fractions would agree,
-but could lie below 0 or above 1.
+**A later fix.** An extensive part of a merge is of first order too, in the grids' own areas, so the `rest` makes up the
+right share. Test: `test_an_extensive_part_of_a_merge_agrees_with_its_fraction`.
+
+**What is left.** Outside merges, an extensive field or an unweighted one under `"cell"` keeps its total, but beside an
+absent source it is not exactly its fraction times a mean. Signed fractions would agree, but could lie below 0 or above
+1. See `reports/12`.

@@ -154,3 +154,11 @@ def test_a_second_order_map_gives_fraction_times_value_where_a_merge_needs_it(tm
     values, fractions = found["f"]
     np.testing.assert_allclose(values.filled(0), 100 * fractions, 1e-12, 1e-12)
     assert values.sum() / 2 == pytest.approx(400 if merged else 250, 1e-12)
+
+
+def test_an_extensive_part_of_a_merge_agrees_with_its_fraction(tmp_path):
+    coupling = couple(RUNOFF, weights=second_order(tmp_path)[0], merge_begins=0)
+    flux = np.ma.masked_equal([0, 0, 100, 100, 100, 0, 100, 0.0], 0)
+    values, fractions = Exchange(coupling, globe(8, 1), globe(16, 1)).read({"f": flux})["f"]
+    np.testing.assert_allclose(values.filled(0), 50 * fractions, 1e-12, 1e-12)
+    assert values.sum() == pytest.approx(400, 1e-12)

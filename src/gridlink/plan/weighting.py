@@ -47,7 +47,7 @@ def weighting(
 ) -> Weighting:
     """`share` is that of any one of the target ranks."""
     read, method = coupling.input, field_group.method
-    by_cell, ratios = field_group.arithmetic.by_cell, None
+    by_cell, ratios, areas_file = field_group.arithmetic.by_cell, None, read.weights
     if field_group.extensive or (read.budget and method in CONSERVING):
         _refuse_overruns(source, target, field_group.extensive)
     if read.weights:
@@ -57,11 +57,11 @@ def weighting(
             mapfile.refuse_local(read.weights)
         signed = (by_cell or field_group.weighted) and mapfile.is_second_order(read.weights)
         rows = mapfile.read_rows(read.weights, source, target, undivided=signed)
-        needs_fractions = field_group.weighted or read.merge_begins is not UNSET
-        if signed and (field_group.extensive or not needs_fractions):
+        is_weighted = field_group.weighted and not field_group.extensive
+        if signed and not is_weighted and read.merge_begins is UNSET:
             rows, ratios = mapfile.without_signs(read.weights, rows, target)
         elif signed:  # With slopes, it could not both conserve and be fraction times value.
-            rows = mapfile.first_order(rows, source, target)
+            rows, areas_file = mapfile.first_order(rows, source, target), ""
     else:
         rows = weights(method, source, target)
         if method in CONSERVING:
@@ -80,9 +80,7 @@ def weighting(
         if read.normalize == "cell" and not field_group.extensive:
             rows = _at_most_whole(coupling, field_group, rows)
     if field_group.extensive:
-        ratios = _area_ratios(read.weights, rows, source, target) * (
-            1 if ratios is None else ratios
-        )
+        ratios = _area_ratios(areas_file, rows, source, target) * (1 if ratios is None else ratios)
     if field_group.filled and len(source):
         bare = np.flatnonzero((np.diff(rows.starts) == 0) & target.mask)
         nearest, degrees = closest(target.take(bare), source)
