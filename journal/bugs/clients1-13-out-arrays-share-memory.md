@@ -18,8 +18,12 @@ array must leave them out.
 **Test.** `tests/bindings/test_arrays_as_meant.py`, `test_a_get_fills_only_arrays_that_can_hold_their_fields`.
 
 **Not done.** Giving each array a new mask would spare the model's land mask, but a view such as `big[1:-1]` must write
-through to its parent's, and numpy does not tell the two apart. So a mask that is shared between two gets is still
-overwritten, as the manual says.
+through to its parent's, and numpy does not tell the two apart. So the mask is still set in place, as numpy's own
+assignment does, and the array from which it was made changes with it.
+
+**Between two gets.** The process remembers, weakly, which values it has filled under each mask. A get that would change
+the mask of other values that still exist is refused, and can be made again. Masks that never change may still be shared.
+It costs a look-up for each masked `out` array. Test: `test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone`.
 
 **In Fortran and C** fields that share their `values` are refused too. One `valid` or `fraction` for several fields is
 ordinary there, so it is an error only at a get where they differ: `test_fields_of_a_get_share_only_what_they_agree_in`.

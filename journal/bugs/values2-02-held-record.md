@@ -17,3 +17,12 @@ now pins the new hour, 06:00 in place of 04:00.
 fourfold at once is still refused.
 
 **Test.** tests/bindings/test_forecasts_and_means.py.
+
+**A later fix.** A second reader objected that the loosened test let two stale puts pass. A forecast widens only to 1, 3,
+6 or 12 hours, from a record on a multiple of the new spacing. So only such a record may be held longer, up to sixfold.
+A file that ends at 23:00, 21:00 or 18:00, or a daily one, is refused after one spacing again, and the test of
+`clients/13` is back at 04:00. An hourly forecast may now become six-hourly. A record that is held across a missing one
+is refused, with the advice of `.drop_vars`. Test: tests/bindings/test_each_record_as_meant.py.
+
+**What is left.** A file that ends on such an hour is refused up to twelve hours late. Until then its puts are the very
+same as a forecast's, so no check at the put can refuse one and take the other.

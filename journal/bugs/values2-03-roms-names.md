@@ -14,3 +14,8 @@ them as given is `clients/08` again.
 **Cost.** None.
 
 **Test.** tests/bindings/test_forecasts_and_means.py.
+
+**Why the refusal stays.** Two models that name their dimensions alike, in opposite orders, make the same call on a square
+tile, and one of them would be transposed. The error gives the names to use, and
+`test_a_square_tile_with_unknown_names_is_refused_and_the_advice_is_right` follows it. The names of RegCM and GEOS, and
+`easting` and `northing`, are now known too.

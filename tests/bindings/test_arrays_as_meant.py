@@ -120,8 +120,8 @@ def test_masks_survive_in_lazy_and_nested_fields(start_run):
 
 
 def test_a_date_that_has_moved_may_not_stay_behind(start_run):
-    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 06"):
-        put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2, 2, 2])
+    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 04"):
+        put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2])
 
 
 def test_a_record_may_be_held_through_a_longer_month(start_run):
@@ -178,3 +178,34 @@ def test_a_get_fills_only_arrays_that_can_hold_their_fields(start_run):
     assert not land.any() and both.mask[0].all()
     assert both[1:, :, 0].round(9).tolist() == TRUTH.tolist()
     assert both[:0:-1, :, 1].round(9).tolist() == np.ma.masked_less(TRUTH, 7).tolist()
+
+
+@pytest.mark.parametrize("part", [np.s_[:], np.s_[1:-1]], ids=["arrays", "views"])
+def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(start_run, part):
+    land = np.zeros((4 if part == np.s_[:] else 6, 10), bool)
+    one, other = (np.ma.array(np.zeros(land.shape), mask=land) for _ in range(2))
+    run = run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        for t, least in enumerate([0, 0, 7, 9]):
+            a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
+        b.get("in", 0, out={"t": one[part]})
+        b.get("in", 1, out={"t": other[part]})
+        with pytest.raises(UsageError, match="shares its mask"):
+            b.get("in", 2, out={"t": other[part]})
+        assert not one.mask.any()
+        other = other.copy()
+        for t, least in (2, 7), (3, 9):
+            b.get("in", t, out={"t": other[part]})
+            assert other[part].mask.tolist() == (least > TRUTH).tolist()
+
+
+def test_a_square_tile_with_unknown_names_is_refused_and_the_advice_is_right(start_run):
+    run = run_of(start_run, '["t"]', len(TILES))
+    links = join_tiles(run, GRID)
+    with pytest.raises(UsageError, match=r"unclear.* rename it to \(y, x\)"):
+        links[0].put("out", 0, {"t": xr.DataArray(TRUTH[TILES[0]], dims=("up", "along"))})
+    for link, tile in zip(links, TILES, strict=True):
+        link.put("out", 0, {"t": xr.DataArray(TRUTH[tile], dims=("y", "x"))})
+        link.close()
+    with run.join("b", grid=GRID) as b:
+        np.testing.assert_allclose(b.get("in", 0)["t"].data, TRUTH, atol=1e-9)

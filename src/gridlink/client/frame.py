@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame_pool import Field as Field
 from gridlink.client.frame_pool import handed_over
-from gridlink.client.overlap import check_apart
+from gridlink.client.overlap import check_apart, claim_mask
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
@@ -158,6 +158,8 @@ def copy_out(frame: Frame, out: Out | None) -> Frame:
             out := viewed_out(out),
             {name: (field.shape, field.dtype) for name, field in frame.items()},
         )
+        for name, array in out.items():
+            claim_mask(f'out["{name}"]', array, vars(frame[name])["_mask"])
         given = {name: handed_over(frame[name], array) for name, array in out.items()}
         frame._fields = frame._fields | given
     return frame

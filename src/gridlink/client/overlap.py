@@ -2,12 +2,17 @@
 
 from collections.abc import Mapping
 from typing import Any
+from weakref import WeakValueDictionary, finalize
 
+import numpy as np
 from numpy import shares_memory
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
 from gridlink.errors import UsageError
+
+_filled: dict[tuple[int, int], WeakValueDictionary[tuple[int, int], NDArray[Any]]] = {}
+"""For each mask, the living values that gets have filled under it. Keys are bounds in memory."""
 
 
 def check_apart(arrays: Mapping[str, NDArray[Any]]) -> None:
@@ -27,6 +32,28 @@ def check_apart(arrays: Mapping[str, NDArray[Any]]) -> None:
                     "each its own, or leave out a field that is not wanted."
                 )
         reaching.append((end, name))
+
+
+def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> None:
+    """Raises UsageError if setting the array's mask would change that of an earlier get's array."""
+    mask = np.ma.getmask(array)
+    if not isinstance(mask, np.ndarray) or not mask.size:
+        return
+    key, own = byte_bounds(mask), byte_bounds(array)
+    if key not in _filled:
+        finalize(_owner(mask), _filled.pop, key, None)
+    users = _filled.setdefault(key, WeakValueDictionary())
+    if set(users) - {own} and (mask != missing).any():
+        raise UsageError(
+            f"{name} shares its mask with an array that an earlier get filled, whose missing cells "
+            "this read would change. Give each array a mask of its own: mask=land.copy()."
+        )
+    users[own] = _owner(array)
+
+
+def _owner(array: NDArray[Any]) -> NDArray[Any]:
+    """The array that lives as long as any view of its memory."""
+    return _owner(array.base) if isinstance(array.base, np.ndarray) else array
 
 
 def _overlaps_itself(array: NDArray[Any]) -> bool:

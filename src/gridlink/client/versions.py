@@ -7,6 +7,7 @@ import numpy as np
 
 from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out, copy_out
+from gridlink.client.overlap import claim_mask
 from gridlink.config.spec import InputSpec
 from gridlink.config.versions import version_at
 from gridlink.grids.arrays import Floats
@@ -40,6 +41,8 @@ def of_its_time(whole: Frame, read: InputSpec, out: Out | None) -> Frame:
         return copy_out(frame, out)
     out = viewed_out(out)
     later = {name: array for name, array in out.items() if name in specs and name not in names}
+    for name, array in later.items():
+        claim_mask(f'out["{name}"]', array, True)
     copy_out(frame, {name: array for name, array in out.items() if name not in later})
     for array in later.values():
         np.asarray(array)[...] = np.nan

@@ -15,9 +15,9 @@ from gridlink.grids.placement import axis_of
 
 _ROLES = {
     "x": r"[nr]?lon(g|gitude)?s?(_\w+)?|n?x[tuvhqcgf]?(_\w+)?|grid_xt?|n?i|west_east(_stag)?"
-    r"|xi_(rho|u|v|psi)|col(umn)?s?|ncols",
+    r"|xi_(rho|u|v|psi)|col(umn)?s?|ncols|[ij]x|xdim|easting",
     "y": r"[nr]?lat(itude)?s?(_\w+)?|n?y[tuvhqcgf]?(_\w+)?|grid_yt?|n?j|south_north(_stag)?"
-    r"|eta_(rho|u|v|psi)|n?rows?",
+    r"|eta_(rho|u|v|psi)|n?rows?|[ij]y|ydim|northing",
     "z": r"[np]?lev(el)?s?(_\d+)*_*|depth\w?|height|n?z|n?cat(egory)?|nvertlevels|bottom_top"
     r"|s_(rho|w)",
     "cell": r"n?cells?|ncol|n?nodes?|n?points?",
