@@ -14,3 +14,6 @@
 steps needs `--max-gap`.
 
 **Test.** tests/bindings/test_forecasts_and_means.py.
+
+**Later.** Only a forecast's spacings are now believed: see `known/21`. This bug's tests had steps of one and three days,
+and now have the script's one and three hours.

@@ -16,3 +16,8 @@ history, or with a file for each season, cannot be told from snapshots.
 **Cost.** Such files need bounds or new dates.
 
 **Test.** tests/bindings/test_forecasts_and_means.py.
+
+**A later fix.** The dates are sign enough, with no history and in any number of files. Four records with no bounds, of
+which three or more lie in February, May, August and November, are refused unless they are `time: point` or `--stamped`
+is given. CDO 2.1.1 and 2.5.0 both date seasons so, from stamps at the start, middle or end of the month. Quarters that
+are rightly dated in those months now have to say so. Test: tests/bindings/test_each_record_as_meant.py.

@@ -66,21 +66,23 @@ def test_seasons_that_can_be_placed_are_read(days, stamped, tmp_path):
 
 
 def test_a_forecast_with_a_file_for_each_record_may_change_its_frequency(tmp_path):
-    days = [*range(4), *range(6, 22, 3)]
-    assert put(opened([uniform([d], [d]) for d in days], tmp_path), [2, 4, 20]) == [2, 4, 20]
+    files = [uniform([hour], [hour / 24]) for hour in [*range(4), *range(6, 22, 3)]]
+    assert put(opened(files, tmp_path), np.array([2, 4, 20]) / 24) == [2, 4, 20]
 
 
 @pytest.mark.parametrize("missing", [2, 12, 24])
 def test_such_a_forecast_may_still_lack_no_file(missing, tmp_path):
-    days = sorted({*range(6), *range(6, 46, 3)} - {missing})
+    days = np.array(sorted({*range(6), *range(6, 46, 3)} - {missing})) / 24
     refused("has a gap", run_file(), [uniform([d], [d]) for d in days], tmp_path)
 
 
 def test_a_record_may_be_held_as_the_spacing_grows(start_run):
-    assert put_dated(start_run, "2030-01-01", [0, 1, 2, 3, 3, 3, 6, 6, 6] + [9] * 12 + [21]) == 22
+    assert put_dated(start_run, "2030-01-01", [0, 1, 2, 3, 3, 3] + [6] * 6 + [12] * 12 + [24]) == 25
 
 
-@pytest.mark.parametrize("dims", [("eta_rho", "xi_rho"), ("eta_v", "xi_v"), ("row", "col")])
+@pytest.mark.parametrize(
+    "dims", [("eta_rho", "xi_rho"), ("eta_v", "xi_v"), ("row", "col"), ("iy", "jx")]
+)
 @pytest.mark.parametrize("turn", [1, -1])
 def test_the_names_of_roms_and_of_images_order_every_tile(start_run, dims, turn):
     run = run_of(start_run, '["t"]', len(TILES))

@@ -72,6 +72,7 @@ def _seasons(file: File, axis: TimeAxis, units: str) -> TimeAxis:
 def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:
     if not axis.is_climatology and np.diff(bounds).max() <= years * _SHORTEST_YEAR:
         return bounds
+    is_monthly = bool((np.diff(np.sort(axis.stamps)) >= 27 * DAY).all())
     with any_year():
         dates = cftime.num2date(np.column_stack([axis.stamps, bounds]), units, axis.calendar)
         for row, (time, begin, end) in zip(dates, dates.tolist(), strict=True):
@@ -79,9 +80,18 @@ def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:
                 row[:] = _in_one_year(time, begin, end)
             elif end > _anniversaries(begin, [begin.year + years])[0]:
                 is_whole = end == _anniversaries(begin, [end.year])[0]
+                is_whole |= is_monthly and end == time and _is_leap_shift(begin, end)
                 row[:] = (time, time, time) if is_whole else _in_one_year(time, begin, end)
         seconds = cftime.date2num(dates[:, 1:], units, axis.calendar)
     return np.asarray(np.rint(seconds), np.int64)
+
+
+def _is_leap_shift(one: Any, other: Any) -> bool:
+    """Whether both are the middle of February, or both its last day, which a leap year moves."""
+    if not one.month == other.month == 2 or one.daysinmonth == other.daysinmonth:
+        return False
+    both = one, other
+    return all(14 <= d.day <= 15 for d in both) or all(d.day == d.daysinmonth for d in both)
 
 
 def refuse_unfolded(field: StoredField, axes: Sequence[TimeAxis]) -> None:

@@ -1,8 +1,6 @@
 """A component's grids and fields, from the files that stand in for its model."""
 
-import logging
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain
@@ -24,12 +22,13 @@ from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Vectors
 from gridlink.config.units import is_rate
 from gridlink.dates import time_label
-from gridlink.errors import ConfigError, Timeout
+from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import Years, refuse_drift
-from gridlink.forcing.grid import MOST_VALUES, Variable, evenly, grid_for
+from gridlink.forcing.grid import Variable, grid_for
 from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, record_units
+from gridlink.forcing.zeros import ZeroCheck
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.earlier_release import as_in_0_3
@@ -39,7 +38,6 @@ from gridlink.plan.registration import scalar_grid
 from gridlink.run_handle import RunHandle
 from gridlink.util.wording import suggestion
 
-log = logging.getLogger(__name__)
 Files = Mapping[str, Sequence[Path]]
 """By variable."""
 Narrow = Callable[[str, Floats, Floats], Ints | None]
@@ -116,7 +114,6 @@ class ForcingData:
         records = {key: {name: next(in_place) for name in each} for key, each in records.items()}
         for key, fields in records.items():
             _refuse_totals(spec.outputs[key], fields)
-            _check_zeros(handle, f"{component}.{key}", fields, grids[spec.outputs[key].grid])
         dated = [
             found for fields in records.values() for found in fields.values() if found[0].calendar
         ]
@@ -136,6 +133,13 @@ class ForcingData:
             }
             for key, fields in records.items()
         }
+        self._zeros: dict[str, list[ZeroCheck]] = {key: [] for key in series}
+        for key, each in series.items():
+            exists = grids[spec.outputs[key].grid].mask.ravel()
+            for one in each.values():
+                if any(record.field.is_never_zero for record in one.records):
+                    self._zeros[key].append(ZeroCheck(handle, component, key, one, exists))
+                    self._zeros[key][-1].sample(len(each))
         periods = {
             one: spec.outputs[key].every for key, each in series.items() for one in each.values()
         }
@@ -152,6 +156,8 @@ class ForcingData:
 
     def at(self, output: str, t: int) -> dict[str, "np.ma.MaskedArray[Any, Any]"]:
         """The fields to put."""
+        for zeros in self._zeros[output]:
+            zeros.before_put(t)
         fields = {name: one.at(t) for name, one in self._series[output].items()}
         _refuse_unforeseen(fields, self._masked.get(self._outputs[output].grid), t)
         return fields
@@ -222,27 +228,6 @@ def _refuse_totals(output: OutputSpec, records: Mapping[str, list[Record]]) -> N
                 f"{record.field} is a sum over {duration_text(length)}, but would be put every "
                 f"{duration_text(output.every)}. Divide it into a rate, with units that say so."
             )
-
-
-def _check_zeros(
-    handle: RunHandle, output: str, records: Mapping[str, list[Record]], grid: Grid
-) -> None:
-    """A run that is under way can no longer change its mask, so it is only told."""
-    cells = np.flatnonzero(grid.mask)
-    try:
-        for found in records.values():
-            layers = grid.size * found[0].field.layers * len(records)
-            most = max(min(MOST_VALUES // 4 // layers, 1000), 2)
-            of_each_file = list({record.field: record for record in found}.values())
-            for record in dict.fromkeys(evenly(found, min(most, 12)) + evenly(of_each_file, most)):
-                record.field.refuse_zeros_over_land(record.number, cells)
-    except ConfigError as error:
-        with suppress(Timeout):
-            ranks = handle.status().ranks
-            puts = (f"{r.component}.{name}" for r in ranks for name, t in r.outputs.items() if t)
-            if output in puts:
-                return log.warning("%s That takes a new run.", error)
-        raise
 
 
 def _origin(dated: list[list[Record]]) -> int:

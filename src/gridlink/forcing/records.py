@@ -10,6 +10,7 @@ import numpy as np
 
 from gridlink.client.offline.stored_field import StoredField
 from gridlink.errors import ConfigError
+from gridlink.forcing.cycle import any_year
 from gridlink.forcing.time_axis import TimeAxis
 
 Stamped = Literal["start", "middle", "end"]
@@ -17,6 +18,8 @@ Stamped = Literal["start", "middle", "end"]
 _DAY = 86400
 _ALIKE = 1.4
 """Steps within this ratio are of one frequency, as months are, or thirds of months."""
+_FORECASTS = (3600, 3 * 3600, 6 * 3600, 12 * 3600, _DAY)
+"""The spacings to which forecasts widen."""
 
 
 @dataclass(frozen=True)
@@ -62,6 +65,8 @@ def placed(series: list[list[Record]], stamped: Stamped | None, units: str) -> l
     `stamped` is for the means that lack bounds. If no variable says that it is one, it can only be
     for those that say nothing. Otherwise they are snapshots, as in CF, if their files name means.
     """
+    for records in series if not stamped else ():
+        _refuse_seasons(records, units)
     bare = {r.field.path: r for s in series for r in s if r.is_statistic and r.begin == r.end}
     if stamped and not bare:
         series = [[_as_mean(r) if r.calendar and not r.method else r for r in s] for s in series]
@@ -74,6 +79,21 @@ def placed(series: list[list[Record]], stamped: Stamped | None, units: str) -> l
                     'cell_methods "time: mean" or "time: point".'
                 )
     return [_with_intervals(records, stamped, units) for records in series]
+
+
+def _refuse_seasons(records: list[Record], units: str) -> None:
+    """CDO dates the seasons of a climatology by their last records, and gives them no bounds."""
+    if len(records) != 4 or any(r.begin != r.end for r in records):
+        return
+    with any_year():
+        dates = cftime.num2date([record.time for record in records], units, records[0].calendar)
+    if len({date.month for date in dates} & {2, 5, 8, 11}) >= 3 and records[0].method != "point":
+        raise ConfigError(
+            f"{records[0].field} has four records with no time bounds, dated in the seasons' last "
+            "months, as CDO dates means of whole seasons. Give them bounds, or date "
+            "each in its middle month. If they are dated rightly, say how: with --stamped for "
+            'means, or with the cell_methods "time: point".'
+        )
 
 
 def _as_mean(record: Record) -> Record:
@@ -197,7 +217,8 @@ def _odd_steps(steps: list[int], inside: set[int]) -> set[int]:
     """Long steps, unless enough of them in a row show that the frequency has changed.
 
     Between files, others may have been left out. So one must be `inside` a file, or if every file
-    has a single record, there must be more of them.
+    has a single record, there must be more of them. Once a series has shown its frequency, it may
+    only slow down as a forecast does, or by more than lost records would explain.
     """
     runs: list[list[int]] = []
     for n, step in enumerate(steps):
@@ -209,6 +230,9 @@ def _odd_steps(steps: list[int], inside: set[int]) -> set[int]:
         around = runs[max(k - 1, 0) : k] + runs[k + 1 : k + 2]
         shorter = [other for other in around if steps[other[0]] < steps[run[0]]]
         is_frequency = len(run) >= 3 and not inside.isdisjoint(run) if inside else len(run) >= 6
+        if k and len(runs[k - 1]) > 1:
+            step, before = steps[run[0]], steps[run[0] - 1]
+            is_frequency &= step in _FORECASTS or not before < step < 4.5 * before
         if (shorter and not is_frequency) or sum(len(other) > 1 for other in shorter) == 2:
             odd.update(run)
     return odd

@@ -110,7 +110,8 @@ class Series:
         self._is_bearing = field.is_bearing
         marks = [r.begin if self._holds and r.method != "point" else r.time for r in records]
         self._marks: Marks = marks, range(len(marks))
-        self._read = lru_cache(2)(lambda n: records[n].field.read(records[n].number, cells))
+        self.records, self.cells = records, cells
+        self.read = lru_cache(2)(lambda n: records[n].field.read(records[n].number, cells))
         self.variable = field.variable
         self.span: tuple[int, int] | None = None
         """The first and last model time that it covers; None if it covers all."""
@@ -137,18 +138,29 @@ class Series:
 
     def at(self, t: int) -> "np.ma.MaskedArray[Any, Any]":
         """A cell is invalid if it is missing from a record that is used."""
-        t += self._origin
-        t, (marks, numbers) = self._cycle.around(t) if self._cycle else (t, self._marks)
-        before = max(bisect_right(marks, t) - 1, 0)
-        values = self._read(numbers[before])
-        if not self._holds and marks[before] < t < marks[-1]:
-            change = self._read(numbers[before + 1]) - values
-            share = (t - marks[before]) / (marks[before + 1] - marks[before])
+        numbers, share = self._around(t)
+        values = self.read(numbers[0])
+        if share:
+            change = self.read(numbers[1]) - values
             if self._is_bearing:  # the short way round
                 values = (values + ((change + 180) % 360 - 180) * share) % 360
             else:
                 values = values + change * share
         return np.ma.MaskedArray(values, np.isnan(values))
+
+    def used_at(self, t: int) -> list[int]:
+        """The numbers of the one or two records that give the value."""
+        return self._around(t)[0]
+
+    def _around(self, t: int) -> tuple[list[int], float]:
+        """With the share of the second record."""
+        t += self._origin
+        t, (marks, numbers) = self._cycle.around(t) if self._cycle else (t, self._marks)
+        before = max(bisect_right(marks, t) - 1, 0)
+        if self._holds or not marks[before] < t < marks[-1]:
+            return [numbers[before]], 0
+        share = (t - marks[before]) / (marks[before + 1] - marks[before])
+        return [numbers[before], numbers[before + 1]], share
 
     def _refuse_gap(self, records: list[Record], allowed: int, question: str) -> None:
         if gap := first_gap(records, allowed):

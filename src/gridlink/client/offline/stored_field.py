@@ -38,6 +38,10 @@ class StoredField:
         self.is_classes = _is_classes(file, variable)
         is_direction = self.standard_name.endswith(("_from_direction", "_to_direction"))
         self.is_bearing = is_direction and self.units.lower().startswith("deg")
+        self._is_kelvin = bool(self.units) and same_units(self.units, "K")
+        is_of_the_sea = bool(re.fullmatch(_STATES_OF_THE_SEA, self.standard_name))
+        self.is_never_zero = self._is_kelvin or is_of_the_sea
+        """Whether many zeros in it are likely to stand for land."""
 
         sizes = file.sizes(variable)
         self._across = grid.dimensions_in(file, variable)
@@ -90,19 +94,25 @@ class StoredField:
 
     def refuse_zeros_over_land(self, record: int, cells: NDArray[Any]) -> None:
         """Some models write 0 over land, and no mark. `cells` are those that are taken to exist."""
-        is_kelvin = bool(self.units) and same_units(self.units, "K")
-        if not is_kelvin and not re.fullmatch(_STATES_OF_THE_SEA, self.standard_name):
-            return
-        values = np.atleast_2d(self.read(record, cells))[0]
-        zeros, others = int(np.count_nonzero(values == 0)), values[abs(values) > 0]
-        if not (zeros and others.size):
-            return
-        if others.min() > 150 if is_kelvin else zeros > max(100, others.size / 20):
-            raise ConfigError(
-                f"{self} is exactly 0 in {zeros:,} unmasked cells, which is how some models mark "
-                "land. Those zeros would be taken for values. Give the variable a missing_value of "
-                f'0, or the grid mask = "{self.variable}" and mask_drop = 0.'
-            )
+        for values in np.atleast_2d(self.read(record, cells)) if self.is_never_zero else ():
+            zeros, others = int(np.count_nonzero(values == 0)), values[abs(values) > 0]
+            if not (zeros and others.size):
+                continue
+            if others.min() > 150 if self._is_kelvin else zeros > max(100, others.size / 20):
+                raise self._zeros(record, zeros)
+
+    def _zeros(self, record: int, count: int) -> ConfigError:
+        """Frozen or fresh water may be exactly 0 too, and nothing in a file tells it from land."""
+        mask = f', or the grid mask = "{self.variable}" and mask_drop = 0' * (self.layers == 1)
+        true = (
+            " If they are true values, as of frozen or fresh water, remove its standard_name from "
+            "the file and the run file."
+        )
+        return ConfigError(
+            f"{self} is exactly 0 in {count:,} unmasked cells of record {record}, which is how "
+            "some models mark land. Those zeros would be taken for values. Give the variable a "
+            f"missing_value of 0{mask}.{true * (not self._is_kelvin)}"
+        )
 
     def _labels_in(self, file: File) -> list[Any]:
         sizes = [(d, d == self.time_dimension or n) for d, n in file.sizes(self.variable).items()]
