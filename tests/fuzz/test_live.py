@@ -8,6 +8,7 @@ import random
 import socket
 import ssl
 from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import pytest
 from msgspec import DecodeError, msgpack
@@ -23,6 +24,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.carryover import KeptFeed, KeptStream, RankCarryover, RankPosition
 from gridlink.wire.channel import Channel
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.knock import CallerChannel
 from gridlink.wire.report import Health
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
 from tests.fuzz.senseless import invent, invent_body, kinds
@@ -114,6 +116,31 @@ def test_damaged_frames_harm_nobody(live, seed):
             host, port = dice.choice(live.run.folder.cards()).address.split(":")
             with connect((host, int(port)), live.run.folder.token()) as sock:
                 sock.sendall(data)
+        live.step()
+    live.finish()
+
+
+def test_damaged_handshakes_harm_nobody(live, seed):
+    """Frames in place of a knock, a spoilt knock, and a spoilt reply to the broker's answer."""
+    dice, token = random.Random(seed), live.run.folder.token()
+    hello = framed(m.Hello(m.PROTOCOL, token, ""))
+    for _ in range(10):
+        for case in range(90):
+            message = invent(dice, dice.choice(kinds(m.ToShard)), ("b0",), epoch=0)
+            frames = hello + framed(message, dice.randbytes(dice.choice((0, 40))))
+            host, port = dice.choice(live.run.folder.cards()).address.split(":")
+            with connect((host, int(port))) as sock:
+                caller = CallerChannel(sock, token)
+                said = caller._handshake._sock = Mock(recv=sock.recv)
+                if case % 3:
+                    caller.flush()
+                if case % 3 == 2:
+                    sock.sendall(said.sendall.call_args.args[0])
+                    while not caller.trusted:
+                        caller.receive()
+                words = said.sendall.call_args.args[0] if case % 3 else b""
+                whole = spoil_bytes(dice, words + frames)
+                sock.sendall(dice.choice((spoil_bytes(dice, words) + frames, whole)))
         live.step()
     live.finish()
 

@@ -1,5 +1,7 @@
 """A command may say whether it starts its own ranks, and a wrong guess ends the run at once."""
 
+import re
+
 import pytest
 
 from tests.bindings.compiling import need
@@ -49,6 +51,19 @@ def test_so_it_is_under_slurm(scripted, submit):  # noqa: F811
     submit(scripted, within="OMPI_MCA_ras=^slurm OMPI_MCA_plm=isolated").result()
     output = (scripted.path / "slurm-1.out").read_text()
     assert "starts_ranks = true" in output and "Restarting" not in output
+    mend(scripted)
+    submit(scripted).result()
+    assert reads(scripted, "atmosphere", 2) == EVERY_STEP
+
+
+def test_and_if_the_copies_of_mpirun_each_spread_over_the_job(scripted, submit):  # noqa: F811
+    """They may then crash before any rank has started, which alone may cause a restart."""
+    submit(scripted).result()
+    output = (scripted.path / "slurm-1.out").read_text()
+    assert "needs `starts_ranks = true`" in output
+    for name in ("ocean", "atmosphere"):
+        after_refusal = re.split(rf"Add `starts_ranks = true` to \[components.{name}\]", output)[1:]
+        assert not re.search(rf"gridlink: {name} .* Restarting", "".join(after_refusal))
     mend(scripted)
     submit(scripted).result()
     assert reads(scripted, "atmosphere", 2) == EVERY_STEP
