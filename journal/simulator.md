@@ -104,9 +104,10 @@ while, gave no report. The kernels copy a block's description before they check 
 - A read counts as made once it is noted, though its rank is killed or interrupted before the get returns.
 - If both disks of a durable shard go back in time, only a rank that lived on can show it, and it
   gets `DataLost` as it attaches. A restarted rank may put a step again with other values.
-- After a power cut, `max_behind` counts from where a rank's other calls are until its first get.
-- `max_behind` counts in that way too after a `down` of a synced run that reached neither holder of a shard: its cursors were not on disk.
-- A guest is dropped at once if one of its ranks dies straight after a failed wait.
+- A power cut may take reads that were only in memory. Reads made since it are checked like any others.
+- An error, or the drop of a guest, is timed from the start of any trouble, which may be felt for some seconds after its end.
+  Past the promise a trouble need not end, and `DataLost` may come at any time.
+- A consumer that is detached or closing is not held to `max_behind`.
 - A disk that is full as a registration is sealed refuses that component.
 
 ## Fresh seeds, and harsh ones

@@ -1,4 +1,4 @@
-"""How much the brokers may keep: half as much again as `gridlink plan` counts on, in two copies."""
+"""How much the brokers may keep: what `gridlink plan` counts on, in two copies."""
 
 from dataclasses import replace
 
@@ -10,7 +10,7 @@ from gridlink.config.runfile import parse
 from gridlink.plan.summary import worst_disk, worst_storage
 from tests.chaos.workload import OUTPUT
 
-_MARGIN, _COPIES = 1.5, 2
+_COPIES = 2
 _CELL = 32
 """The bytes that a cell may take in a registration or a schedule, which the plan leaves out."""
 
@@ -28,8 +28,9 @@ def allowance(workload):
             row = 8 * (component.levels or workload.levels)
             row += sum(np.dtype(dtype).itemsize for dtype in workload.patterns.values())
             sizes, fed = {OUTPUT: cells * row}, [c for c in inputs if c.producer == name]
-            memory += worst_storage(specs[name].outputs, sizes, fed, cuts)
-            disk += worst_disk(specs[name], len(ranks), sizes, fed, cuts) if ranks else 0
+            spec = specs[name]
+            memory += worst_storage(spec.outputs, sizes, fed, cuts, spec.checkpoint_every)
+            disk += worst_disk(spec, len(ranks), sizes, fed, cuts) if ranks else 0
     ends = [*declared, *(end for c in inputs for end in (c.producer, c.consumer))]
     geometry = _CELL * sum(len(declared[name].mesh.mask) for name in ends)
-    return tuple(round(_COPIES * (_MARGIN * planned + geometry)) for planned in (memory, disk))
+    return tuple(_COPIES * (planned + geometry) for planned in (memory, disk))

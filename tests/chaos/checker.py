@@ -2,12 +2,12 @@
 
 Each check yields a sentence for each breach. None of them asks Gridlink anything. Up to 96 cells of
 a frame are compared one by one, and all of them by their step, their number and their integral.
-After each round, the brokers may hold 1.5 times what `gridlink plan` counts, and their schedules.
+After each round, the brokers may hold what `gridlink plan` counts, and their schedules.
 """
 
 import sys
 from functools import cache, cached_property
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 
 import numpy as np
@@ -33,6 +33,7 @@ class History:
         self.layouts = sorted({life.birth.layout for found in lives.values() for life in found})
         dealt = cache(workload.dealt)
         self.answers = cache(lambda consumer, name, layout: Answers(dealt(layout), consumer, name))
+        self.variants = cache(self._variants)
 
     @classmethod
     def load(cls, records):
@@ -55,6 +56,28 @@ class History:
     def author(self, lives, step):
         """Of these lives of a rank, the one whose put stands: the last that found it unsaved."""
         return next((life for life in reversed(lives) if self._unsaved[id(life)] <= step), None)
+
+    def _variants(self, producer, power_cuts, step):
+        """Of each rank's put that stood between that power cut and the next."""
+        ranks = self.of(producer)
+        so_far = ([x for x in lives if x.birth.power_cuts <= power_cuts] for lives in ranks)
+        authors = [self.author(lives, step) for lives in so_far]
+        return np.array([life.birth.variant if life else -1 for life in authors])
+
+    def first_made(self, consumer, name, rank, layout):
+        """By step, the first moment at which a read can have been made.
+
+        A get that failed has made none, and one that waits has yet to.
+        """
+        use, made = self.workload.components[consumer].inputs[name], {}
+        needs = self.answers(consumer, name, layout).needs[rank]
+        puts = [self._first_puts[use.producer, needed] for needed in needs]
+        for call in (call for life in self.of(consumer)[rank] for call in life.made("get", name)):
+            if call.interrupts or not call.error:
+                last = use.window(call.step)[-1]
+                moment = max([call.began, *(each.get(last, call.began) for each in puts)])
+                made[call.step] = min(moment, made.get(call.step, np.inf))
+        return made
 
     def reads(self, consumer, name):
         """The frames of an input, by the power cuts before them, their layout and their step."""
@@ -80,6 +103,14 @@ class History:
             )
             for needed in self.answers(consumer, name, life.birth.layout).needs[rank]
         )
+
+    @cached_property
+    def _first_puts(self):
+        """By rank and step, when the first of its puts began."""
+        return {
+            rank: {call.step: call.began for life in lives[::-1] for call in life.made("put")[::-1]}
+            for rank, lives in self.joined.items()
+        }
 
     @cached_property
     def _unsaved(self):
@@ -129,18 +160,12 @@ def reads_hold_the_first_saved_values(history):
     Some cells are compared one by one, and all of them by their count and their integral.
     """
     for consumer, name, use in history.inputs():
-        producers = history.of(use.producer)
-
-        @cache
-        def variants(power_cuts, step, producers=producers):
-            so_far = ([x for x in lives if x.birth.power_cuts <= power_cuts] for lives in producers)
-            authors = [history.author(lives, step) for lives in so_far]
-            return np.array([life.birth.variant if life else -1 for life in authors])
-
         for (power_cuts, layout, step), reads in history.reads(consumer, name).items():
             answers = history.answers(consumer, name, layout)
             area = history.workload.components[consumer].mesh.area[answers.cells]
-            window = {put: variants(power_cuts, put) for put in use.window(step)}
+            window = {
+                put: history.variants(use.producer, power_cuts, put) for put in use.window(step)
+            }
             for field, dtype in history.workload.patterns.items():
                 answer = answers.answer(field, dtype, window)
                 tolerance, share = (1e-3, 1e-7) if dtype == np.float32 else (1e-8, 1e-11)
@@ -180,12 +205,15 @@ def _add_up(answer, span, area, totals, share):
 
 
 def repeated_reads_have_the_same_bits(history):
-    """Only a power cut can make a producer that drifts put a step anew."""
+    """Unless a power cut took one of their puts from memory, and it was put with other values."""
+    synced = history.workload.durability == "disk"
     for consumer, name, use in history.inputs():
-        drifts, first = history.workload.components[use.producer].drifts, {}
+        first = {}
         for (power_cuts, layout, step), reads in history.reads(consumer, name).items():
+            puts = () if synced else use.window(step)
+            variants = np.array([history.variants(use.producer, power_cuts, put) for put in puts])
             for life, call in reads:
-                key = life.birth.rank, layout, step, power_cuts * drifts
+                key = life.birth.rank, layout, step, variants.tobytes()
                 if first.setdefault(key, call.seen.digest) != call.seen.digest:
                     yield f"{life}: {name} at {step} differs from an earlier read of it"
 
@@ -276,22 +304,19 @@ def _lost_another(history, lives, author, step):
 
 
 def puts_wait_for_slow_consumers(history):
-    """A step is saved only once all who need it have asked for the read `max_behind` before."""
+    """A step is saved only once all who need it can have made the read `max_behind` before."""
     for consumer, name, use in history.inputs(guest=[False]):
         needed_by = {}
-        for rank, lives in enumerate(history.of(consumer)):
-            asked = {}
-            for call in (call for life in lives for call in life.made("get", name)):
-                asked[call.step] = min(call.began, asked.get(call.step, np.inf))
-            for layout in history.layouts:
-                for producer in history.answers(consumer, name, layout).needs[rank]:
-                    needed_by.setdefault((producer, layout), []).append((rank, asked))
+        for rank, layout in product(range(len(history.of(consumer))), history.layouts):
+            made = history.first_made(consumer, name, rank, layout)
+            for producer in history.answers(consumer, name, layout).needs[rank]:
+                needed_by.setdefault((producer, layout), []).append((rank, made))
         for producer, lives in enumerate(history.of(use.producer)):
             for life, call in ((x, c) for x in lives for c in x.made("put") if c.returned):
                 due = use.due_before(call.step)
                 readers = needed_by.get((producer, life.birth.layout), ())
-                for rank, asked in readers if use.window(due) else ():
-                    if asked.get(due, np.inf) > call.ended + CLOCKS:
+                for rank, made in readers if use.window(due) else ():
+                    if made.get(due, np.inf) > call.ended + CLOCKS:
                         yield f"{life} put {call.step} before {consumer} rank {rank} read {due}"
 
 
@@ -360,7 +385,7 @@ def _is_warranted(history, lives, life, call):
         return True
     if call.error in ("PeerLost", "NotSaved"):
         outages = [fault for fault in during if not fault.kind.startswith("abandon")]
-        return any(fault.began < call.ended - lost + 1 for fault in outages)
+        return any(fault.began < call.ended - lost + CLOCKS for fault in outages)
     return (call.call, call.error) == ("put", "ReplayMismatch")
 
 
@@ -374,7 +399,7 @@ def _was_dead(history, rank, since, until):
     if lives and history.workload.components[rank[0]].guest:
         return False
     return any(
-        life.calls[-1].began < since + CLOCKS and (not after or after.join.ended > until - 1)
+        life.calls[-1].began < since + CLOCKS and (not after or after.join.ended > until - CLOCKS)
         for life, after in zip(lives, [*lives[1:], None], strict=False)
     )
 

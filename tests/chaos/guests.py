@@ -55,7 +55,7 @@ def guests_keep_their_place(history):
         for last, life in pairwise(history.of(guest)[0]):
             began = (c.began for c in last.calls if c.began < life.birth.began)
             left, back = max(began, default=last.birth.began), life.join.ended
-            dropped = back - left > history.workload.lost - 1 or any(
+            dropped = back - left > history.workload.lost - CLOCKS or any(
                 fault.began < back and left < (fault.settled or inf) for fault in anew
             )
             if last.join.name != life.join.name and not (dropped or last.made("close")):
@@ -66,9 +66,7 @@ def guests_hold_their_producers(history):
     """From its first read until its last call or its successor, a guest counts as any other."""
     for guest, name, use in history.inputs(guest=[True]):
         (lives,), (needs,) = history.of(guest), history.answers(guest, name, 0).needs
-        asked = {}
-        for call in (call for life in lives for call in life.made("get", name)):
-            asked[call.step] = min(call.began, asked.get(call.step, inf))
+        made = history.first_made(guest, name, 0, 0)
         producers = [life for rank in needs for life in history.of(use.producer)[rank]]
         puts = [(life, call) for life in producers for call in life.made("put") if call.returned]
         successions = [*(life.birth.began for life in lives[1:]), inf]
@@ -76,7 +74,7 @@ def guests_hold_their_producers(history):
             joined, left = life.join, min(life.calls[-1].began, replaced)
             for producer, put in (p for p in puts if joined.began < p[1].ended < left - CLOCKS):
                 due = use.due_before(put.step)
-                if due >= joined.next[name] and asked.get(due, inf) > put.ended + CLOCKS:
+                if due >= joined.next[name] and made.get(due, inf) > put.ended + CLOCKS:
                     yield f"{producer} put {put.step} before {life} read {name} at {due}"
 
 

@@ -153,6 +153,10 @@ SPOILERS = {
     },
     checker.repeated_reads_have_the_same_bits: {
         "the bits differ": lambda s: setattr(s.repeat.seen, "digest", "other"),
+        "they differ after a power cut that took nothing": lambda s: (
+            setattr(s.viewer[1].birth, "power_cuts", 1),
+            setattr(s.repeat.seen, "digest", "other"),
+        ),
     },
     checker.a_redecomposition_changes_no_bit: {
         "the last bit differs": lambda s: (
@@ -191,6 +195,11 @@ SPOILERS = {
     },
     checker.puts_wait_for_slow_consumers: {
         "a put is one read too early": lambda s: setattr(s.read(1), "began", 3.2),
+        "a get that timed out makes room": lambda s: (
+            s.viewer[0].calls.insert(2, call("get", "sea", 1, 1.5, error="Timeout")),
+            setattr(s.read(1), "began", 3.2),
+        ),
+        "a get that still waits makes room": lambda s: setattr(s.ocean[0].calls[2], "began", 3.2),
     },
     checker.storage_is_bounded: {
         "100 steps are kept": lambda s: setattr(s.faults[0], "stored", (2 * 100 * 12 * 6 * 8, 0)),
@@ -206,6 +215,10 @@ SPOILERS = {
         "PeerLost names a dead guest": lambda s: (
             s.probe.pop(),
             setattr(s.lost, "culprit", ("probe", 0)),
+        ),
+        "NotSaved comes half a second early": lambda s: (
+            s.faults.append(Fault("cut_off", "m1", s.replay.ended - WORKLOAD.lost + 0.5)),
+            fail(s.replay, "NotSaved"),
         ),
         "NotSaved with no outage": lambda s: fail(s.replay, "NotSaved"),
         "RunStopped with no stop": lambda s: fail(s.replay, "RunStopped"),

@@ -6,7 +6,7 @@ from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.cuts import most_cuts
-from gridlink.plan.summary import reads_kept, worst_disk, worst_storage
+from gridlink.plan.summary import _pieces_kept, reads_kept, worst_disk, worst_storage
 from gridlink.wire.messages import EpochFailed
 from tests.simulator.clock import Breach
 from tests.simulator.scenario import OUTPUT
@@ -60,22 +60,23 @@ def check_retention(world):
             for _, rank, member in state.everyone():
                 for key, feed in member.streams[OUTPUT].feeds.items() if member.streams else ():
                     coupling = state.couplings[key]
-                    most = reads_kept(coupling) + 1
-                    if coupling.checkpoint_every:  # A closed consumer's are kept a little longer.
-                        own = world.referee.specs[coupling.producer].checkpoint_every
-                        most = int(1.5 * most) + own // coupling.input.every
-                    elif state.recovered:
+                    own = world.referee.specs[coupling.producer].checkpoint_every
+                    most = reads_kept(coupling, own) + 1
+                    if state.recovered and not coupling.checkpoint_every:
                         # The disk may lack a release whose credit a rank has used. Until the next.
                         where = broker.name, state.generation, key, rank
                         if world.recovered_floors.setdefault(where, feed.floor) == feed.floor:
                             most += 1
+                    if len(feed.unfolded) > _pieces_kept(coupling, own) + 1:
+                        text = f"{broker} has yet to fold {sorted(feed.unfolded)} of {key}"
+                        raise Breach("unbounded", text)
                     if coupling.consumer != "guest" and len(feed.reads) > most:
                         text = f"{broker} keeps {sorted(feed.reads)} of {key} for rank {rank}"
                         raise Breach("unbounded", text)
 
 
 def check_plan(world):
-    """The steps that a holder keeps take at most half as much again as `gridlink plan` says."""
+    """The steps that a holder keeps take no more than `gridlink plan` says."""
     for broker in world.brokers.values():
         view, files = broker.node.view, broker.disk.files()
         for shard, replica in broker.node.replicas.items() if broker.alive else ():
@@ -85,16 +86,13 @@ def check_plan(world):
                     continue
                 sizes = {k: v + _HEADER * len(members) for k, v in footprint.piece_bytes.items()}
                 fed = [c for c in replica.state.couplings.values() if c.producer == component]
-                planned = worst_storage(
-                    view.specs[component].outputs, sizes, fed, most_cuts(view.spec)
-                )
-                if (kept := sum({id(b): b.size for b in _steps(members)}.values())) > 1.5 * planned:
+                spec, cuts = view.specs[component], most_cuts(view.spec)
+                planned = worst_storage(spec.outputs, sizes, fed, cuts, spec.checkpoint_every)
+                if (kept := sum({id(b): b.size for b in _steps(members)}.values())) > planned:
                     text = f"{broker} keeps {kept} bytes of {component}; the plan says {planned}"
                     raise Breach("unbounded", text)
-                on_disk += worst_disk(
-                    view.specs[component], len(members), sizes, fed, most_cuts(view.spec)
-                )
-            if (used := sum(files.get(shard, {}).values())) > 1.5 * on_disk > 0:
+                on_disk += worst_disk(spec, len(members), sizes, fed, cuts)
+            if (used := sum(files.get(shard, {}).values())) > on_disk > 0:
                 text = f"{broker} has {used} bytes of {shard} on disk; the plan says {on_disk}"
                 raise Breach("unbounded", text)
 

@@ -48,8 +48,10 @@ class Referee:
         """The generations in which all brokers may have died, until a later one begins."""
         self.has_forgotten = False
         self._set_back = set()
-        """Readers with no get since a power cut. They are taken to be where their rank is."""
-        self._fence = 0
+        """Readers with no get since a power cut that may have taken their reads."""
+        self.certain = defaultdict(set)
+        """The reads that were made, and that no power cut may have taken."""
+        self._fence = self._reads_fence = 0
 
     def starts(self, rank):
         self._marks[rank].clear()
@@ -83,8 +85,8 @@ class Referee:
             raise Breach("skipped", f"{reader} begins at {time}, and attached before {due}")
 
     def repeats_one_at_most(self, reader, time):
-        made = sorted(read for read in self.made[reader] if read >= time)
-        if len(made) > 1 and (self._syncs or not (self.amnesia or self.has_forgotten)):
+        made = sorted(read for read in self.certain[reader] if read >= time)
+        if len(made) > 1 and (self._syncs or not self.amnesia):
             raise Breach("repeats", f"{reader} is told to go on at {time}, but has made {made}")
 
     def leaves(self, rank):
@@ -100,7 +102,7 @@ class Referee:
 
     def _passed(self, reader, unread):
         """Whether a put has been begun that would have been held for this read."""
-        if self.has_forgotten:  # The cursor may have gone back, to a read that was made.
+        if reader in self._set_back:  # The cursor may have gone back, to a read that was made.
             return True
         spec = self.readers[reader].input
         held = unread + spec.max_behind * spec.every - spec.lag
@@ -135,7 +137,9 @@ class Referee:
         if tuple(frame.window) != (first, last):
             raise Breach("wrong", f"{reader} at {time} got {values} of {frame.window}")
         self.made[reader].add(time)
-        self._set_back.discard(reader)
+        if generation >= self._reads_fence:
+            self.certain[reader].add(time)
+            self._set_back.discard(reader)
         self.results[reader, time] = values.tobytes()
         binding = generation >= self._fence
         needs, steps = self.needs(reader), range(first, last + 1)
@@ -192,7 +196,9 @@ class Referee:
         """What came after a checkpoint, and was only in memory, may be put again and differ."""
         self.amnesia = {ended for ended in self.amnesia if ended >= generation}
         self.has_forgotten = True
-        self._set_back = set(self.readers)
+        if not self._syncs:
+            self._set_back, self._reads_fence = set(self.readers), generation
+            self.certain.clear()
         if self._durable:
             return
         self._fence, self._bits = generation, {}
@@ -213,7 +219,7 @@ class Referee:
 
     def _require_credit(self, reader, producer, time):
         coupling = self.readers[reader]
-        if producer in self.needs(reader) and reader not in self._set_back:
+        if producer in self.needs(reader):
             reads = range(coupling.first, time + coupling.input.lag + 1, coupling.input.every)
             if len(set(reads) - self.made[reader] - self.noted[reader]) > coupling.input.max_behind:
                 raise Breach("behind", f"{producer} put {time}, too far ahead of {reader}")

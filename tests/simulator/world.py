@@ -55,6 +55,8 @@ class World:
         """Ranks of this generation, or an earlier one, may have been ended with the brokers."""
         self._troubles = self._longest_trouble = 0
         self._trouble_began = self._trouble_ended = -1e9
+        self._outlasts_healing = False
+        """Past the promise, a trouble may never end."""
         self.network.taps.append(partial(audit.check_message, self))
         if trace:
             trace(str(scenario))
@@ -182,13 +184,15 @@ class World:
         """Note that a fault begins. Returns the function that notes its end."""
         self.note(f"FAULT {text}")
         self.faults.append(text.split()[0])
-        if not self.troubled():
+        if not (self.troubled() or self._outlasts_healing):
             self._trouble_began = self.clock.now
         self._troubles += 1
+        self._outlasts_healing = self.beyond
 
         def over():
             self.note(f"HEALED {text}")
             self._troubles -= 1
+            self._outlasts_healing = self.beyond
             self._trouble_ended = self.clock.now
             self._longest_trouble = max(self._longest_trouble, self.clock.now - self._trouble_began)
 
@@ -207,8 +211,8 @@ class World:
         if isinstance(error, errors.PeerLost | errors.NotSaved | errors.PeerStalled):
             run = self.scenario.run
             limit = run.stalled if isinstance(error, errors.PeerStalled) else run.lost
-            long = self.clock.now - self._trouble_began >= limit - 1
-            return self.beyond or rank.superseded or (self.troubled() and long)
+            long = self.clock.now - self._trouble_began >= limit
+            return rank.superseded or (long and (self.beyond or self.troubled()))
         if isinstance(error, errors.ConfigError) and "free disk" in str(error):
             self.beyond |= "full" in self.faults  # as the registration was sealed
             return self.beyond
@@ -228,17 +232,17 @@ class World:
         if not self.records("component/").components[rank.link.component].detached:
             return False
         lasting = self.clock.now - self._trouble_began if self.troubled() else 0
-        long = max(self._longest_trouble + RECOVERY, lasting) >= self.scenario.run.lost - 1
+        long = max(self._longest_trouble + RECOVERY, lasting) >= self.scenario.run.lost
         joined = [x for x in self.rank_lives if x.link and x.link.component == rank.link.component]
         if len({life.key for life in joined}) < self.referee.specs[rank.key[0]].ranks:
-            long |= self.clock.now - min(x.born for x in joined) >= self.scenario.run.stalled - 1
+            long |= self.clock.now - min(x.born for x in joined) >= self.scenario.run.stalled
         return rank.key[0] != "guest" or long or self.records("run").run.generation > 1
 
     def keeps_last_read(self, reader):
         """Whether a new life may repeat the last read that was asked for."""
         referee = self.referee
-        made = referee.asked[reader] in referee.made[reader]
-        return made and not (self.beyond or referee.has_forgotten or reader[:2] in referee.left)
+        made = referee.asked[reader] in referee.certain[reader]
+        return made and not (self.beyond or reader[:2] in referee.left)
 
     def await_close(self, rank):
         """The ranks of a component that may be rolled back end together, as under MPI."""

@@ -68,6 +68,7 @@ class TimeReducer:
     def _fold(self, key: str, rank: int) -> None:
         coupling, name = self._state.couplings.get(key), (key, rank)
         if coupling is None:
+            self._behind.pop(name, None)
             return
         feed = self._state.feed(coupling, rank)
         self._report(key, rank, feed)
