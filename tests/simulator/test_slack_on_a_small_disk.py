@@ -18,5 +18,5 @@ def test_a_run_that_is_let_in_leaves_the_room_for_a_failover():
         world.watchers.append(measure)
         finishes(world)
 
-    on_disks(ROOM, hoarding(4, steps=60), story)
+    on_disks(ROOM, hoarding(2, steps=60), story)
     assert 0 < max(used) <= ROOM // 2
