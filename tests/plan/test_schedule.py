@@ -81,8 +81,8 @@ def test_worst_storage_bounds_what_is_really_kept():
     exchange, random = Exchange(instant, globe(60, 30), COARSE), np.random.default_rng(0)
     put = {k: np.ma.masked_less(random.random(n), 0.5) for k, n in (("a", (5, 1800)), ("b", 1800))}
     piece = exchange.piece(0, put)
-    being_put, unread, unfolded = 1, 4, 16
-    kept = (being_put + unread + unfolded) * len(piece) + (1 + 5) * len(fold(mean, None, [piece]))
+    being_put, unfolded = 1, 16  # The four unread pieces are among those.
+    kept = (being_put + unfolded) * len(piece) + (1 + 5) * len(fold(mean, None, [piece]))
     worst = worst_storage(
         {"out": mean.output}, exchange.a.footprints["s0"].piece_bytes, [instant, mean]
     )

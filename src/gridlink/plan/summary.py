@@ -1,6 +1,7 @@
 """A schedule in figures, and the most that a shard may have to keep."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
@@ -90,21 +91,13 @@ def worst_storage(
         planes = sum(map(planes_of, output.fields.values()))
         row = sum(planes_of(field) * width_of(field) for field in output.fields.values())
         rows = math.ceil(piece_bytes[name] / row)
+        fed = [coupling for coupling in readers if coupling.input.output == name]
+        for coupling in (coupling for coupling in fed if coupling.reduced):
+            kept = reads_kept(coupling, interval) + 1 + cuts * _kept_by_a_cut(coupling)
+            total += kept * rows * len(totals(coupling).sources) * 16
         pieces = 1  # The one being put.
-        for coupling in readers:
-            if coupling.input.output != name:
-                continue
-            if coupling.reduced:
-                folded = len(totals(coupling).sources)
-                total += (
-                    (reads_kept(coupling, interval) + 1 + cuts * _kept_by_a_cut(coupling))
-                    * rows
-                    * folded
-                    * 16
-                )
-            else:
-                pieces += cuts * _kept_by_a_cut(coupling)
-            pieces += _pieces_kept(coupling, interval)
+        pieces += _shared((c, _pieces_kept(c, interval)) for c in fed)
+        pieces += cuts * _shared((c, _kept_by_a_cut(c)) for c in fed if not c.reduced)
         total += pieces * rows * (row + planes)
     return total
 
@@ -133,6 +126,18 @@ def worst_disk(
     step = worst_storage(spec.outputs, piece_bytes, [])
     kept = worst_storage(spec.outputs, piece_bytes, readers, cuts, interval)
     return most_on_disk(kept, snapshot, 0 if tight else slack(step))
+
+
+def _shared(kept: Iterable[tuple[Coupling, int]]) -> int:
+    """The distinct pieces, if each reader of an output keeps so many of the latest that it uses."""
+    most = Counter[tuple[int, int]]()
+    for coupling, count in kept:
+        period, read = coupling.output.every, coupling.input
+        stride = 1 if coupling.reduced else read.every // period
+        kind = stride, read.lag // period % stride
+        most[kind] = max(most[kind], count)
+    latest = most.pop((1, 0), 0)
+    return latest + sum(max(0, count - latest // stride) for (stride, _), count in most.items())
 
 
 def _kept_by_a_cut(coupling: Coupling) -> int:
