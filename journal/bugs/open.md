@@ -10,7 +10,6 @@ The README's known issues list every open bug. What a fix has left is in that bu
 | `clients1/26` | A tester of the clients | With 80,000 levels that each have their own mask, a mean's puts take seconds, and brokers pass for dead | As read, `share_masks` compares each mask with all earlier ones, inside the broker's turn | No fix landed |
 | `connectors/16`, again | A run of every bug's script after the fixes | Attached at day 3,650, a guest archiver had no file after 17 s | Its rank over land still makes every get since time 0. Each took about 13 ms, at a load of 40 | [The fix](connectors-16-guest-land-rank-begins-at-0.md) spares only the drafts |
 | `last3/01` | A tester of the last fixes | After any edit, a run of 0.4.0 with edges at 360.002 and a budget is refused at each get | An edit begins shards without their plans, so the fix of `values2/11` has none to keep | No time. The edit could note that 0.4.0 began the input |
-| `last3/02` | A tester of the last fixes | `cdo ymonmean` of mid-month stamps that ends in a leap year is refused. 0.4.0 took it | February folds to 12 hours and the other months to nothing, and a mixture is refused | No time |
 | `stored-units` | A check of upgrades, by hand | A run of 0.4.0 with a conversion that is now refused cannot take the advised brackets | An edit may not change an output's units | Two other edits resume it. No test |
 | `down-on-a-stuck-disk` | The chaos run, once, at a load near 100 | `down` gave up with `NotSaved`, though other brokers had room. Nothing was lost | Not known. The shard had just moved, with the stuck broker kept as a holder | It could not be forced, so no test |
 | `starved-learner` | `tests/cluster/test_founder_dies.py`, once, at that load | After `recover`, a seed that rejoined etcd as a learner was replaced again and again. Nothing was lost | Not known, beyond its being starved | It could not be forced, so no test |

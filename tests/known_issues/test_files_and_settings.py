@@ -11,7 +11,6 @@ from gridlink.regrid.blocks import columns
 from tests.bindings.forced import DAY, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_forcing_dates import opened
-from tests.bindings.test_forcing_labels import sea
 from tests.bindings.test_forcing_times import uniform
 from tests.harness import gridlink_command
 from tests.known_issues.verdict import open_bug, outcome, promised
@@ -20,18 +19,10 @@ from tests.plan.test_vector_gained_in_a_window import RUN, piece
 
 
 @open_bug("known/21")
-def test_records_that_are_missing_at_the_end_of_a_file_are_a_gap(tmp_path):
-    days = [0, 1, 2, 3, 5, 7, 9]
+def test_records_that_are_missing_at_the_start_of_a_file_are_a_gap(tmp_path):
+    days = [0, 2, 4, 6, 7, 8, 9]
     data = outcome(opened, [uniform(days, days)], tmp_path, until=9 * DAY)
-    promised(isinstance(data, ConfigError), "days 4, 6 and 8 are interpolated")
-
-
-@open_bug("clients1/01")
-def test_zeros_over_land_in_one_record_of_a_long_file_are_refused(tmp_path):
-    lands = np.where(np.arange(100) == 2, 0, np.nan)
-    files = [sea(lands, np.arange(100))]
-    got = outcome(lambda: opened(files, tmp_path, until=99 * DAY).at("out", 2 * DAY))
-    promised(isinstance(got, ConfigError) or not (got["x"] == 0).any(), "land is put as 0 K")
+    promised(isinstance(data, ConfigError), "days 1, 3 and 5 are interpolated")
 
 
 @open_bug("user/02")

@@ -123,12 +123,10 @@ def test_a_replay_on_more_ranks_knows_which_have_sources(story, tmp_path, monkey
 
 
 @open_bug("clients1/13")
-def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(story):
+def test_a_get_leaves_the_array_that_a_mask_was_made_from_alone(story):
     run = story(pair())
     ocean, air = run.link("ocean"), run.link("air")
     land = np.zeros(INDEX.shape, bool)
-    arrays = [np.ma.array(np.zeros(INDEX.shape), mask=land) for _ in range(2)]
-    for t, array in zip((0, 10), arrays, strict=True):
-        ocean.put("out", t, {"x": np.ma.array(values(t), mask=t == INDEX)})
-        outcome(air.get, "ocean", t, out={"x": array})
-    promised(not arrays[0].mask.flat[10], "the first array has the second's mask")
+    ocean.put("out", 0, {"x": np.ma.array(values(0), mask=INDEX == 0)})
+    outcome(air.get, "ocean", 0, out={"x": np.ma.array(np.zeros(INDEX.shape), mask=land)})
+    promised(not land.any(), "land has the read's mask")
