@@ -16,6 +16,10 @@ disk that is behind the mark is an old copy. The shard then waits for the unread
 calls raise `DataLost`, and the next job goes back to the checkpoints. `drain --lost` of a running broker gives up just the
 unreadable copies that shards wait for.
 
+Heartbeats carry the marks too, and the coordinator stores them all in one record every 5 s. That serves when a holder's own
+mark is gone with its log, as on a new disk. It counts only if a holder has no log, since a backup of a running run may have its
+records from a later moment than its logs.
+
 A mark is never ahead of a sound disk, so one bad disk alone recovers as before.
 
 **Evidence that was weighed.**
@@ -27,14 +31,14 @@ A mark is never ahead of a sound disk, so one bad disk alone recovers as before.
 | The unreadable files' numbers and sizes | No. Each holder takes snapshots in its own time, and files are padded with zeros ahead of their records |
 | Each holder's own last write | No. A power cut in the middle of a write leaves one sound disk behind the other |
 | A mark in a file's name | It could be read whenever the folder can be listed. But a rename at each put breaks `cp -a` of a running broker's folder |
-| Marks in the coordinator's records | They would outlive an emptied disk, but every synced step would then write to the store |
+| Marks in the coordinator's records | Used, but seconds late. Exact ones would send every synced step through the store |
 
-**What no evidence tells.** A copy from within the mark's lag: one write if processes die, and about a second in a real power
-cut. And an old disk beside one that has lost its mark too, as when a whole data folder is gone. What is then left is byte
-for byte what one lost disk and an earlier power cut leave, and that must recover by itself.
+**What no evidence tells.** A copy from within the last mark's lag: one write if processes die, about a second in a real power
+cut, and 5 s and a heartbeat if only the records have a mark. What is then left is byte for byte what one lost disk and a
+slightly earlier power cut leave, and that must recover by itself. Only a third synced write before each answer would tell.
 
 **Cost.** For each synced write, one small message and one write to the page cache on each holder, which no put waits for. One
-more sync a second for each busy shard. Placements have two more optional fields.
+more sync a second for each busy shard, and one write to the store every 5 s. Placements have two more optional fields.
 
 **Test.** `tests/runs/test_old_disk_beside_a_bad_one.py`. In the simulator, marks outlive every fault of a disk, so a mark
 that is too high would stop a run there.

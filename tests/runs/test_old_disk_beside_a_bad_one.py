@@ -1,11 +1,16 @@
 """After a power cut, one holder of a synced shard has no log to show, and the other an old one."""
 
+import shutil
+from contextlib import closing
+
+import msgspec
 import pytest
 
 import gridlink
 from gridlink.broker.storage.ack_mark import MarkFiles
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.broker.storage.shard_file import read_log
+from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, wait_until
 from tests.runs.mishaps import cut_power, stored
@@ -35,7 +40,17 @@ def mark(run, broker):
     return MarkFiles(OwnDisk(RunFolder(run.dir), broker, str)).read().get("b3", ())[1:]
 
 
-def crash(story, bad, spoil, old=True):
+def recorded_mark(run, _):
+    with closing(SqliteStore(run.folder.store_file)) as store:
+        marks = store.get("marks/all")
+    return tuple(msgspec.msgpack.decode(marks).get("b3", ())[1:]) if marks else ()
+
+
+def wipe(run, broker):
+    shutil.rmtree(run.folder.data_dir(broker))
+
+
+def crash(story, bad, spoil, old=True, mark=mark):
     """The ocean has put up to 50, and the old disk has up to 10. Gives the bad disk's broker."""
     run = story(SYNCED, brokers=4)
     ocean = run.link("ocean", broker="b3")
@@ -74,9 +89,15 @@ def test_beside_a_damaged_log_the_loss_is_told_and_the_next_job_goes_back(story)
     put(ocean, 20)
 
 
-@pytest.mark.parametrize("spoil", [make_unreadable, rot])
+def test_beside_a_new_disk_the_records_show_it_to_be_old(story):
+    run, _ = crash(story, 1, wipe, mark=recorded_mark)
+    with pytest.raises(gridlink.DataLost, match="is an old copy"):
+        run.up().link("ocean")
+
+
+@pytest.mark.parametrize("spoil", [make_unreadable, rot, wipe])
 def test_one_bad_disk_alone_loses_nothing(story, spoil):
-    run, _ = crash(story, 0, spoil, old=False)
+    run, _ = crash(story, 0, spoil, old=False, mark=recorded_mark)
     assert run.up().link("ocean").next_time("out") == 60
 
 

@@ -438,7 +438,9 @@ class Node:
             news |= self._disk_error() != last.health.disk_error
             news |= self._ticks % (_LOOK_TICKS * membership.beat_seconds(shards)) < ticks
         if news:
-            self._last_beat = m.Heartbeat(self._health(), waiting, pace, progress)
+            marks = {s: r.mark.latest for s, r in self.replicas.items() if r.role and r.mark}
+            marks = {shard: mark for shard, mark in marks.items() if mark.epoch}
+            self._last_beat = m.Heartbeat(self._health(), waiting, pace, progress, marks)
             self._context.tell(self._last_beat, "beat")
 
     def _mind_waits(self, ticks: int) -> bool:

@@ -145,6 +145,7 @@ class Coordinator:
                 self._collector.stir()
             broker.health, broker.waiting = message.health, message.waiting
             broker.pace, broker.progress = message.pace, message.progress
+            self._brokers.marks.hear(message.marks)
         elif isinstance(message, m.Request):
             self._request(broker, message)
         elif isinstance(message, m.Follow):

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
+from gridlink.cluster.marks import RecordedMarks
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
@@ -86,6 +87,7 @@ class Membership:
         self._records = records
         self.known: dict[str, BrokerRecord] = records.load("broker/", BrokerRecord)
         self._refused: dict[int, str] = records.load("refused/", dict[int, str]).get("drains", {})
+        self.marks = RecordedMarks(records)
         self.by_peer: dict[Peer, Broker] = {}
         self.by_name: dict[str, Broker] = {}
         self.ticks = 0
@@ -337,6 +339,7 @@ class Membership:
                 log.warning("broker %s has gone silent", broker.holder.name)
                 broker.silent = self.changed = True
         self._review_heirs()
+        self.marks.tick(ticks)
         if self._quarrels:
             self._quarrels = {
                 pair: span

@@ -14,9 +14,10 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from gridlink.cluster.admission import marked
 from gridlink.cluster.membership import Membership, is_full, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement
+from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement, Stamp
 
 MOVES_AT_ONCE = 4
 """The most shards that are moved at a time when nothing has failed."""
@@ -264,7 +265,7 @@ class Placer:
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
         emptied = all(map(brokers.gone, old.complete))
-        if newest is not None and newest < old.acked:
+        if newest is not None and newest < self._acked(old):
             if away or not emptied:
                 return "disk", []
             if old.lost:  # The operator has been told, and has started the run again.
@@ -289,6 +290,14 @@ class Placer:
             return "disk", []
         names = " and ".join(holder.name for holder in old.complete)
         return "disk", f"both of its holders, {names}, lost their copies. {_GO_BACK}"
+
+    def _acked(self, old: Placement) -> Stamp:
+        """Two logs need no mark, and in a backup the records may be of a later moment."""
+        logs = {h.name for h, state in self._on_disk.get(old.shard, ()) if state.stamp >= old.floor}
+        mark = self._brokers.marks.by_shard.get(old.shard)
+        if mark and any(holder.name not in logs for holder in old.complete):
+            old = marked(old, mark) or old
+        return old.acked
 
     def _usable(self, placement: Placement, state: DiskState) -> bool:
         return state.stamp >= placement.floor and all(

@@ -41,7 +41,7 @@ class Replica:
     def __init__(
         self, context: Context, store: ShardStore, digests: DigestLog | None, mark: AckMark | None
     ) -> None:
-        self._context, self._digests, self._mark = context, digests, mark
+        self._context, self._digests, self.mark = context, digests, mark
         self.store = store
         self.sessions = Sessions(context.env)
         self.placement: Placement | None = None
@@ -236,8 +236,8 @@ class Replica:
         if self._digests and not placement.durable:
             self._digests.follow(self.state)
             epoch.note_put = self._digests.note
-        if self._mark and placement.durable:
-            epoch.note_synced = partial(self._mark.advance, placement.generation, placement.epoch)
+        if self.mark and placement.durable:
+            epoch.note_synced = partial(self.mark.advance, placement.generation, placement.epoch)
         if isinstance(self._transfer, Donor) and not self._transfer.mended:
             epoch.scrub()
         self._transfer = None

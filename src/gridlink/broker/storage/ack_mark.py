@@ -72,13 +72,13 @@ class AckMark:
 
     def __init__(self, env: Env, marks: Marks, shard: str) -> None:
         self._env, self._marks, self._shard = env, marks, shard
-        self._mark = Mark(0, 0, 0)
+        self.latest = Mark(0, 0, 0)
         self._busy = self._due = self._sync = self._failed = False
         self._sync_timer = Timer(env, self._sync_now)
 
     def advance(self, generation: int, epoch: int, number: int) -> None:
-        if (mark := Mark(generation, epoch, number)) > self._mark:
-            self._mark, self._due = mark, True
+        if (mark := Mark(generation, epoch, number)) > self.latest:
+            self.latest, self._due = mark, True
             self._sync_timer.set(_SYNC_AFTER)
             self._write()
 
@@ -88,7 +88,7 @@ class AckMark:
 
     def _write(self) -> None:
         if self._due and not self._busy:
-            mark, sync = self._mark, self._sync
+            mark, sync = self.latest, self._sync
             self._busy, self._due, self._sync = True, False, False
             self._env.work(
                 "disk", lambda: self._marks.write(self._shard, mark, sync), self._done, self._done

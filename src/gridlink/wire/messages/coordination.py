@@ -94,6 +94,8 @@ class Heartbeat(Message):
     waiting: bool
     pace: Pace = "overdue"
     progress: ProgressSummary = field(default_factory=ProgressSummary)
+    marks: dict[str, Mark] = {}
+    """Of the synced shards that it serves."""
 
 
 class Ready(Message):
