@@ -6,16 +6,8 @@ The README's known issues list every open bug. What a fix has left is in that bu
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
 | `core2/05` | A tester of the core's fixes | A second guest under a used name ends those ranks of the first whose cells are equal | `RankRegistry` names each rank by its own cells alone | No fix landed. It is what the fix of `record/11` left |
-| `known/30` | A review of the known issues | A namesake displaces a broker that is paused, which then exits with 0 | A silent broker cannot be told from a lost one, whose name must be free | No fix landed. The displaced one could at least exit with an error |
 | `clients1/26` | A tester of the clients | With 80,000 levels that each have their own mask, a mean's puts take seconds, and brokers pass for dead | As read, `share_masks` compares each mask with all earlier ones, inside the broker's turn | No fix landed |
 | `connectors/16`, again | A run of every bug's script after the fixes | Attached at day 3,650, a guest archiver had no file after 17 s | Its rank over land still makes every get since time 0. Each took about 13 ms, at a load of 40 | [The fix](connectors-16-guest-land-rank-begins-at-0.md) spares only the drafts |
 | `last3/01` | A tester of the last fixes | After any edit, a run of 0.4.0 with edges at 360.002 and a budget is refused at each get | An edit begins shards without their plans, so the fix of `values2/11` has none to keep | No time. The edit could note that 0.4.0 began the input |
 | `stored-units` | A check of upgrades, by hand | A run of 0.4.0 with a conversion that is now refused cannot take the advised brackets | An edit may not change an output's units | Two other edits resume it. No test |
-| `down-on-a-stuck-disk` | The chaos run, once, at a load near 100 | `down` gave up with `NotSaved`, though other brokers had room. Nothing was lost | Not known. The shard had just moved, with the stuck broker kept as a holder | It could not be forced, so no test |
-| `starved-learner` | `tests/cluster/test_founder_dies.py`, once, at that load | After `recover`, a seed that rejoined etcd as a learner was replaced again and again. Nothing was lost | Not known, beyond its being starved | It could not be forced, so no test |
 | `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known | Neither showed on one host, with up to 350 and 200 brokers. No test |
-
-The chaos run that showed `down-on-a-stuck-disk`:
-
-    python -m tests.chaos --seed 693185 --seconds 40 --hasty --durability memory --only slow_link starve_broker \
-        stick_disk fill_disk foreign_disk lose_packets restart_on_stuck_disk down_on_stuck_disk

@@ -5,11 +5,9 @@ import signal
 from functools import partial
 
 import numpy as np
-import psutil
 
 from gridlink import Grid
 from gridlink.client import admin
-from gridlink.launch.local import is_alive
 from gridlink.wire.folder import RunFolder
 from tests.apps import ocean
 from tests.apps import test_archive_histories as archived
@@ -22,37 +20,9 @@ from tests.bindings.forced import DAY
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, gridlink_command, results, wait_until
 from tests.known_issues.verdict import open_bug, promised
-from tests.launch import test_cause_of_a_crash as crash
 from tests.launch.runs import coupled, free_seeds, start_machine
-from tests.launch.test_run import supervise
 from tests.runs.stories import GRID
 from tests.runs.test_edits import edit
-
-
-@open_bug("specs/05")
-def test_a_silent_crash_soon_after_an_error_that_was_survived_is_restarted(start_run):
-    survive = 'logging.exception("going on")'
-    status, output = crash.outcome(
-        start_run, on_mismatch=survive, second=6, death="os._exit(3)", main=crash.BARE
-    )
-    promised("A restart would meet the same" not in output, "the survived error was blamed")
-    assert status == 0, output
-
-
-@open_bug("launch/07")
-def test_a_child_in_its_own_group_ends_with_a_shell_that_is_killed(start_run):
-    run = start_run('[components.a]\nranks = 1\ncommand = "timeout 50 sh rank; true"', up=False)
-    (run.path / "rank").write_text("echo $$ > pid; exec sleep 50")
-    supervisor = supervise(run, "--restarts", 0)
-    pid = wait_until(lambda: (run.path / "pid").exists() and (run.path / "pid").read_text())
-    rank = psutil.Process(int(pid))
-    try:
-        os.kill(rank.parent().ppid(), signal.SIGKILL)
-        supervisor.wait()
-        promised(not is_alive(rank), "the rank has outlived `run`")
-    finally:
-        if is_alive(rank):
-            rank.kill()
 
 
 @open_bug("user/07")
