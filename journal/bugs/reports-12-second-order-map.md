@@ -26,3 +26,8 @@ Two more ways were worked through on paper, and not built. The map's difference 
 between target cells, and those beside an absent source switched off. That conserves, but a constant field stays constant
 only if each flux vanishes for it, which needs a solve over the whole map and a new stage between ranks. Taking every
 such map as first order conserves too, but takes the second order from all who have no absent source.
+
+**A trial that failed.** A row with an absent source took its first-order weights. This was tried on rings with centred
+slopes, with 200 random fields of which a fifth of the cells were invalid. From 24 cells to 48 it conserves to rounding,
+where dropping the negative weights is up to 2.0% off. But where target cells straddle sources it does not: 1.4% against
+2.1% from 24 cells to 40, and 0.8% against 1.1% from 40 to 24. It was not kept.
