@@ -10,6 +10,7 @@ from gridlink import errors
 from gridlink.cluster import membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.folder import RunManifest
+from gridlink.wire.messages import Ready
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
 from tests.simulator.broker import Broker, thresholds
@@ -24,6 +25,8 @@ STORE = "store"
 """The machine of the metadata store."""
 RECOVERY = SILENCE + 3
 """For how long a fault may be felt after it has ended."""
+_MOVE = 1
+"""For how long a shard that is starting or moving may have been unserved before a fault."""
 _plays = count(1)
 
 
@@ -58,6 +61,9 @@ class World:
         self._outlasts_healing = False
         """Past the promise, a trouble may never end."""
         self.network.taps.append(partial(audit.check_message, self))
+        self._ready_at = 0.0
+        """When a holder last began an epoch. The coordinator counts it from its next tick."""
+        self.network.taps.append(self._note_ready)
         if trace:
             trace(str(scenario))
             self.network.taps.append(self._show)
@@ -185,7 +191,9 @@ class World:
         self.note(f"FAULT {text}")
         self.faults.append(text.split()[0])
         if not (self.troubled() or self._outlasts_healing):
-            self._trouble_began = self.clock.now
+            served = all(placement.active for placement in self.placements().values())
+            served &= self.clock.now > self._ready_at + membership.TICK
+            self._trouble_began = self.clock.now - (0 if served else _MOVE)
         self._troubles += 1
         self._outlasts_healing = self.beyond
 
@@ -262,6 +270,10 @@ class World:
     def note(self, text):
         if self.trace:
             self.trace(f"{self.clock.now:9.4f} {text}")
+
+    def _note_ready(self, _, message):
+        if isinstance(message, Ready):
+            self._ready_at = self.clock.now
 
     def _show(self, end, message):
         self.note(f"  {end.process} > {end.other.process or end.other.machine}: {message}")
