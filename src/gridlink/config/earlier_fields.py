@@ -155,7 +155,9 @@ def _fitted(
     fitted = []
     for version, part in zip(versions, parts, strict=True):
         fields = {name: field for name, field in version.fields.items() if name not in lost}
-        for name in () if archived else fields.keys() & part.input.fields.keys():
+        for name in fields.keys() & part.input.fields.keys():
+            if archived and not _is_corrected(fields[name], part, name):
+                continue
             try:
                 fields[name] = _as_today(fields[name], part, name)
             except ValueError as how:
@@ -167,6 +169,15 @@ def _fitted(
         vectors = tuple(pair for pair in version.vectors if lost.isdisjoint(pair))
         fitted.append(Version(version.until, fields, vectors))
     return fitted
+
+
+def _is_corrected(old: ReadField, new: Coupling, name: str) -> bool:
+    """Whether it goes to the same units as before, by another factor."""
+    now = new.input.fields[name]
+    if old.source != now.source or not now.conversion:
+        return False
+    was = old.conversion or _UNCONVERTED
+    return was.units == now.conversion.units and was.factor != now.conversion.factor
 
 
 def _as_today(old: ReadField, new: Coupling, name: str) -> ReadField:

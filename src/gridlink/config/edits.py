@@ -23,6 +23,7 @@ from gridlink.config.spec import (
     OutputSpec,
     RunSpec,
 )
+from gridlink.config.units import clarifies
 from gridlink.errors import ConfigError
 
 _TIMING = ("producer", "output", "every", "lag", "reduce", "grid")
@@ -192,6 +193,8 @@ def _of_output(key: str, old: OutputSpec, new: OutputSpec, repeated: bool) -> It
             yield _another_meaning(f"{key}.{setting}", getattr(old, setting), getattr(new, setting))
     for name in old.fields.keys() & new.fields.keys():
         labels = {k: getattr(old.fields[name], k) for k in ("standard_name", "long_name")}
+        if clarifies(old.fields[name].units, new.fields[name].units):
+            labels["units"] = old.fields[name].units
         if old.fields[name] != (now := replace(new.fields[name], **labels)):
             yield _another_meaning(f"{key}.fields.{name}", old.fields[name], now)
     for pair in {*old.vectors} - {*new.vectors}:

@@ -104,6 +104,19 @@ def same_units(one: str, other: str) -> bool:
     return alike and not _reads_two_ways(one, other, 1)
 
 
+def clarifies(old: str, new: str) -> bool:
+    """Whether `new` says what `old` may have meant, as `kg/(m2 s)` does for `kg/m2s`."""
+    if not (old.strip() and new.strip()):
+        return False
+    meant = _unit(new)
+    readings = _unit(old), _unit(_loosely(old))
+    alike = meant is not None and any(
+        each is not None and _line(each, meant) == (1, 0) and _has_angle(each) == _has_angle(meant)
+        for each in readings
+    )
+    return alike and not _ratios_differ(old, new)
+
+
 def conversion(given: str, wanted: str) -> tuple[float, float]:
     """The factor and then the offset. Raises ValueError with the reason that there are none."""
     ours, theirs = _unit(given), _unit(wanted)
@@ -159,11 +172,15 @@ def is_rate(units: str) -> bool:
 
 def _reads_two_ways(given: str, wanted: str, factor: float) -> bool:
     """Whether a loose reading of both has another factor, and not through an unknown word."""
-    loose = [_rewritten(_rewritten(_tidy(text), _GROUPED), _LOOSELY) for text in (given, wanted)]
+    loose = [_loosely(text) for text in (given, wanted)]
     line, doubted = (_line(*(_unit(text, doubt) for text in loose)) for doubt in (False, True))
     if line is None or doubted is None:
         return False
     return math.isclose(line[0], doubted[0]) and not math.isclose(line[0], factor)
+
+
+def _loosely(units: str) -> str:
+    return _rewritten(_rewritten(_tidy(units), _GROUPED), _LOOSELY)
 
 
 def _line(ours: Any, theirs: Any) -> tuple[float, float] | None:
