@@ -39,6 +39,7 @@ def commands(seed, seconds):
     yield f"tests.chaos.supervised --seed {seed} --faults 8".split()
     yield f"tests.chaos.rewinds --seed {seed} --faults 8 --days 150".split()
     yield f"tests.chaos.combinations --first {seed} --seeds 4".split()
+    yield f"tests.chaos.combinations --first {seed} --seeds 2 --uneven --archive".split()
 
 
 def passes(words, log):

@@ -27,9 +27,9 @@ from gridlink.cli.main import build
 from gridlink.util.orphans import die_with
 from gridlink.wire.folder import RunFolder
 from tests.chaos import interrupts
-from tests.chaos.combinations import oracle
-from tests.chaos.combinations.model import Model
-from tests.chaos.combinations.scenario import MODELS, ROUND, Scenario
+from tests.chaos.combinations import archive, oracle
+from tests.chaos.combinations.model import Model, stop_switch
+from tests.chaos.combinations.scenario import ARCHIVER, MODELS, ROUND, Scenario
 from tests.harness import Run, wait_until
 
 _STOPPED, _GONE = 3, ("absent", "closed", "lost")
@@ -47,8 +47,11 @@ FAULTS = [
 
 
 class Experiment:
-    def __init__(self, seed, path):
-        self._scenario, self._chance, self._path = Scenario(seed), random.Random(seed), path
+    def __init__(self, seed, path, uneven, archived):
+        self._scenario = Scenario(seed, uneven, archived)
+        self._chance, self._path = random.Random(seed), path
+        self._archived_from = 0
+        """A branch has no files from before its cut."""
         self._run, self._ranks = Run(path, self._scenario.text(), brokers=4), {}
         self._commands, self._first_reads = build(), {}
         """Of inputs that an edit added: a time from which no read may be left out."""
@@ -67,6 +70,7 @@ class Experiment:
         scenario, chance = self._scenario, self._chance
         for job in range(jobs):
             ending = chance.choice(["end", "down", "kill and down", "power cut"])
+            ending = "uneven stop" if scenario.uneven and job % 2 == 0 else ending
             ending = "end" if job == jobs - 1 else ending
             furthest = self._furthest()
             ahead = chance.randint(3, 6) if ending == "end" else 60
@@ -80,6 +84,9 @@ class Experiment:
             self._end_job(ending, last=job == jobs - 1)
             self._between_jobs() if job < jobs - 1 else self._require_every_read()
         self._require_the_same_bits()
+        if scenario.archiver:
+            folder = self._run.dir / "archive"
+            self.done["file"] = archive.require_every_file(scenario, folder, self._archived_from)
 
     def _false_start(self):
         """A job in which only some ranks start, and which is stopped at once."""
@@ -108,6 +115,9 @@ class Experiment:
             for rank in range(keys["ranks"]):
                 if share is None or self._chance.random() < share:
                     self._start(name, rank)
+        for rank in range(scenario.archiver["ranks"]) if scenario.archiver else ():
+            if share is None or self._chance.random() < share:
+                self._start(ARCHIVER, rank)
         self._is_doubled = share is None
         if self._is_doubled:
             self._wait(self._has_two_copies)
@@ -119,7 +129,8 @@ class Experiment:
     def _strike(self, fault):
         chance, run = self._chance, self._run
         ranks = [rank for rank in self._ranks if rank[0] != "guest"]
-        if len(ranks) < sum(keys["ranks"] for keys in self._scenario.components.values()):
+        components = filter(None, [*self._scenario.components.values(), self._scenario.archiver])
+        if len(ranks) < sum(keys["ranks"] for keys in components):
             return
         name, broker = chance.choice(ranks)[0], chance.choice(list(run.broker_processes()))
         doomed = {
@@ -167,11 +178,25 @@ class Experiment:
             self._wait(lambda: not self._is_doubled or self._has_two_copies())
         elif ending == "kill and down":
             self._kill(*self._ranks)
+        elif ending == "uneven stop":
+            self._stop_unevenly()
         if not (self._ranks or last) and self._chance.random() < 0.3:
             self._wait(lambda: all(r.state in _GONE for r in run.status().ranks))
             self._go_back("rewind")
         assert (outcome := self._command("down")).returncode == 0, outcome.stderr
         self._wait(lambda: not self._ranks, stopped=True)
+        stop_switch(self._path).unlink(missing_ok=True)
+
+    def _stop_unevenly(self):
+        """Some ranks stop by themselves, some meet an input's end, and `down` ends the rest."""
+
+        def stops():
+            return sum(call["kind"] == "early stop" for call in self._calls())
+
+        before = stops()
+        stop_switch(self._path).touch()
+        self._wait(lambda: stops() > before or not any(name in MODELS for name, _ in self._ranks))
+        time.sleep(self._chance.choice([0, 0.1, 0.5]))
 
     def _between_jobs(self):
         run, chance = self._run, self._chance
@@ -218,6 +243,7 @@ class Experiment:
         else:
             self._say(words[0], cut)
             self._scenario.cuts.append(cut)
+            self._archived_from = cut if words[0] == "branch" else min(cut, self._archived_from)
 
     def _require_every_read(self):
         """In its last version, in every cell. One that a kill broke off may have been made."""
@@ -271,12 +297,18 @@ class Experiment:
             try:
                 die_with(parent)
                 os.environ["GRIDLINK_BROKER"] = f"b{random.Random().randrange(4)}"
-                keys = keys or self._scenario.components[name]
-                Model(self._scenario, self._path, name, rank, keys).live(self._run.dir)
+                if name == ARCHIVER:
+                    words = *archive.words(rank), "--dir", self._run.dir
+                    self._commands([*map(str, words)], standalone_mode=False)
+                else:
+                    keys = keys or self._scenario.components[name]
+                    Model(self._scenario, self._path, name, rank, keys).live(self._run.dir)
                 status = 0
             except gridlink.RunStopped:
                 status = _STOPPED
-            except BaseException:
+            except BaseException as error:
+                if isinstance(error, gridlink.EndOfStream) and stop_switch(self._path).exists():
+                    os._exit(0)
                 print(f"{name} rank {rank}:", traceback.format_exc(limit=-2), flush=True)
             finally:
                 os._exit(status)
@@ -324,6 +356,9 @@ def main():
     parser.add_argument("--first", type=int, default=1, help="seed")
     parser.add_argument("--seeds", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4, help="in each chain")
+    uneven = "ranks over land, and models that stop at different steps and close in `finally`"
+    parser.add_argument("--uneven", action="store_true", help=uneven)
+    parser.add_argument("--archive", action="store_true", help="and check an archiver's files")
     options, done, failed = parser.parse_args(), Counter(), []
     _loaded = gridlink.join, gridlink.attach, [*map(import_module, _USED)]
     logging.disable(logging.WARNING)
@@ -331,7 +366,7 @@ def main():
     for seed in range(options.first, options.first + options.seeds):
         path = Path(tempfile.mkdtemp(prefix=f"gridlink-combination-{seed}-"))
         try:
-            with closing(Experiment(seed, path)) as experiment:
+            with closing(Experiment(seed, path, options.uneven, options.archive)) as experiment:
                 experiment.go(options.jobs)
             logs = b"".join(log.read_bytes() for log in path.glob("*/logs/*.log"))
             assert b"Traceback" not in logs, "a broker logged a traceback"

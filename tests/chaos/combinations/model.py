@@ -33,6 +33,11 @@ def _form(keys):
     return zlib.crc32(repr([parts, [part["fields"] for part in oracle.parts(keys)]]).encode())
 
 
+def stop_switch(path):
+    """The models stop soon after this file is made."""
+    return path / "stop"
+
+
 class Model:
     def __init__(self, scenario, path, name, rank, keys):
         self._scenario, self._name, self._keys, self._path = scenario, name, keys, path
@@ -41,7 +46,7 @@ class Model:
         self._rank, self._chance, self._interrupts = rank, random.Random(), Interrupts(path)
         self._late = self._chance.choice([0, 0, 1, 3])
         """Steps by which its checkpoints lag, as when restart files are written meanwhile."""
-        self._kept, self._own = [], {}
+        self._kept, self._own, self._more = [], {}, self._chance.randrange(4)
 
     def live(self, folder):
         scenario, keys = self._scenario, self._keys
@@ -50,8 +55,19 @@ class Model:
             link = gridlink.attach("guest", keys["inputs"], **place)
         else:
             link = gridlink.join(self._name, self._rank, halo=self._halo, **place)
-        with link, np.errstate(all="ignore"):
-            self._steps(link)
+        if not (scenario.uneven and "checkpoint_every" in keys):
+            with link, np.errstate(all="ignore"):
+                return self._steps(link)
+        try:  # Only with checkpoints: any other consumer's early close gives up its reads.
+            with np.errstate(all="ignore"):
+                self._steps(link)
+        finally:
+            link.close()
+
+    def _must_stop(self):
+        """Once it is told to, each rank of a model goes on for its own few steps."""
+        self._more -= "outputs" in self._keys and stop_switch(self._path).exists()
+        return self._more < 0
 
     def _steps(self, link):
         scenario, inputs, end = self._scenario, self._keys["inputs"], self._scenario.end
@@ -65,6 +81,9 @@ class Model:
                 link.checkpoint(t - late)
                 self._note("checkpoint", t=t - late, rank=self._rank)
             if end and t >= (end if interval else end + _LONGEST):
+                return
+            if self._must_stop():
+                self._note("early stop")
                 return
             if self._name == "guest" and self._chance.random() < 0.02:
                 return

@@ -15,6 +15,9 @@ import gridlink
 
 ROUND = 12
 """A multiple of every period, and of every interval between checkpoints."""
+ARCHIVER = "files"
+OVER_LAND = 4
+"""The layout in which the first of several ranks has all the land, and nothing else."""
 MODELS, READERS = ("sea", "air", "ice"), ("log", "map")
 READS = {
     "t": [{}, {"units": "degC"}, {"weight_by": "cover"}, {"method": "nearest"}, {"fill": -5.0}],
@@ -52,6 +55,9 @@ class Mesh:
     def cells(self, rank, ranks, layout):
         """In blocks, or scattered and in no order, and which are halo. A rank may have none."""
         order = np.arange(len(self.mask))
+        if layout == OVER_LAND and ranks > 1:
+            own = [order[~self.mask], *np.array_split(order[self.mask], ranks - 1)][rank]
+            return own, np.zeros(len(own), bool)
         order = np.random.default_rng(layout).permutation(order) if layout % 2 else order
         own = np.array_split(order, max(1, ranks - (layout == 3)))[rank : rank + 1] or [order[:0]]
         halo = np.setdiff1d(order[::5], own[0]) if layout == 2 else order[:0]
@@ -59,13 +65,16 @@ class Mesh:
 
 
 class Scenario:
-    def __init__(self, seed):
+    def __init__(self, seed, uneven=False, archived=False):
         self._chance = chance = random.Random(seed)
         self.meshes = {name: Mesh.draw(chance) for name in (*MODELS, *READERS, "guest")}
         if chance.random() < 0.4:
             self.meshes["ice"] = self.meshes["sea"]
         self.begin = chance.choice([0, 0, 6, 2 * ROUND])
         self.layouts = {name: chance.randrange(4) for name in self.meshes}
+        if uneven:
+            self.layouts |= dict.fromkeys(chance.sample([*MODELS, *READERS], 3), OVER_LAND)
+        self.uneven = uneven
         self.cuts = []
         """Of the rewinds so far. After each, the models put other values."""
         self._levels, self._names = chance.choice([0, 2]), 0
@@ -74,6 +83,8 @@ class Scenario:
         for component in self.components.values():
             component["inputs"] = {self.name(): self.input() for _ in range(chance.randint(1, 3))}
         self.storage = self.draw_storage()
+        self.archiver = self._archiver() if archived else None
+        """It is no part of `components`, and no edit touches it."""
         self.end = 0
         self.earlier = []
         """The components as they were before each edit."""
@@ -98,6 +109,7 @@ class Scenario:
         run = {"begin": self.begin} | ({"end": self.end} if self.end else {})
         tables = {"run": run, "storage": self.storage, "timeouts": {"lost": "40s"}}
         tables |= {f"components.{name}": keys for name, keys in self.components.items()}
+        tables |= {f"components.{ARCHIVER}": self.archiver} if self.archiver else {}
         return "".join(
             f"[{name}]\n" + "".join(f"{key} = {_toml(value)}\n" for key, value in keys.items())
             for name, keys in tables.items()
@@ -165,6 +177,14 @@ class Scenario:
         interval = self._chance.choice([0, 0, 4, ROUND])
         ranks = {"ranks": self._chance.randint(1, 2)}
         return ranks | ({"checkpoint_every": interval} if interval else {})
+
+    def _archiver(self):
+        chance = self._chance
+        period = self.output(source := f"{chance.choice(MODELS)}.out")["every"]
+        keys = {"from": source, "every": period * chance.choice([2, 3, 5]), "lag": 0}
+        keys |= {"reduce": "mean", "normalize": "covered", "max_behind": chance.choice([1, 4])}
+        fields = {"heat": {"from": "t"}, "flow": {"from": "u"}}
+        return {"ranks": chance.randint(1, 3), "inputs": {"means": keys | {"fields": fields}}}
 
     def _sources(self):
         return [f"{name}.{key}" for name in MODELS for key in self.components[name]["outputs"]]
