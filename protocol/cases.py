@@ -67,6 +67,7 @@ CASES = [
     # Rule 8
     flaw("get", "no_wait_for_cursor", MISLED),
     flaw("get", "get_ignores_word", ZOMBIE),
+    flaw("get", "far_unasked", ZOMBIE),
     flaw("get", "wordless_unlogged", REFUSED),
     flaw("get", "get_before_okay", REFUSED),
     # Rule 9

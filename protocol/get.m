@@ -5,7 +5,7 @@
 
 type Flaw: enum {
   none, no_wait_for_cursor, get_ignores_word, attach_keeps_words, close_commits_only, seal_drops_note,
-  wordless_unlogged, get_before_okay, get_unfenced, no_advance,
+  far_unasked, wordless_unlogged, get_before_okay, get_unfenced, no_advance,
   trust_any_word, note_in_new_word, release_last_read, release_by_word };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
@@ -35,6 +35,7 @@ type
     has_segment: boolean;
     started: boolean;    -- it has chosen its first read
     has_read: boolean;
+    too_late: boolean;   -- the referee: its get began after a later life had joined
     next: Count;
     tells: Count;        -- the cursor that it has to send, or 0
     carrier: enum {NONE, IN_LOG, SAVED};   -- of that cursor
@@ -165,10 +166,11 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
 
 ------------------------------------------------------------------------------------- A get
 
-  rule "a get finds its cursor saved"
+  rule "a get finds its cursor saved, and far confirms its life"
     r.has_read & r.get = NOT_BEGUN & r.next < READS & r.has_segment
     & (r.carrier = SAVED | FLAW = no_wait_for_cursor)
-  ==> begin r.get := CLEARED; end;
+    & ((r.phase = ATTACHED & far.attached = l) | FLAW = far_unasked)
+  ==> begin r.get := CLEARED; r.too_late := l < started; end;
 
   rule "far logs a get"
     r.get = NOT_BEGUN & r.next < READS
@@ -180,7 +182,10 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
 
   rule "a get returns by its word"
     r.get = CLEARED & r.has_segment & (w.takes_reads | FLAW = get_ignores_word)
-  ==> begin note(l); made_read(l); end;
+  ==> begin
+    assert !r.too_late "an earlier life's get returns";
+    note(l); made_read(l);
+  end;
 
   rule "a logged get returns"
     r.get = RECORDED | (FLAW = wordless_unlogged & r.phase = ATTACHED & !r.has_segment & r.next < READS)

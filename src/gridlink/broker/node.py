@@ -191,7 +191,10 @@ class Node:
         heard = [r.placement for r in self.replicas.values() if r.placement and self._terms]
         disks, health = self._disks(), self._health()
         marks = {s: mark for s, mark in self._old_marks.items() if disks.get(s, UNREAD) == UNREAD}
-        return m.RegisterBroker(card, disks, health, self._fingerprint, self._terms, heard, marks)
+        states = [r.state for r in self.replicas.values() if r.role and r.state and self._terms]
+        lives = [(c, rank, each.life) for state in states for c, rank, each in state.everyone()]
+        run = self._fingerprint
+        return m.RegisterBroker(card, disks, health, run, self._terms, heard, lives, marks)
 
     def _enlist_again(self) -> None:
         """So that the coordinator learns what the disk has."""

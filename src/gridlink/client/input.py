@@ -9,6 +9,7 @@ from gridlink.client.bundled import BoardSource
 from gridlink.client.direct import DirectSource
 from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out
+from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.poll import Delivered, Poll
 from gridlink.client.net.session import Session
 from gridlink.client.read_cursor import ReadCursor
@@ -54,6 +55,8 @@ class Input:
         self._layout: Layout = "bundles"
         self._builds_ahead = self.wants_building = False
         self._next_frame: Frame | None = None
+        self._confirmation: PendingCall[m.Okay] | None = None
+        """That no other life had joined when this get began."""
         self.waited = 0.0
         self.has_sources: bool | None = None
         if coupling.first < self._unread <= self._reach < m.ANY:  # Far may not know yet.
@@ -92,6 +95,7 @@ class Input:
             self._check_order(time, deadline)
         if (out := viewed_out(out)) is not None and self._assembler:
             self._assembler.check(time, out)
+        self._ask_for_confirmation()
         if source is not None and self._session.fatal is None:
             until = began + (source.trust if timeout is None else min(source.trust, timeout / 2))
             frame = self._from_source(source, time, until, deadline)
@@ -113,16 +117,28 @@ class Input:
             self._next_frame = ahead.build(assembler, self._layout, source, time)
             self.wants_building = self._next_frame is None
 
+    def _ask_for_confirmation(self) -> None:
+        """The answer comes while the rows do."""
+        session = self._session
+        if self._confirmation is not None:
+            session.calls.pop(self._confirmation.message.ticket, None)
+        beside_near = self._source is not None and session.segment is not None
+        self._confirmation = session.submit(m.ConfirmLife(), m.Okay) if beside_near else None
+
+    def _may_note(self) -> bool:
+        """Whether the read may be made with no word from the near holder."""
+        return bool(self._confirmation and self._confirmation.reply) and self.cursor.is_saved()
+
     def _from_source(
         self, source: Source, time: int, until: float, deadline: float
     ) -> Frame | None:
         """The short way. A rank with no word must still have each read on record, by the log."""
-        session, cursor, began = self._session, self.cursor, self._now()
+        session, began = self._session, self._now()
         segment = session.segment
         if segment is None and source is not self._direct:
             return None
         try:
-            if segment is None or not (cursor.is_saved() or self._await_cursor(until)):
+            if segment is None or not (self._may_note() or self._await_holders(until)):
                 call = session.submit(m.Get(self._name, time), m.Okay)
                 session.wait(call, deadline, poll=session.poll(self._name, time))
             rows = source.await_rows(time, until)
@@ -132,13 +148,16 @@ class Input:
             return None
         return self._build(source, time, rows, wordless=segment is None)
 
-    def _await_cursor(self, until: float) -> bool:
+    def _await_holders(self, until: float) -> bool:
         session, cursor = self._session, self.cursor
-        while cursor.carrier is not None and cursor.carrier.message.ticket in session.calls:
+        while any(
+            call is not None and call.message.ticket in session.calls
+            for call in (cursor.carrier, self._confirmation)
+        ):
             if (left := until - self._now()) <= 0 or session.fatal:
                 break
             session.poller.wait(left)
-        return cursor.is_saved()
+        return self._may_note()
 
     def _build(self, source: Source, time: int, rows: list[Buffer], wordless: bool) -> Frame | None:
         """None if the rows have changed under it, or the rank's attachment is over.
@@ -161,7 +180,7 @@ class Input:
     def _from_holders(self, time: int, deadline: float, out: Out | None) -> Frame:
         """The holders may point back to the source."""
         direct, cursor = self._direct, self.cursor
-        arrived = (lambda: direct.has(time) and cursor.is_saved()) if direct else None
+        arrived = (lambda: direct.has(time) and self._may_note()) if direct else None
         delivery = self._fetch(time, deadline, out, arrived, board=True)
         if delivery is None and (source := self._source) is not None:
             rows = source.await_rows(time, 0)

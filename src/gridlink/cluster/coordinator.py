@@ -250,6 +250,8 @@ class Coordinator:
         for name, record in checkpoints.items():
             log.warning("the records lack %s's checkpoint at t=%d", name, record.checkpoint)
             self._publish(f"component/{name}", record)
+        for component, rank, life in enlist.lives:
+            self._registry.remember(component, rank, life)
         return ""
 
     def _enlist(self, peer: Peer, enlist: m.RegisterBroker) -> None:

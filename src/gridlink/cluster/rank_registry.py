@@ -129,6 +129,18 @@ class RankRegistry:
             view.run.rewinds,
         )
 
+    def remember(self, component: str, rank: int, life: int) -> None:
+        """A holder knows this life. Records that have gone back must not give its number again."""
+        if component not in self._view.specs or self._view.has_left(component):
+            return
+        ranks = self.ranks(component)
+        if rank < len(ranks.lives) and life > ranks.lives[rank]:
+            log.warning("the records lack a life of %s rank %d; going by a holder", component, rank)
+            ranks.lives[rank] = life
+            for marked in ranks.marks.values():
+                marked.discard(rank)
+            self._records.write(f"ranks/{component}", ranks)
+
     def mark(self, mark: m.CommitCheckpoint) -> m.Reply:
         component, ranks = mark.component, self.ranks(mark.component)
         if mark.life != ranks.lives[mark.rank]:

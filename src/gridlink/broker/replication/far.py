@@ -38,6 +38,7 @@ class FarHolder:
             m.Put: self._put,
             m.Get: self._read,
             m.ReadDone: self._read,
+            m.ConfirmLife: self._confirm_life,
             m.Checkpoint: self._checkpoint,
             m.GetUnsaved: self._get_unsaved,
             m.Close: self._close,
@@ -180,6 +181,10 @@ class FarHolder:
             self._order(read, session, sync=self._durable and not repeated)
         else:
             session.fail(read.ticket, detached(session.component))
+
+    def _confirm_life(self, peer: Peer, call: m.ConfirmLife, _: None) -> None:
+        if self._caller(peer):
+            peer.send(m.Okay(call.ticket))
 
     def _checkpoint(self, peer: Peer, checkpoint: m.Checkpoint, _: None) -> None:
         if session := self._caller(peer):

@@ -75,6 +75,10 @@ class Get(Call):
     """Whether the rank would take the read from its machine's board."""
 
 
+class ConfirmLife(Call):
+    """The far holder answers if it still serves this life. A near one may be frozen or cut off."""
+
+
 class ReadDone(Call):
     input: str
     unread: Time

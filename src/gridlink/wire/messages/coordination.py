@@ -66,6 +66,8 @@ class RegisterBroker(Message):
     """What else must be the same on machines that share no folder, in a user's words."""
     placements: list[Placement] = []
     """Of its shards, as it last heard them. Seeds with folders of their own may have forgotten."""
+    lives: list[tuple[str, int, int]] = []
+    """Likewise, the component, rank and last life of each rank of the shards that it serves."""
     marks: dict[str, Mark] = {}
     """Of the shards whose logs it cannot read, or has lost."""
 
