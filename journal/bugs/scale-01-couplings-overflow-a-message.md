@@ -9,10 +9,8 @@
 **Cause.** `SetCouplings` has a copy of the output's description for each input, and a message may have 64 MiB.
 
 **Fix.** A run file or a guest whose couplings would pass 62 MiB is refused, and the error names the output to split.
-Shrinking the message would change stored shards.
+A guest cannot know of the others, so the coordinator checks all of them together as it admits one. Shrinking the message would change stored shards.
 
-**Cost.** Reading a run file encodes its couplings once.
+**Cost.** Reading a run file encodes its couplings once, and so does admitting a guest.
 
-**Test.** `tests/config/test_couplings_fit_a_message.py`.
-
-**Left.** Each guest is checked with the run's own components, not with other guests.
+**Test.** `tests/config/test_couplings_fit_a_message.py` and `tests/simulator/test_guests_fit_one_message.py`.

@@ -35,6 +35,8 @@ class Waiting:
     time: int
     since: float
     told: tuple[str, bool] | None = None
+    only_asks: bool = False
+    """It is a question about an input, which shows nothing of where the model is."""
 
 
 @dataclass(slots=True)
@@ -83,8 +85,9 @@ class RankSession:
     speed: float | None = None
     reason: str = ""
 
-    def begin_wait(self, ticket: int, call: Literal["put", "get"], name: str, time: int) -> None:
+    def begin_wait(self, ticket: int, call: Literal["put", "get"], name: str, time: int) -> Waiting:
         self.waiting = Waiting(ticket, call, name, time, self.env.now())
+        return self.waiting
 
     def ask(self, get: m.Get) -> Asked:
         now, asked = self.env.now(), self.asked.get(get.input)

@@ -12,13 +12,14 @@ from collections.abc import Callable, Collection, Mapping
 from math import inf
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from gridlink.cluster.membership import Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.room import Room, worst_by_shard
 from gridlink.cluster.write_batcher import WriteBatcher
+from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import cut_period
 from gridlink.config.spec import ComponentSpec
@@ -203,6 +204,8 @@ class RankRegistry:
             number += 1
             name = f"{admit.name}-{number}"
         if record is None:
+            if shortage := self._too_many_inputs(name, admit.spec):
+                return refusal(admit, shortage)
             if shortage := self._guest_shortage(name, admit.spec):
                 return refusal(admit, shortage)
             self._publish(
@@ -415,6 +418,17 @@ class RankRegistry:
     def _let_in(self) -> list[str]:
         records = self._view.components
         return [n for n in self._view.spec.components if records[n].registration == "sealed"]
+
+    def _too_many_inputs(self, name: str, spec: ComponentSpec) -> str:
+        """The guest itself has counted the run file's, but cannot know the other guests'."""
+        wired = self._view.couplings | couplings(self._view.spec.components | {name: spec})
+        if len(msgpack.encode(wired)) <= runfile.MAX_COUPLING_BYTES:
+            return ""
+        return (
+            "with those of the other guests, the run's inputs would take more than "
+            f"{runfile.MAX_COUPLING_BYTES >> 20} MiB to describe, since each lists all its "
+            "output's fields. Detach a guest, or read through fewer inputs."
+        )
 
     def _guest_shortage(self, name: str, spec: ComponentSpec) -> str:
         """Where the run itself may outgrow a disk, the guest answers only for its own reads."""

@@ -129,7 +129,8 @@ class CursorReporter:
         session = self._epoch.sessions.by_rank.get((self._coupling.consumer, rank))
         if session is None or self._heard.get(rank) == session.attachment[0]:
             return False
-        return session.waiting is not None and session.waiting.time > read
+        waiting = session.waiting
+        return waiting is not None and waiting.time > read and not waiting.only_asks
 
     def report(self, unread: Mapping[int, int]) -> None:
         name, members = self._coupling.name, self.members

@@ -112,6 +112,9 @@ class FlowControl:
                 record = self._view.components.get(key.partition(".")[0])
                 if record is not None and record.detached:  # or else it is a guest that is early
                     del known[key]
+        self._far_unfolded = {
+            k: t for k, t in self._far_unfolded.items() if k[0] in state.couplings
+        }
         self._stale = dict.fromkeys(served)
         self._adrift.intersection_update(served)
         if self._held or self._early or self._limits.keys() != self._stale.keys():

@@ -162,7 +162,7 @@ class ReadServer:
 
     def ask(self, session: RankSession, query: m.GetOldestRead | m.GetCoverage) -> None:
         time = self.cursors.members[session.rank].cursors[query.input].unread
-        session.begin_wait(query.ticket, "get", query.input, time)
+        session.begin_wait(query.ticket, "get", query.input, time).only_asks = True
         asked = self._coverage if type(query) is m.GetCoverage else self.oldest_reads
         asked.begin(session, query.ticket)
         self.loader.retry()
