@@ -35,6 +35,10 @@ CASES = [
     Case("board", "board", "POSTINGS=4"),
     Case("down", "down", "SYNCED=false"),
     Case("down", "down_synced", "SYNCED=true"),
+    Case("folds", "folds", "STEPS=10"),
+    Case("mark", "mark", "BAD_DISKS=2"),
+    Case("mark", "mark_one_bad_disk", "BAD_DISKS=1 MARKS_LAG=true"),
+    Case("roll", "roll", "FLAW=none"),
     # Rule 1
     flaw("put", "overwrite", TWO_VERSIONS),
     flaw("put", "direct_repeat", TWO_VERSIONS),
@@ -82,6 +86,11 @@ CASES = [
     flaw("credit", "seal_drops_note", STUCK),
     Case("credit", "forget_note", "LOSES_BOTH=true", STUCK),
     flaw("credit", "credit_by_advance", "max_behind"),
+    flaw("folds", "no_report", "storage"),
+    flaw("folds", "near_unheeded", "storage"),
+    flaw("folds", "report_overtaken", "storage"),
+    flaw("folds", "no_all_clear", STUCK),
+    flaw("folds", "report_lost", STUCK),
     # Rule 11
     flaw("put", "no_attach_drain", LOST, "RETRIES=1"),
     flaw("put", "close_any_word", STUCK, "CLOSES=true"),
@@ -113,4 +122,16 @@ CASES = [
     flaw("down", "jump_by_one", OLD_DISK),
     flaw("down", "jump_before_seal", OLD_DISK),
     flaw("down", "close_at_latest", REFUSED),
+    # Rule 16, and its limit
+    flaw("mark", "no_mark", LOST),
+    flaw("mark", "answer_one_disk", LOST, "BAD_DISKS=1"),
+    flaw("mark", "first_disk_back", LOST, "BAD_DISKS=1"),
+    flaw("mark", "mark_own_write", "never refused", "BAD_DISKS=1"),
+    flaw("mark", "mark_on_receipt", "never refused", "BAD_DISKS=1"),
+    Case("mark", "mark_lags", "MARKS_LAG=true", LOST),
+    # Rule 17
+    flaw("roll", "by_history", "overwrite"),
+    flaw("roll", "copy_names_nothing", "overwrite"),
+    flaw("roll", "copy_joins_any", "overwrite"),
+    flaw("roll", "copy_names_itself", "no stranger"),
 ]
