@@ -5,6 +5,7 @@ The README's known issues list every open bug. What a fix has left is in that bu
 
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
+| `core3/09` | A tester of the core | After a power cut with copies in memory, an input that has had no get holds nobody | The cursor may have gone back, so it is taken to be at the rank's latest call | No fix landed. The producer could cap that guess by how far it had put before the cut |
 | `core2/05` | A tester of the core's fixes | A second guest under a used name ends those ranks of the first whose cells are equal | `RankRegistry` names each rank by its own cells alone | No fix landed. It is what the fix of `record/11` left |
 | `clients1/26` | A tester of the clients | With 80,000 levels that each have their own mask, a mean's puts take seconds, and brokers pass for dead | As read, `share_masks` compares each mask with all earlier ones, inside the broker's turn | No fix landed |
 | `connectors/16`, again | A run of every bug's script after the fixes | Attached at day 3,650, a guest archiver had no file after 17 s | Its rank over land still makes every get since time 0. Each took about 13 ms, at a load of 40 | [The fix](connectors-16-guest-land-rank-begins-at-0.md) spares only the drafts |

@@ -10,10 +10,13 @@ get returned.
 **Cause.** Only near closes a rank's word, and a dead or frozen broker closes nothing. The far holder's refusal lay
 unread in the rank's socket.
 
-**Fix.** A get serves its sockets once before it notes its read. What remains is a rank that is cut off from far while
-its near holder is frozen. It may finish one more get, which has the right values and changes nothing. Only a round trip
-in every get would end that.
+**Fix.** Every get asks far to confirm its life, and notes its read only after the answer. A successor joins at far, or in
+an epoch whose source has sealed, so either far refuses or the word is closed. Rule 8 and `get.m` have it.
 
-**Cost.** One system call for each get.
+**What failed.** The first fix only served the rank's sockets before the note. A rank whose machine was cut off still
+finished one more get.
 
-**Test.** `tests/runs/test_what_a_rank_trusts.py`, `test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker`.
+**Cost.** One round trip to far in each get, which overlaps the wait for its rows.
+
+**Test.** `tests/runs/test_what_a_rank_trusts.py`, `test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker`,
+and the test after it.

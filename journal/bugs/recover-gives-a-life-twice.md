@@ -12,7 +12,9 @@ later attachment of that life, and ignored the new one in silence.
 
 **Fix.** It closes such a connection. A rank that is alive then attaches again, with the next number.
 
-**Cost.** None. The number of a life can still be given twice after `recover`, which matters if the earlier process
-lives on.
+That left two processes with one number, so that the earlier was never refused. Each holder now tells the coordinator
+its ranks' lives when it enlists, and records that lack one take it from there.
 
-**Test.** That test, and `tests/cluster/test_a_life_that_is_given_twice.py`.
+**Cost.** A few bytes for each rank when a broker enlists, where machines share no folder.
+
+**Test.** That test, `tests/simulator/test_old_records.py`, and `tests/cluster/test_a_life_that_is_given_twice.py`.

@@ -73,20 +73,17 @@ def test_a_get_in_which_a_rank_dies_with_its_broker_is_unread(story):
     promised(offered <= 30, f"the get of 30 never returned, and next_time is {offered}")
 
 
-@open_bug("record/09")
-def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(story, monkeypatch):
-    run = story(pair(delivery="bundled"), brokers=4)
-    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
-    put(ocean, 0, 10, 20, 30), read(old, 0, 10, 20)
-    flow = old._inputs["ocean"]
-    with old._lock, monkeypatch.context() as cut_off:
-        wait_until(lambda: not old._poller.wait(0) and flow.cursor.is_saved())
-        wait_until(lambda: flow._source.await_rows(30, 0))
-        run.pause_broker("b3")
-        read(run.link("air", broker="b1"), 30)
-        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
-        got = outcome(old.get, "ocean", 30, timeout=2)
-    promised(isinstance(got, gridlink.GridlinkError), "both lives have read 30")
+@open_bug("core3/09")
+def test_an_input_that_is_not_read_after_a_power_cut_holds_its_producer(story):
+    run = story(pair({"checkpoint_every": 10}, {"puts": True, "checkpoint_every": 1000}), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
+    exchange(ocean, air, 0)
+    ocean.checkpoint(10)
+    cut_power(run, [ocean, air])
+    ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b1")
+    put(air, *range(0, 200, 10))
+    done, _ = wait([Pending(put, ocean, *range(10, 200, 10))], 5)
+    promised(not done, "19 reads are unread, and max_behind is 4")
 
 
 @open_bug("known/12")

@@ -9,6 +9,7 @@ import sys
 from functools import partial
 
 import numpy as np
+import psutil
 import pytest
 
 import gridlink
@@ -217,6 +218,48 @@ def test_shared_memory_past_the_limit_on_files_raises_no_sigxfsz(story):
     assert story(pair(), up=False).spawn(grows_past_the_limit_on_files).result() == "File too large"
 
 
+def stops_while_it_fills_its_array():
+    link = gridlink.join("air", rank=0, grid=GRID)
+    read(link, 0, 10, 20)
+    striking(lambda name, *_: name == "copy_out", lambda: os.kill(os.getpid(), signal.SIGSTOP))
+    link.get("ocean", 30, out={"x": np.zeros(GRID.shape)})
+
+
+@pytest.mark.parametrize("then", ["its successor joins", "far is lost", "near is lost"])
+@pytest.mark.parametrize("merged", [False, True])
+def test_a_get_that_is_paused_before_its_end_and_then_killed_is_unread(story, then, merged):
+    merge = """inputs.ocean.max_behind = 8
+inputs.ocean.merge = { a = { from = "ocean.out" }, b = { from = "ocean.out", rest = true } }
+"""
+    run = story(model("ocean", puts=True) + model("air") + merge if merged else pair(max_behind=8))
+    put(run.link("ocean"), 0, 10, 20, 30, 40)
+    air = run.spawn(stops_while_it_fills_its_array, broker="b1")
+    wait_until(lambda: psutil.Process(air.pid).status() == psutil.STATUS_STOPPED)
+    if then != "its successor joins":
+        run.kill_broker(lost := run.holders("air")[then == "far is lost"])
+        wait_until(lambda: lost not in run.holders("air"))
+        air.kill()
+    assert run.link("air").next_time("ocean") == 30
+
+
+def await_cursor(run, unread):
+    wait_until(lambda: [r.inputs for r in run.status().ranks if r.inputs] == [{"ocean": unread}])
+
+
+def test_an_interrupted_get_is_unread_though_its_rank_lives_on_before_it_crashes(story):
+    run = story(pair(max_behind=8))
+    put(run.link("ocean"), 0, 10, 20, 30, 40)
+    air = run.link("air", broker="b1")
+    read(air, 0, 10, 20)
+    striking(after_the_read_is_noted, raising(KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        air.get("ocean", 30)
+    air.coverage("ocean")  # Any call attaches anew.
+    await_cursor(run, 30)
+    air.abort()
+    assert run.link("air", broker="b1").next_time("ocean") == 30
+
+
 def dies_at_the_end_of_a_get():
     link = gridlink.join("air", rank=0, grid=GRID)
     read(link, 0, 10, 20)
@@ -224,7 +267,7 @@ def dies_at_the_end_of_a_get():
     link.get("ocean", 30)
 
 
-@pytest.mark.parametrize("then", ["nothing", "down", "another life's wait"])
+@pytest.mark.parametrize("then", ["nothing", "down", "wait", "abort", "close", "failover"])
 def test_a_get_in_which_its_rank_is_killed_is_unread(story, then):
     run = story(pair(max_behind=8))
     put(run.link("ocean"), 0, 10, 20, 30, 40)
@@ -232,7 +275,13 @@ def test_a_get_in_which_its_rank_is_killed_is_unread(story, then):
     wait_until(lambda: [r.state for r in run.status().ranks if r.component == "air"] == ["lost"])
     if then == "down":
         run.down(), run.up()
-    elif then != "nothing":
+    elif then in ("abort", "close"):
+        getattr(run.link("air", broker="b1"), then)()
+    elif then == "failover":
+        run.link("air", broker="b1").coverage("ocean")
+        await_cursor(run, 30)
+        run.kill_broker("b1")
+    elif then == "wait":
         air = run.link("air", broker="b1")
         striking(lambda name, *_: name == "Input._take_schedule", raising(KeyboardInterrupt))
         with pytest.raises(KeyboardInterrupt):

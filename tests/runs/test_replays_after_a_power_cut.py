@@ -1,21 +1,22 @@
 """Steps that were only in memory are gone after a power cut, but their digests are not."""
 
+import shutil
+
 import pytest
 
 import gridlink
 from gridlink.broker.disk import FolderDisk
-from gridlink.broker.state.shard_state import ShardState
 from gridlink.broker.storage.digest_log import DigestLog
 from tests.harness import cli, wait_until
 from tests.runs.stories import exchange, pair, put, read, values
 
 
-def cut_the_power(run, last):
+def cut_the_power(run, last, emptied=()):
     """Once the holders' disks have caught up with the last put."""
 
     def has_it(name):
         log = DigestLog(None, FolderDisk(run.folder.data_dir(name), ".digests"), "b1")
-        found = log.lost(ShardState(0), run.status().generation)
+        found = log.read(run.status().generation, 0)
         return last in found.get("ocean 0 out", ())
 
     for name in run.holders("ocean"):
@@ -24,6 +25,8 @@ def cut_the_power(run, last):
     for name in names:
         run.pause_broker(name)
     run.kill_broker(*names)
+    for name in emptied:
+        shutil.rmtree(run.folder.data_dir(name))
     run.up()
     return run.link("ocean", broker="b1")
 
@@ -52,6 +55,20 @@ def test_a_lost_step_that_is_put_with_other_values_raises(begun):
             put_other_values(ocean, 40)
         ocean = begun[0].link("ocean", broker="b1")
     put_other_values(ocean, 50)
+
+
+@pytest.mark.parametrize("mishap", ["near's disk", "far's disk", "an earlier move"])
+def test_either_holder_s_digests_are_enough(begun, mishap):
+    run, ocean = begun
+    emptied = [run.holders("ocean")[mishap == "far's disk"]]
+    if mishap == "an earlier move":
+        run.kill_broker(emptied.pop())
+        wait_until(lambda: "b1" not in run.holders("ocean"))
+    put(ocean, 50)
+    ocean = cut_the_power(run, 50, emptied)
+    put(ocean, *range(ocean.restart_time, 50, 10))
+    with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
+        put_other_values(ocean, 50)
 
 
 def test_an_exact_replay_goes_on_quietly(begun):

@@ -1,6 +1,7 @@
 """A rank trusts shared memory only while the broker that owns it vouches for it."""
 
 import resource
+import time
 from pathlib import Path
 
 import numpy as np
@@ -116,6 +117,21 @@ def test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker(story, fa
         read(run.link("air", broker="b1"), 30)
         with pytest.raises(gridlink.UsageError, match="has taken its place"):
             old.get("ocean", 30)
+
+
+def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(story, monkeypatch):
+    run = story(pair(**BUNDLED), brokers=4)
+    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
+    put(ocean, 0, 10, 20, 30), read(old, 0, 10, 20)
+    flow = old._inputs["ocean"]
+    with old._lock, monkeypatch.context() as cut_off:
+        wait_until(lambda: not old._poller.wait(0) and flow.cursor.is_saved())
+        wait_until(lambda: flow._source.await_rows(30, 0))
+        run.pause_broker("b3")
+        read(run.link("air", broker="b1"), 30)
+        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
+        with pytest.raises(gridlink.Timeout):
+            old.get("ocean", 30, timeout=1)
 
 
 def test_a_broker_that_has_no_descriptor_for_a_rank_s_segment_still_gets_its_puts(story):

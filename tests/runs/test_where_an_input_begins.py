@@ -4,6 +4,7 @@ import netCDF4
 import pytest
 
 import gridlink
+from tests.harness import wait_until
 from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read
 
 MERGE = {"all": {"merge": {name: {"from": f"{name}.out"} for name in ("sea", "ice")}}}
@@ -47,6 +48,16 @@ def test_a_close_keeps_the_place_among_the_initial_reads(early, made):
     for t in range(0, 10 * made, 10):
         air.get("ocean", t)
     air.close()
+    assert run.link("air").next_time("ocean") == 10 * made
+
+
+@pytest.mark.parametrize("made", [1, 2])
+def test_a_crash_keeps_the_place_among_the_initial_reads(early, made):
+    run, air = early
+    for t in range(0, 10 * made, 10):
+        air.get("ocean", t)
+    wait_until(lambda: air.restart_time == 0 and not air._session.calls)
+    air.abort()
     assert run.link("air").next_time("ocean") == 10 * made
 
 
@@ -116,10 +127,10 @@ def test_next_time_does_not_spoil_a_merge_s_replay_whose_first_get_has_begun(sto
     first, last = air._inputs["all"].parts.values()
 
     def interrupted(*_):
-        del last.get
+        del last.fetch
         raise KeyboardInterrupt
 
-    last.get = interrupted
+    last.fetch = interrupted
     with pytest.raises(KeyboardInterrupt):
         air.get("all", 0)
     assert first.cursor.next == air.next_time("all") == 0

@@ -92,7 +92,7 @@ def seal_takes_commits_and_then_closes(real, near, rank):
 
 
 @around(Joiner, "__init__")
-def newcomer_merges(real, joiner, context, placement, store, old, copied_ahead, seeded):
+def newcomer_merges(real, joiner, context, placement, store, old, copied_ahead, seeded, made):
     def merged(state):
         for component, rank, member in state.everyone():
             if own := old and old.member(component, rank):
@@ -101,7 +101,7 @@ def newcomer_merges(real, joiner, context, placement, store, old, copied_ahead, 
                         member.streams[name] = stream
         seeded(state)
 
-    real(joiner, context, placement, store, old, copied_ahead, merged)
+    real(joiner, context, placement, store, old, copied_ahead, merged, made)
 
 
 @around(RankSegment, "note_read")
@@ -110,9 +110,10 @@ def get_ignores_its_word(real, *arguments):
     return True
 
 
-@around(ReadCursor, "is_saved")
-def get_does_not_wait_for_the_last_cursor(real, cursor):
-    return cursor._session.segment is not None
+@around(Input, "_may_note")
+def get_does_not_wait_for_the_last_cursor(real, flow):
+    """Nor for far's confirmation, which comes behind that cursor."""
+    return flow._session.segment is not None
 
 
 @around(Cursor, "passed")
@@ -183,7 +184,7 @@ def a_new_life_s_word_vouches_for_old_reads(real, *arguments):
 def a_read_is_noted_in_any_word(real, flow, source, time, until, deadline):
     frame = real(flow, source, time, until, deadline)
     if frame is None and flow._session.segment and (rows := source.await_rows(time, 0)):
-        return flow._build(source, time, rows, False)
+        return flow._build(source, time, rows)
     return frame
 
 

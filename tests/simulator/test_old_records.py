@@ -6,9 +6,9 @@ import pytest
 
 from gridlink.broker.node import Node
 from gridlink.client import admin
-from tests.simulator import broker
+from tests.simulator import broker, faults
 from tests.simulator.clock import sleep
-from tests.simulator.scripting import AIR, HOME, OCEAN, after_each, expect, one_way
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, after_each, expect, one_way
 from tests.simulator.test_last_sound_copy import BUNDLED, start, stop, unread_step
 from tests.simulator.world import World
 
@@ -55,6 +55,27 @@ def test_seeds_that_have_forgotten_checkpoints_are_told_by_the_disks(durability)
             world.start_rank(key)
 
     World(one_way(EVERY, EVERY, run={"durability": durability}, steps=20), seed=0).play(script)
+
+
+@pytest.mark.usefixtures("_apart")
+def test_seeds_that_have_forgotten_a_life_do_not_give_its_number_again():
+    def script(world):
+        world.start()
+        after(world, AIR, "get", 2, pause=True)
+        backup = world.keys["ranks/air"]
+        faults.crash_rank(world, AIR, 0)
+        forgotten = after(world, AIR, "get", 5, pause=True)
+        leader = next(n for n, each in world.brokers.items() if each.node.candidate.coordinator)
+        world.brokers[leader].kill()
+        world.keys["ranks/air"] = backup
+        world.start_broker(leader)
+        sleep(10)
+        world.start_rank(AIR)
+        successor = after(world, AIR, "join", 0)
+        assert successor.link._session.life > forgotten.link._session.life
+        forgotten.resume()
+
+    World(one_way(steps=20), seed=0).play(script)
 
 
 @pytest.mark.parametrize(("down", "until"), [(True, 7), (False, 13)], ids=["down", "checkpoint"])

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.client import admin
+from gridlink.client.input import Input
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
@@ -218,6 +219,10 @@ def a_zombie_reads_at_a_replaced_near_while_its_successor_repeats_the_last_read(
     world.start()
     zombie, near = after(world, AIR, "put", 3, pause=True), world.brokers["b4"]
     sleep(2)
+    probe = freeze_at(zombie, (Input.commit,), 0)
+    zombie.resume()
+    expect(lambda: probe.place)
+    world.referee.asked[*AIR, INPUT] = 2  # The last read that its successor can know of.
     with (
         holding(world, m.Message, lambda end, _: end.other.process in (near, zombie)),
         holding(world, m.SubscribeCursors, lambda end, sent: sent.origin == "b4"),
@@ -457,6 +462,8 @@ def a_rank_attaches_anew_while_it_waits_for_a_packet_and_dies_after_that_get(wor
     world.start()
     ocean = after(world, OCEAN, "put", 5, pause=True)
     air = after(world, AIR, "put", 6)
+    flow = air.link._inputs[INPUT]
+    expect(lambda: air._getting == (INPUT, 6) and flow._may_note())
     with holding(world, m.ReadDone, _from(air)):
         faults.reset(world, next(end for end in air.ends if end.local))
         sleep(0.01)

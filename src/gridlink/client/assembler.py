@@ -188,7 +188,7 @@ class FrameAssembler:
         check_out(out, self._forms)
 
     def hand_over(self, frame: Frame, out: Out | None) -> Frame:
-        """As the model gets it. Its own arrays are written only now that the read is made."""
+        """As the model gets it. Its own arrays are written only now that the frame is sound."""
         return copy_out(frame, out)
 
     @in_standard_mode

@@ -1,4 +1,4 @@
-"""The order of the reads that an `initial` file answers. Only a close tells the brokers of them."""
+"""The order of the reads that an `initial` file answers."""
 
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
@@ -6,7 +6,7 @@ from gridlink.errors import StepReleased, UsageError
 
 class EarlyReads:
     def __init__(self, coupling: Coupling, begin: int, unread: int) -> None:
-        """`unread` is where the last life that closed had come to."""
+        """`unread` is where the last life had come to."""
         self._coupling, self._unread = coupling, unread
         first = coupling.round_up(begin) if coupling.input.initial else coupling.first
         self.times = range(first, coupling.first, coupling.input.every)

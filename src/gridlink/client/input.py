@@ -22,6 +22,7 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
+from gridlink.wire.segment import RankSegment
 
 LEAST_TIMEOUT = 0.1
 """Time to ask the holders, without which polling with no timeout would never find a read."""
@@ -57,10 +58,15 @@ class Input:
         self._next_frame: Frame | None = None
         self._confirmation: PendingCall[m.Okay] | None = None
         """That no other life had joined when this get began."""
+        self._vouching: RankSegment | None = None
+        """The only segment in which the read that was fetched may be noted."""
         self.waited = 0.0
         self.has_sources: bool | None = None
         if coupling.first < self._unread <= self._reach < m.ANY:  # Far may not know yet.
             self.cursor.tell(self._unread)
+        if self._kept == self._unread < self._reach:  # The last life may have died in that get.
+            self.cursor.take_back(self._unread)
+            self.cursor.tell_taken_back()
 
     @property
     def made_before(self) -> int:
@@ -88,7 +94,8 @@ class Input:
         oldest = coupling.round_up(restart_time) if coupling.checkpoint_every else m.ANY
         return min(oldest, self._kept)
 
-    def get(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
+    def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
+        """All of a get that takes time. The read is still unread, until `commit`."""
         cursor, source, frame = self.cursor, self._source, None
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
         if time != cursor.next:
@@ -102,14 +109,23 @@ class Input:
         if frame is None:
             frame = self._from_holders(time, deadline, out)
         assert self._assembler is not None
-        frame = self._assembler.hand_over(frame, out)
+        self._next_frame = None
+        return self._assembler.hand_over(frame, out)
+
+    def commit(self, time: int) -> None:
+        """If the attachment has ended since `fetch`, the next one must have the read on record.
+
+        No timeout ends that wait, since the model's arrays have been written.
+        """
+        session, cursor, segment = self._session, self.cursor, self._vouching
+        if session.segment is not segment or (segment is not None and not cursor.note(time)):
+            session.wait(session.submit(m.Get(self._name, time), m.Okay))
+            cursor.note(time)
         if self._source is not None:
             self._source.passed(time)
         cursor.passed(time)
-        self._session.polls.pop(self._name, None)
-        if self._builds_ahead:
-            self._next_frame, self.wants_building = None, True
-        return frame
+        session.polls.pop(self._name, None)
+        self.wants_building = self._builds_ahead
 
     def build_ahead(self) -> None:
         assembler, source, time = self._assembler, self._source, self.cursor.next
@@ -146,7 +162,7 @@ class Input:
             self.waited += self._now() - began
         if rows is None or session.segment is not segment:
             return None
-        return self._build(source, time, rows, wordless=segment is None)
+        return self._build(source, time, rows)
 
     def _await_holders(self, until: float) -> bool:
         session, cursor = self._session, self.cursor
@@ -159,7 +175,7 @@ class Input:
             session.poller.wait(left)
         return self._may_note()
 
-    def _build(self, source: Source, time: int, rows: list[Buffer], wordless: bool) -> Frame | None:
+    def _build(self, source: Source, time: int, rows: list[Buffer]) -> Frame | None:
         """None if the rows have changed under it, or the rank's attachment is over.
 
         A holder that is dead or frozen closes no word. The news is then in the rank's sockets.
@@ -175,24 +191,24 @@ class Input:
         session.poller.wait(0)
         if session.fatal or session.segment is not segment or not source.is_intact():
             return None
-        return frame if wordless or self.cursor.note(time) else None
+        self._vouching = segment
+        return frame if segment is None or segment.is_open(self.cursor.word) else None
 
     def _from_holders(self, time: int, deadline: float, out: Out | None) -> Frame:
         """The holders may point back to the source."""
-        direct, cursor = self._direct, self.cursor
+        direct = self._direct
         arrived = (lambda: direct.has(time) and self._may_note()) if direct else None
         delivery = self._fetch(time, deadline, out, arrived, board=True)
         if delivery is None and (source := self._source) is not None:
             rows = source.await_rows(time, 0)
-            frame = None if rows is None else self._build(source, time, rows, False)
+            frame = None if rows is None else self._build(source, time, rows)
             if frame is not None:
                 return frame
         if delivery is None:
             delivery = self._fetch(time, deadline, out, None, board=False)
         assert self._assembler is not None and delivery is not None
-        frame = self._assembler.frame(time, "delivery", [delivery])
-        cursor.note(time)
-        return frame
+        self._vouching = self._session.segment
+        return self._assembler.frame(time, "delivery", [delivery])
 
     def _fetch(
         self,

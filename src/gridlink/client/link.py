@@ -206,12 +206,15 @@ class Link:
                     if time != flow.cursor.next and (reads := self._early[input]).times:
                         reads.check(time, flow.cursor.next, flow.oldest_kept)
                         if time in reads.times:
-                            frame, early = self._initial(input, time, out), reads
-                            early.next = time + flow.coupling.input.every
-                            return self._labels.named(frame, flow.coupling.input.grid)
+                            frame = self._keep(input, self._initial(input, time, out))
+                            self._labels.named(frame, flow.coupling.input.grid)
+                            early, reads.next = reads, time + flow.coupling.input.every
+                            flow.cursor.tell_early(reads.next)
+                            return frame
                     expected = time if flow.cursor.next in (None, time) else None
-                    frame = flow.get(time, began, timeout, out)
+                    frame = self._keep(input, flow.fetch(time, began, timeout, out))
                     self._labels.named(frame, flow.coupling.input.grid)
+                    flow.commit(time)
                 except GridlinkError as error:
                     raise self._placed(error, "get", input, t) from None
                 self._account(began, time, flow)
@@ -232,6 +235,10 @@ class Link:
                 if flow is not None and expected is not None:
                     flow.cursor.take_back(expected)
             raise
+
+    def _keep(self, input: str, frame: Frame) -> Frame:
+        """For a recorder: what must be done before the read counts as made."""
+        return frame
 
     @contextmanager
     def _turn(self) -> Iterator[None]:

@@ -65,6 +65,10 @@ class MergedCursor:
         for part in self._parts.values():
             part.cursor.send()
 
+    def tell_early(self, unread: int) -> None:
+        for part in self._parts.values():
+            part.cursor.tell_early(unread)
+
     def take_back(self, time: int) -> None:
         self.next, self.held = self.next and min(self.next, time), {}
         for part in self._parts.values():
@@ -80,7 +84,7 @@ class MergedInput:
         self, coupling: MergedCoupling, parts: Mapping[str, PartInput], share: LocalCells
     ) -> None:
         self.coupling, self.parts, self._share = coupling, parts, share
-        self.cursor = MergedCursor(parts)
+        self.cursor, self._last = MergedCursor(parts), [*parts.values()][-1]
         self.early_unread = min(part.early_unread for part in parts.values())
         self._merger: Merger | None = None
         self._forms = {
@@ -128,7 +132,8 @@ class MergedInput:
     def oldest_kept(self) -> int:
         return max(part.oldest_kept for part in self.parts.values())
 
-    def get(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
+    def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
+        """Each part but the last is read as it comes, since the next may depend on its credit."""
         cursor = self.cursor
         edited = self.coupling.input.versions
         if out is not None and not edited:
@@ -138,15 +143,19 @@ class MergedInput:
         for name, part in self.parts.items():
             if cursor.held.get(name) != time:
                 cursor.held.pop(name, None)
-                part.get(time, began, timeout, None)
-                cursor.held[name] = time
+                part.fetch(time, began, timeout, None)
+                if part is not self._last:
+                    part.commit(time)
+                    cursor.held[name] = time
         if self._merger is None:
             assemblers = [part.assembler for part in self.parts.values()]
             self._merger = Merger(self.coupling, self._share, assemblers)
         frame = self._merger.merge(time)
-        frame = of_its_time(frame, self.coupling.input, out) if edited else copy_out(frame, out)
-        cursor.next, cursor.held = time + self.coupling.input.every, {}
-        return frame
+        return of_its_time(frame, self.coupling.input, out) if edited else copy_out(frame, out)
+
+    def commit(self, time: int) -> None:
+        self._last.commit(time)
+        self.cursor.next, self.cursor.held = time + self.coupling.input.every, {}
 
     def _check_first(self, time: int, began: float, timeout: float | None) -> None:
         """Before a life's first read. A guest's parts may begin at different times."""

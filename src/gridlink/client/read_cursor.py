@@ -57,6 +57,9 @@ class ReadCursor:
     def tell(self, unread: int, notes: bool = False) -> PendingCall[m.Okay]:
         return self._session.submit(m.ReadDone(self.name, unread, notes), m.Okay)
 
+    def tell_early(self, unread: int) -> None:
+        self._session.submit(m.ReadDone(self.name, unread, False, early=True), m.Okay)
+
     def skip_to(self, unread: int) -> None:
         """No producer is to wait for reads that cannot be made."""
         if self.next is not None:
@@ -74,6 +77,11 @@ class ReadCursor:
         time = self._taken_back
         return {self.name: time} if time is not None and self.next in (None, time) else {}
 
+    def tell_taken_back(self) -> None:
+        for time in self.broken_off().values():
+            self._session.submit(m.ReadDone(self.name, time, False, takes_back=True), m.Okay)
+
     def _attached(self) -> None:
+        self.tell_taken_back()
         self.carrier = None
         self.send()

@@ -83,6 +83,8 @@ class WaitEdge(Struct, array_like=True):
     waiters: list[int]
     blockers: list[int]
     """Empty if the coupling is not planned yet."""
+    overdue: bool = False
+    """Whether a put is held for the consumer's next checkpoint."""
 
 
 Pace = Literal["steady", "overdue", "none"]
@@ -115,7 +117,9 @@ def merge_wait_edges(wait_edges: list[WaitEdge]) -> list[WaitEdge]:
     """At a start, every shard waits for every absent rank. That must be looked into only once."""
     alike: dict[tuple[object, ...], WaitEdge] = {}
     for edge in wait_edges:
-        first = alike.setdefault((edge.coupling, edge.call, edge.time, *edge.blockers), edge)
+        first = alike.setdefault(
+            (edge.coupling, edge.call, edge.time, edge.overdue, *edge.blockers), edge
+        )
         if first is not edge:
             first.waiters += edge.waiters
     return list(alike.values())

@@ -84,8 +84,16 @@ class CursorReporter:
 
     def left(self, session: RankSession) -> None:
         """Its connection has ended. One that is only frozen may yet return from its get."""
-        if session.segment is not None and session.rank in self.watched:
-            self._ended[session.rank] = session.segment
+        _, watched = self.watched.get(session.rank, (None, None))
+        if watched is not None and watched is session.segment:
+            self._ended[session.rank] = watched
+
+    def unnote(self, rank: int, read: int) -> None:
+        """Its get did not return, and the cursor now says so."""
+        _, watched = self.watched.get(rank, (None, None))
+        if watched is not None and watched.noted(self.word) == read + self._coupling.input.every:
+            del self.watched[rank]
+            self._ended.pop(rank, None)
 
     def forget_segments(self) -> None:
         """The input is gone. Their files must not stay open until a garbage collection."""

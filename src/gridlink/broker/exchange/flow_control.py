@@ -171,7 +171,8 @@ class FlowControl:
                 and self._held_from(coupling, feed.floor, latest.unread[place]) <= time
             ]
             if blockers:
-                yield WaitEdge(key, "put", time, [session.rank], blockers), []
+                overdue = self._overdue_from(coupling, feed.floor) <= time
+                yield WaitEdge(key, "put", time, [session.rank], blockers, overdue), []
 
     def _stream(self, session: RankSession, output: str) -> OutputState:
         return self._state.members[session.component][session.rank].streams[output]
@@ -254,24 +255,26 @@ class FlowControl:
         return min(limit, self._overdue_from(coupling, floor))
 
     def _overdue_from(self, coupling: Coupling, floor: int) -> int:
-        """A consumer whose subscription had ended goes on from the floor, not its checkpoint."""
-        if not (every := coupling.checkpoint_every):
+        if not coupling.checkpoint_every:
             return m.ANY
+        return coupling.overdue_from(self._kept_from(coupling, floor))
+
+    def _kept_from(self, coupling: Coupling, floor: int) -> int:
+        """A consumer whose subscription had ended goes on from the floor, not its checkpoint."""
         checkpoint = self._view.components[coupling.consumer].checkpoint
         if floor > max(coupling.round_up(checkpoint), coupling.first):
-            checkpoint = floor - floor % every
-        return coupling.overdue_from(checkpoint)
+            return floor - floor % coupling.checkpoint_every
+        return checkpoint
 
-    def _kept_until(self, coupling: Coupling, unread: int) -> int:
+    def _kept_until(self, coupling: Coupling, unread: int, floor: int) -> int:
         """The put that ends the subscription of a consumer rank that has closed.
 
         One with checkpoints will resume from them, so its producer may go on to its own next one.
         """
         if not coupling.checkpoint_every:
             return coupling.held_from(unread)
-        checkpoint = self._view.components[coupling.consumer].checkpoint
-        own = self._view.specs[coupling.producer].checkpoint_every
-        return coupling.abandoned_from(checkpoint, own)
+        since = self._kept_from(coupling, floor if unread >= floor else 0)  # or else it has ended
+        return coupling.abandoned_from(since, self._view.specs[coupling.producer].checkpoint_every)
 
     def _positions(self, coupling: Coupling) -> dict[int, list[Position]]:
         """For each producer rank here, where the slowest consumer ranks that need it are."""
@@ -336,7 +339,7 @@ class FlowControl:
             limit = open_limit = keep = m.ANY
             for unread, kept, closed in positions:
                 if closed:
-                    held_from, adrift = self._kept_until(coupling, unread), True
+                    held_from, adrift = self._kept_until(coupling, unread, floor), True
                     if held_from <= let_past < stream.next:
                         continue  # A put has passed it since, which ended its subscription.
                 else:
@@ -424,7 +427,7 @@ class FlowControl:
         for key in self._adrift.intersection(stream.feeds):
             coupling, floor = self._state.couplings[key], stream.feeds[key].floor
             if coupling.checkpoint_every and any(
-                closed and self._kept_until(coupling, unread) == time and kept >= floor
+                closed and self._kept_until(coupling, unread, floor) == time and kept >= floor
                 for unread, kept, closed in self._positions(coupling)[session.rank]
             ):
                 text = (

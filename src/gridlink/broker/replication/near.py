@@ -227,6 +227,8 @@ class NearHolder:
             if session is not None and (isinstance(write, m.Get) or write.notes):
                 time = write.time if isinstance(write, m.Get) else write.unread
                 self._inputs[entry.component][write.input].cursors.heard(session, time)
+            if isinstance(write, m.ReadDone) and write.takes_back:
+                self._inputs[entry.component][write.input].cursors.unnote(entry.rank, write.unread)
             self._unanswered_reads.append((entry, write))
             if entry.sync:
                 self._when_safe(entry, partial(self._answer_reads, entry.number))
@@ -256,7 +258,8 @@ class NearHolder:
         elif isinstance(read, m.Get):
             reader.get(entry.rank, session, read)
         else:
-            reader.passed(entry.rank, read.unread)
+            if not (read.takes_back or read.early):
+                reader.passed(entry.rank, read.unread)
             if session is not None:
                 session.has_read(read.input, read.unread)
                 session.peer.send(m.Okay(read.ticket))

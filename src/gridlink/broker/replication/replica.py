@@ -19,7 +19,7 @@ from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Donor, Joiner, begin_epoch
 from gridlink.broker.sessions import Sessions, vanished
-from gridlink.broker.state.shard_state import ShardState, freeze
+from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze
 from gridlink.broker.storage.ack_mark import AckMark
 from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore
@@ -210,14 +210,26 @@ class Replica:
         self._handlers = {m.GetBlobs: self._lend}
         if placement.source == context.me:
             state = begin_epoch(context, placement, store, self.state)
-            if self._digests and placement.start == "rollback":
-                state.lost = self._digests.lost(state, placement.complete_in) or state.lost
+            state.note_lost(self._puts_before(placement))
             self._transfer = Donor(context, placement, store, state, finished)
             self._handlers[m.GetLackingCuts] = partial(self._tell_lacking, state)
         else:
             ahead = self._ahead.blobs if self._ahead else {}
-            self._transfer = Joiner(context, placement, store, self.state, ahead, finished)
+            made = self._puts_before(placement)
+            self._transfer = Joiner(context, placement, store, self.state, ahead, finished, made)
         self._handlers |= self._transfer.handlers
+
+    def _puts_before(self, placement: Placement) -> LostPuts:
+        """If the shard goes back after a power cut. Either new holder may be the one that knows."""
+        if self._digests is None or placement.start != "rollback":
+            return {}
+        try:
+            return self._digests.read(placement.complete_in, self._context.view.run.history)
+        except OSError as error:
+            if placement.source == self._context.me:
+                raise
+            log.warning("cannot read the digests of %s's steps: %s", placement.shard, error)
+            return {}
 
     def _tell_lacking(self, state: ShardState, peer: Peer, _: m.GetLackingCuts, __: None) -> None:
         view = self._context.view

@@ -8,11 +8,13 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
+from msgspec import msgpack
+
 from gridlink.broker import epoch
 from gridlink.broker.context import Context
 from gridlink.broker.epoch import BLOBS_A_TURN, Handlers, at_hand, send_from
 from gridlink.broker.state.blob import Blob
-from gridlink.broker.state.shard_state import ShardState, freeze, thaw
+from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze, thaw
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
 from gridlink.config.cuts import cut_period
 from gridlink.wire import messages as m
@@ -67,12 +69,10 @@ class Donor:
         self._peer: Peer | None = None
         self.mended = True
         """False if the other holder lacked a blob too. It may yet get it from the spare."""
-        frozen, blobs = freeze(state)
+        self._frozen, blobs = freeze(state)
         self._at_hand = known = at_hand(blobs)
         self.handlers: Handlers = {
-            m.GetSnapshot: lambda peer, request, _: peer.send(
-                m.Snapshot(request.shard, request.epoch), Body.of(frozen)
-            ),
+            m.GetSnapshot: self._send_snapshot,
             m.GetBlobs: lambda peer, lack, _: send_from(context, store, peer, lack, known),
             m.BlobData: self._fill,
         }
@@ -90,6 +90,12 @@ class Donor:
 
     def seal(self) -> None:
         self._finished, self.handlers = None, {}
+
+    def _send_snapshot(self, peer: Peer, request: m.GetSnapshot, made: Body | None) -> None:
+        if made is not None:
+            self._state.note_lost(msgpack.decode(made.data.data, type=LostPuts))
+            self._frozen = freeze(self._state)[0]
+        peer.send(m.Snapshot(request.shard, request.epoch), Body.of(self._frozen))
 
     def _checked(self, unreadable: list[Blob]) -> None:
         for blob in unreadable:
@@ -124,8 +130,11 @@ class Joiner:
         old: ShardState | None,
         copied_ahead: dict[bytes, Blob],
         finished: Callable[[ShardState], None],
+        made: LostPuts,
     ) -> None:
+        """`made` has the puts that this broker knew of before a power cut."""
         self._context, self._placement, self._store = context, placement, store
+        self._made = Body.of(msgpack.encode(made)) if made else None
         self._finished: Callable[[ShardState], None] | None = finished
         self.whole = True
         """False if it has had to do without a blob."""
@@ -153,7 +162,7 @@ class Joiner:
         if self._finished and placement.source and (self._peer is None or self._peer.closed):
             self._peer = self._context.peer(placement.source)
             if self._state is None:
-                self._peer.send(m.GetSnapshot(placement.shard, placement.epoch))
+                self._peer.send(m.GetSnapshot(placement.shard, placement.epoch), self._made)
             elif self._window:
                 self._peer.send(m.GetBlobs(placement.shard, placement.epoch, list(self._window)))
 

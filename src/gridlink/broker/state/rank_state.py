@@ -79,7 +79,7 @@ class Cursor(Struct):
     advance: int = 0
     """A read that the rank may have made with no further write."""
     early: int = 0
-    """The read after the last that the `initial` file answered, as of the last close."""
+    """The read after the last that the `initial` file answered."""
 
     def ask(self, time: int) -> None:
         """The last read, if it is asked for again, is unread again."""

@@ -79,6 +79,10 @@ class ShardState(Struct):
             elif isinstance(write, m.Get):
                 member.time = write.time
                 member.cursors[write.input].ask(write.time)
+            elif isinstance(write, m.ReadDone) and write.takes_back:
+                member.cursors[write.input].take_back(write.unread)
+            elif isinstance(write, m.ReadDone) and write.early:
+                member.cursors[write.input].early = write.unread
             elif isinstance(write, m.ReadDone) and write.skips:
                 member.cursors[write.input].skip_to(write.unread)
             elif isinstance(write, m.ReadDone):
@@ -155,6 +159,17 @@ class ShardState(Struct):
         if self.cut_period and stream.next % self.cut_period < stream.period:
             cuts.keep(self.couplings, stream, self.cut_period, self.latest_cut)
         return "same"
+
+    def note_lost(self, made: LostPuts) -> None:
+        """These puts were made before a power cut. It has taken those that this state lacks."""
+        saved = {
+            output_name(component, rank, output): stream.next
+            for component, rank, member in self.everyone()
+            for output, stream in member.streams.items()
+        }
+        for name, puts in made.items():
+            if lost := {time: each for time, each in puts.items() if time >= saved.get(name, 0)}:
+                self.lost[name] = self.lost.get(name, {}) | lost
 
     def has_lost(self, component: str, rank: int, output: str) -> bool:
         return bool(self.lost) and output_name(component, rank, output) in self.lost

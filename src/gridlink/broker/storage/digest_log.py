@@ -48,20 +48,16 @@ class DigestLog:
         self._busy = self._failed = self._unwanted = False
         self._timer = Timer(env, self._write)
 
-    def lost(self, state: ShardState, generation: int) -> LostPuts:
-        """The puts of that generation which the state lacks. Raises OSError if a read fails."""
+    def read(self, generation: int, history: int) -> LostPuts:
+        """The puts that were made then. Raises OSError if a read fails."""
         found: LostPuts = {}
         for record in self._records():
-            if (record.generation, record.history) == (generation, len(state.rewinds)):
+            if (record.generation, record.history) == (generation, history):
                 for name, first, period, digests in record.runs:
                     for at in range(0, len(digests), DIGEST):
                         time = first + at // DIGEST * period
                         found.setdefault(name, {})[time] = digests[at : at + DIGEST]
-        for component, rank, member in state.everyone():
-            for output, stream in member.streams.items():
-                puts = found.get(name := output_name(component, rank, output), {})
-                found[name] = {time: each for time, each in puts.items() if time >= stream.next}
-        return {name: puts for name, puts in found.items() if puts}
+        return found
 
     def follow(self, state: ShardState) -> None:
         """An epoch has begun, whose puts are not synced."""

@@ -311,7 +311,7 @@ class Session:
         for ticket, call in list(self.calls.items()):
             if type(message := call.message) is m.Put:  # Its slot is in another segment.
                 call.message = m.Put(message.output, message.time, ticket=ticket)
-            elif type(message) is m.ReadDone and message.notes:
+            elif type(message) is m.ReadDone and (message.notes or message.takes_back):
                 del self.calls[ticket]
             if isinstance(message, m.Call):
                 call.connection, call.sent = None, 0.0

@@ -144,7 +144,7 @@ class WaitForGraph:
             if not (report := self._ranks.get((consumer, rank)))
             or coupling.held_from(report.inputs.get(coupling.name, 0)) <= time
         ]
-        if self._overdue(coupling, time):
+        if edge.overdue and self._overdue(coupling, time):
             unmarked = [(consumer, rank) for rank in self._registry.unmarked(consumer, self._ranks)]
             behind += [key for key in unmarked if not self._has_gone_on(key)] or unmarked
         return behind

@@ -86,6 +86,10 @@ class ReadDone(Call):
     """Whether the rank may make that read without a message."""
     skips: bool = False
     """The reads before it were not made, and never will be."""
+    early: bool = False
+    """The reads before it are of the `initial` file."""
+    takes_back: bool = False
+    """It says only that the get of that read has not returned, whatever the holders have heard."""
 
 
 class GetUnsaved(Call):

@@ -72,7 +72,7 @@ class GetLackingCuts(ToShard):
 
 
 class GetSnapshot(ToShard):
-    """Asks the source for the shard."""
+    """Asks the source for the shard. After a power cut, the body has the sender's digests."""
 
 
 class Snapshot(ToShard):

@@ -1,0 +1,18 @@
+# After a power cut, only one holder's digests were read
+
+`core3/01`, `core3/08`
+
+**Found by** the core.
+
+**How it showed.** The producer's own broker came back with an empty or old disk, or had not been a holder before the
+cut. A replay with other values then raised nothing, and a consumer got two versions of a step.
+
+**Cause.** The fix of `known/12` read the digests of the new epoch's source alone. The source is chosen for its pieces,
+or for being beside the ranks, and may have no digests.
+
+**Fix.** The other holder sends its digests with its request for the shard, and the source merges them in before it
+answers.
+
+**Cost.** One message of about 20 bytes for each step that is remembered, after a power cut.
+
+**Test.** `tests/runs/test_replays_after_a_power_cut.py`, `test_either_holder_s_digests_are_enough`.
