@@ -16,7 +16,7 @@ log that. One get always uses one plan. Edits still look at the old plan to lear
 
 Tried on a run of 0.4.0 with a map and a fill, whose producer was two steps ahead: the new plan needed a producer rank that
 nobody had needed, and whose steps were gone. Those two reads raised `StepReleased`, and later ones were right.
-So a shard now keeps its old plan in that case (`values2/01`), and where its edges would be refused (`values2/11`).
+So a shard now keeps its old plan in that case (`values2/01`), until an edit at a stop where no read would lack them.
 
 **Grids.** The run's pieces and the model's restart files belong to the old grid. So the run or recording keeps it and warns
 at each join, as one of 0.3.0 does. A grid that the model's own code makes needs `parallels=True` instead, if 0.4.0 guessed that.

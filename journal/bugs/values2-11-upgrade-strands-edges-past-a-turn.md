@@ -9,8 +9,8 @@ could not change its grid.
 
 **Cause.** Every plan was made again, and the refusal from `values/14` spared no run under way.
 
-**Fix.** A shard that has a plan of 0.4.0 keeps it when that refusal comes, and logs the refusal. No other error does
-this, since an unreadable map may pass.
+**Fix.** An input that has a plan of 0.4.0 is planned without that refusal, and warns of it. At first it kept the old plan,
+which an edit lost (`last3/01`).
 
 **Cost.** The overlap is counted twice, as it was.
 

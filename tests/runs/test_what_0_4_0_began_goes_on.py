@@ -138,7 +138,44 @@ def test_saved_steps_are_read_though_new_weights_would_need_other_ranks(run):
 def test_edges_past_a_turn_go_on(run):
     with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
         np.testing.assert_allclose(link.get("in", 1, timeout=60)["x"].filled(0), 1)
-    assert "land.in keeps the weights of Gridlink 0.4.0" in logged(run)
+    assert "land.in goes on as Gridlink 0.4.0 began it" in logged(run)
+
+
+def edit(run, reader):
+    run.down()
+    with run.file.open("a") as file:
+        file.write(f'[components.{reader}]\nranks = 1\ninputs.in = "ice.out"\n')
+    return cli("up", run.file, "--dir", run.dir)
+
+
+def read_air(run, times):
+    with run.join("air") as link:
+        return [link.get("in", t, timeout=60)["x"].filled(0) for t in times]
+
+
+def test_edges_past_a_turn_go_on_after_edits_and_their_reader_is_warned(run, caplog):
+    read_air(run, [1, 2])
+    for reader in "one", "another":
+        assert (done := edit(run, reader)).returncode == 0, done.stderr
+    grid = gridlink.Grid.rectilinear(*PAST_A_TURN)
+    with run.join("sun", grid=globe(8, 4)), run.join("land", grid=grid) as link:
+        np.testing.assert_allclose(link.get("in", 1, timeout=60)["x"].filled(0), 1)
+    assert "land.in goes on as Gridlink 0.4.0 began it" in caplog.text
+
+
+def test_an_edit_corrects_kept_weights_once_no_saved_step_would_lack_cells(run, caplog):
+    assert "corrects the weights of Gridlink 0.4.0" in edit(run, "early").stderr
+    run.file.write_text(run.file.read_text().partition("[components.early]")[0])
+    np.testing.assert_allclose(read_air(run.up(), [1, 2])[1], 282)
+    assert "air.in keeps the weights of Gridlink 0.4.0" in caplog.text
+    assert (done := edit(run, "late")).returncode == 0, done.stderr
+    caplog.clear()
+    for rank, cells in enumerate(HALVES):
+        with run.join("ocean", rank, cells=cells) as link:
+            link.put("out", 3, {"x": np.full(324, 300.0 + rank)})
+    (found,) = read_air(run, [3])
+    np.testing.assert_allclose(found[[0, -1]], [[300] * 8, [301] * 8])
+    assert "0.4.0" not in caplog.text
 
 
 def test_a_history_file_that_is_unclear_as_cf_goes_on(run):

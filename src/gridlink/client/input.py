@@ -1,5 +1,6 @@
 """One input of one rank: the order of its reads, and the path that each takes."""
 
+import logging
 from collections.abc import Callable
 from math import inf
 
@@ -23,6 +24,8 @@ from gridlink.plan.schedule import RankSchedule
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.segment import RankSegment
+
+log = logging.getLogger(__name__)
 
 LEAST_TIMEOUT = 0.1
 """Time to ask the holders, without which polling with no timeout would never find a read."""
@@ -266,6 +269,8 @@ class Input:
 
     def _take_schedule(self, schedule: RankSchedule) -> FrameAssembler:
         part = schedule.part
+        if part.fault:
+            log.warning("%s %s", self.coupling.key, part.fault)
         self.has_sources = any(finish.size for finish in part.finishes)
         if part.lanes:
             self._source = self._direct = DirectSource(self._session, self.coupling, part.lanes)

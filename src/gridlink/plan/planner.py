@@ -27,7 +27,7 @@ from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
 from gridlink.plan.vectors_and_totals import refuse_doubts
-from gridlink.plan.weighting import Overrun, Weighting, budget_areas, weighting
+from gridlink.plan.weighting import Weighting, budget_areas, weighting
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.sparse_operator import SparseOperator
 
@@ -47,6 +47,7 @@ def build(
     targets: Mapping[int, Registration],
     source_cells: Mapping[str, SourceCells],
     cores: float = np.inf,
+    excused: list[str] | None = None,
 ) -> ShardSchedule:
     shares = target_shares(coupling, targets)
     target, places = target_cells(shares)
@@ -54,7 +55,7 @@ def build(
         parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
         return ShardSchedule(False, {}, parts, int(target.mask.sum()))
     sources = Sources(coupling, source_cells)
-    demands = _demands(coupling, sources, target, shares, places)
+    demands = _demands(coupling, sources, target, shares, places, excused)
 
     direct = path_choice.may_be_direct(coupling)
     direct = direct and path_choice.is_direct(coupling, _traffic(demands, sources), cores)
@@ -89,6 +90,7 @@ def _demands(
     target: Cells,
     shares: dict[int, LocalCells],
     cells: dict[int, Ints],
+    excused: list[str] | None,
 ) -> list[_Demand]:
     known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
     demands = []
@@ -105,12 +107,11 @@ def _demands(
         try:
             if kind not in known:
                 known[kind] = weighting(
-                    coupling, field_group, sources.cells, target, shares[min(shares)]
+                    coupling, field_group, sources.cells, target, shares[min(shares)], excused
                 )
             refuse_doubts(coupling, field_group.fields, known[kind].rows, sources.cells, target)
         except ConfigError as error:
-            kind_of_error = Overrun if isinstance(error, Overrun) else ConfigError
-            raise kind_of_error(f"input {coupling.key}: {error}") from None
+            raise ConfigError(f"input {coupling.key}: {error}") from None
         demands.append(
             _Demand(field_group, Router(field_group, sources, target, known[kind]), cells)
         )

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats, starts_of
@@ -73,7 +74,7 @@ class AssemblyPlan(Struct, frozen=True, eq=False):
                 raise ValueError("an inbox has rows that nothing reads")
 
 
-class Part(Struct, frozen=True, eq=False):
+class Part(Struct, frozen=True, eq=False, omit_defaults=True):
     """One consumer rank's part of the schedule."""
 
     lanes: dict[int, SendTable]
@@ -82,6 +83,8 @@ class Part(Struct, frozen=True, eq=False):
     """For each field group."""
     areas: Floats | None = None
     """For a budget: each position's area, or 0 if this rank does not own it."""
+    fault: str = ""
+    """What is wrong with the weights of an input that an earlier release began."""
 
 
 class Gathering(Struct, frozen=True, eq=False):
@@ -153,6 +156,13 @@ class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True
     `beginning`."""
     workers: dict[str, WorkerPlan] = field(default_factory=dict, name="deputies")
     """If there are any, all rows come from them, in this order, and `tables` have only needs."""
+
+    @property
+    def fault(self) -> str:
+        return max((part.fault for part in self.parts.values()), default="")
+
+    def with_fault(self, fault: str) -> "ShardSchedule":
+        return replace(self, parts={r: replace(p, fault=fault) for r, p in self.parts.items()})
 
     @cached_property
     def senders(self) -> dict[int, tuple[str, ...]]:

@@ -1,5 +1,7 @@
 """The weights that an input's settings ask for, for one shard's target cells."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -23,10 +25,6 @@ _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
 
 
-class Overrun(ConfigError):
-    """0.4.0 made a plan all the same, and a run that has one goes on with it."""
-
-
 class Weighting(NamedTuple):
     rows: Rows
     cover: Floats
@@ -43,16 +41,28 @@ class Weighting(NamedTuple):
 
 
 def weighting(
-    coupling: Coupling, field_group: FieldGroup, source: Cells, target: Cells, share: LocalCells
+    coupling: Coupling,
+    field_group: FieldGroup,
+    source: Cells,
+    target: Cells,
+    share: LocalCells,
+    excused: list[str] | None = None,
 ) -> Weighting:
-    """`share` is that of any one of the target ranks."""
+    """`share` is that of any one of the target ranks.
+
+    With a list for them, refusals that 0.4.0 did not make are `excused` and added to it.
+    """
     read, method = coupling.input, field_group.method
     by_cell, ratios, areas_file = field_group.arithmetic.by_cell, None, read.weights
     if field_group.extensive or (read.budget and method in CONSERVING):
-        _refuse_overruns(source, target, field_group.extensive)
+        with _excusing(excused):
+            _refuse_overruns(source, target, field_group.extensive)
     if read.weights:
         from gridlink.regrid import mapfile
 
+        if field_group.extensive:
+            with _excusing(excused):
+                mapfile.refuse_unconserving(read.weights)
         if not by_cell:
             mapfile.refuse_local(read.weights)
         signed = (by_cell or field_group.weighted) and mapfile.is_second_order(read.weights)
@@ -101,6 +111,16 @@ def budget_areas(coupling: Coupling, share: LocalCells) -> Floats | None:
     return np.where(share.owned, counted[share.places.ravel()], 0)
 
 
+@contextmanager
+def _excusing(excused: list[str] | None) -> Iterator[None]:
+    try:
+        yield
+    except ConfigError as refusal:
+        if excused is None:
+            raise
+        excused.append(str(refusal))
+
+
 def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
     """No total can be shared out from no area, or be added up over cells that overlap."""
     for role, cells in (("producer", source), ("consumer", target)):
@@ -111,7 +131,7 @@ def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
         if role == "producer":
             wrong = extensive & (east - west <= edges.ROUND_OFF)
         if wrong[cells.unmasked().rows_and_columns()[1]].any():
-            raise Overrun(
+            raise ConfigError(
                 f"the {role}'s lon_edges run from {cells.lon[0]:g} to {cells.lon[-1]:g}, so its "
                 "last columns overlap its first without repeating them, and no total can be kept. "
                 "End the edges after 360 degrees, or mask those columns."

@@ -136,16 +136,21 @@ def _weights_name(file: File) -> str:
     return "S" if side_of(file, "target").address == "row" else "remap_matrix"
 
 
-def conserved_areas(
-    path: str | os.PathLike[str], source: Cells, target: Cells
-) -> tuple[Floats, Floats]:
-    """The areas of these cells by which the map conserves: its own, or else the grids'."""
+def refuse_unconserving(path: str | os.PathLike[str]) -> None:
+    """For an extensive field."""
     with open_file(path) as file:
         if reason := _why_unconserving(file):
             raise file.error(
                 f"{reason} would not keep the sum of an extensive field. Use a conservative map, "
                 "or none."
             )
+
+
+def conserved_areas(
+    path: str | os.PathLike[str], source: Cells, target: Cells
+) -> tuple[Floats, Floats]:
+    """The areas of these cells by which the map conserves: its own, or else the grids'."""
+    with open_file(path) as file:
         names = side_of(file, "source").area, side_of(file, "target").area
         if all(name in file for name in names):
             theirs, ours = (

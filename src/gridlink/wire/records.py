@@ -1,6 +1,7 @@
 """The coordinator's records that brokers follow."""
 
 from collections.abc import Sequence
+from os.path import basename
 from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
@@ -205,6 +206,14 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     """It is the archiver, whatever its command says."""
     history: int = 0
     supervision: Supervision | None = None
+    excused: dict[str, str] | None = None
+    """The inputs whose totals 0.4.0 had planned before an edit, with their map files' names."""
+
+    def excuses(self, input: str, weights: str) -> bool:
+        """Whether only what 0.4.0 refused is refused. That release's own edits noted nothing."""
+        if self.excused is None:
+            return input in self.whole_from
+        return self.excused.get(input) == basename(weights)
 
     def supervised(self, run: RunRecord) -> Supervision | None:
         """A fence ends every life, and so all that was said of them."""

@@ -13,13 +13,11 @@ from gridlink.broker.context import ShardEndpoint
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.registry import Ranks, Registry, as_failure
 from gridlink.config.coupling import Coupling
-from gridlink.errors import ConfigError
 from gridlink.plan import codec, offload, planner, repeats, tiles
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.splicing import splice
 from gridlink.plan.vectors_and_totals import earlier_plan_name, plan_name
-from gridlink.plan.weighting import Overrun
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
@@ -28,6 +26,11 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 _BEFORE_THE_TILES = -1
+_KEPT = (
+    "keeps the weights of Gridlink 0.4.0, which are wrong in some cells. The right ones need "
+    "producer ranks whose saved steps may be gone. To get them, end a job at a checkpoint or with "
+    "all that was put read, and start the next with --redecompose."
+)
 
 
 class PlanRequest(NamedTuple):
@@ -63,6 +66,9 @@ class PlanJob:
         self._coupling = coupling = request.coupling
         self._failed = failed
         self._earlier = epoch.state.schedules.get(request.earlier_name)
+        record = epoch.view.components[coupling.consumer]
+        is_excused = self._earlier or record.excuses(coupling.name, coupling.input.weights)
+        self._excused: list[str] | None = [] if is_excused else None
         self._tiles: list[tiles.Tile] = []
         self._planned: list[ShardSchedule] = []
         self._schedule: Body | None = None
@@ -129,7 +135,8 @@ class PlanJob:
 
         def assemble() -> Body:
             outlines = [codec.decode(answer, ShardSchedule) for answer in answers.values()]
-            return Body.of(codec.encode(offload.assemble(outlines), compact=True))
+            whole = offload.assemble(outlines).with_fault(max(each.fault for each in outlines))
+            return Body.of(codec.encode(whole, compact=True))
 
         self._work(assemble, self._built)
 
@@ -150,23 +157,15 @@ class PlanJob:
     def _build(self, answers: dict[str, Buffer]) -> None:
         tile, cores = self._tiles[len(self._planned)], self._epoch.context.cores
 
-        def build() -> ShardSchedule | str:
+        def build() -> ShardSchedule:
             source_cells = {
                 s: codec.decode(answer, planner.SourceCells) for s, answer in answers.items()
             }
-            try:
-                return planner.build(self._coupling, tile, source_cells, cores)
-            except Overrun as refusal:
-                if self._earlier is None:
-                    raise ConfigError(str(refusal)) from None
-                return str(refusal)
+            return planner.build(self._coupling, tile, source_cells, cores, self._excused)
 
         self._work(build, self._tile_built)
 
-    def _tile_built(self, schedule: ShardSchedule | str) -> None:
-        if isinstance(schedule, str):
-            why = f"A new run would be refused: {schedule}"
-            return self._with_earlier(partial(self._kept, why))
+    def _tile_built(self, schedule: ShardSchedule) -> None:
         self._planned.append(schedule)
         if len(self._planned) < len(self._tiles):
             self._work(self._queries, self._scatter)
@@ -175,36 +174,31 @@ class PlanJob:
 
     def _encoded(self) -> Body:
         """A plan of many tiles would hold up the shard's puts on its way down the chain."""
-        if len(self._planned) == 1:
-            return Body.of(codec.encode(self._planned[0]))
-        return Body.of(codec.encode(splice(self._planned), compact=True))
+        many = len(self._planned) > 1
+        schedule = splice(self._planned) if many else self._planned[0]
+        if self._excused:
+            fault = "goes on as Gridlink 0.4.0 began it, but a new run would be refused"
+            schedule = self._faulty(schedule, f"{fault}: {self._excused[0]}")
+        return Body.of(codec.encode(schedule, compact=many))
 
     def _built(self, schedule: Body) -> None:
-        def choose(earlier: Buffer) -> Body:
-            old, new = (codec.decode(each, ShardSchedule) for each in (earlier, schedule.data))
+        def choose(earlier: list[Buffer]) -> Body:
+            old, new = (codec.decode(each, ShardSchedule) for each in (*earlier, schedule.data))
             if old.workers or _needs(new) <= _needs(old):  # Each worker has chosen for itself.
                 return schedule
-            why = "The right ones need producer ranks whose saved steps may be gone."
-            return self._kept(f"{why} Begin a new run to correct them.", earlier)
+            return Body.of(codec.encode(self._faulty(old, _KEPT), compact=True))
+
+        def failed(error: Exception) -> None:
+            self._failed(as_failure(error, self._coupling.consumer))
 
         if self._earlier is None:
             self._store(schedule)
         else:
-            self._with_earlier(choose)
+            self._epoch.compute("plan", [self._earlier], choose, self._store, failed)
 
-    def _with_earlier(self, choose: Callable[[Buffer], Body]) -> None:
-        assert self._earlier is not None
-        self._epoch.compute(
-            "plan",
-            [self._earlier],
-            lambda buffers: choose(buffers[0]),
-            self._store,
-            lambda error: self._failed(as_failure(error, self._coupling.consumer)),
-        )
-
-    def _kept(self, why: str, earlier: Buffer) -> Body:
-        log.warning("%s keeps the weights of Gridlink 0.4.0. %s", self._coupling.key, why)
-        return Body.of(bytes(earlier))
+    def _faulty(self, schedule: ShardSchedule, fault: str) -> ShardSchedule:
+        log.warning("%s %s", self._coupling.key, fault)
+        return schedule.with_fault(fault)
 
     def _store(self, schedule: Body) -> None:
         self._schedule, self._tiles, self._planned = schedule, [], []

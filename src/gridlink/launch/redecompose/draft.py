@@ -13,7 +13,7 @@ from gridlink.config.coupling import couplings
 from gridlink.config.edits import changes_values, edited, needs_more, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
-from gridlink.launch.redecompose import last_edit, refusals
+from gridlink.launch.redecompose import earlier_plans, last_edit, refusals
 from gridlink.launch.redecompose.carryover import bequeath
 from gridlink.launch.redecompose.positions import Reading, reading
 from gridlink.launch.redecompose.progress import is_archiver, progress, restart_time
@@ -22,6 +22,8 @@ from gridlink.util.durable import sync_folder
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import ComponentRecord, Placement, RunRecord
+
+_CORRECTION = "any edit corrects the weights of Gridlink 0.4.0, which"
 
 
 def prepare(
@@ -82,6 +84,12 @@ class _Change:
         in_place = not new_cells and len(same_cells) == len(self._known)
         self._wired = {key: staying[key] for key in view.couplings}
         self._needing_more: list[str] = []
+        self._corrected = {
+            key
+            for key, old in view.couplings.items()
+            if earlier_plans.lack_producers(stored_run, old)
+        }
+        maps = {*maps, *self._corrected}
         self._readings: dict[str, Reading] = {}
         for key, old in view.couplings.items():
             new, consumer = staying[key], old.consumer
@@ -105,9 +113,9 @@ class _Change:
             old, new = view.couplings[key], self._wired[key]
             restart = self._gained.get(new.consumer, view.components[new.consumer].checkpoint)
             if producer := carried.get(new.producer):
-                refusals.keep_whole_reads(
-                    stored_run, old, new, producer, restart if new.checkpoint_every else None
-                )
+                start = restart if new.checkpoint_every else None
+                what = _CORRECTION if key in self._corrected else "this edit"
+                refusals.keep_whole_reads(stored_run, old, new, producer, start, what)
         return carried
 
     def records(self, carried: dict[str, ComponentCarryover]) -> dict[str, object]:
@@ -153,4 +161,5 @@ class _Change:
             timeless=old.timeless,
             archives=old.archives and is_archiver(self._stored_run, self.run, name),
             history=view.run.history,
+            excused=earlier_plans.excused(self._stored_run, name) if known else {},
         )

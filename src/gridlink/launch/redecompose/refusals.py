@@ -82,6 +82,7 @@ def keep_whole_reads(
     new: Coupling,
     carried: ComponentCarryover,
     restart: int | None,
+    what: str,
 ) -> None:
     """For an edit that may need more of the producer: release the reads that lack it, or refuse.
 
@@ -108,7 +109,7 @@ def keep_whole_reads(
         else:
             way += ", or first let a job end at a checkpoint, with all its whole windows read"
         raise ConfigError(
-            f"{new.consumer} may still get {new.key} at t={wanted}, and this edit needs values of "
+            f"{new.consumer} may still get {new.key} at t={wanted}, and {what} needs values of "
             f"{new.producer} that were not kept for that read. {way}."
         )
     kept.release(whole_from, new.window(whole_from)[0])
