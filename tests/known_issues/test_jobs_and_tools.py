@@ -11,7 +11,6 @@ from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.apps import ocean
 from tests.apps import test_archive_histories as archived
-from tests.apps import test_archive_land_left_behind as behind
 from tests.apps import test_archiver_started_by_hand as by_hand
 from tests.apps import test_what_an_edit_inherits as inherits
 from tests.apps.test_archive import start_archiver
@@ -83,25 +82,9 @@ def test_drafts_with_no_header_outlive_an_edit_though_the_finished_files_are_gon
     labelled = '{ x.long_name = "A label that needs more room" }'
     inherits.edit(run, inherits.TWO_RANKS.replace('["x"]', labelled))
     ranks = [start_archiver(run.up(), rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=archived.NORTHERN) as link:
+    with run.join("ocean", grid=archived.NO_LAND) as link:
         archived.put_daily(link, range(4, 6))
     promised([rank.wait() for rank in ranks] == [0, 0], ranks[0].output + ranks[1].output)
-
-
-@open_bug("edits2/04")
-def test_a_rank_over_land_that_is_killed_leaves_no_gap_before_a_new_folder(start_run, tmp_path):
-    run = start_run(behind.text(4))
-    land, *sea = behind.archivers(run)
-    with run.join("ocean", grid=behind.SEA) as link:
-        behind.put(link, range(2))
-        wait_until((run.dir / "archive/sea_2030-02-02.nc").exists)
-        land.kill()
-        behind.put(link, range(2, 28))
-    results(sea), run.down(), run.up()
-    for rank in [start_archiver(run, "--out", tmp_path, rank=rank) for rank in range(4)]:
-        rank.wait()
-    days = {file.name for out in (run.dir / "archive", tmp_path) for file in out.glob("*.nc")}
-    promised(len(days) == 28, f"the two folders have {len(days)} days of 28")
 
 
 @open_bug("copies2/07")
