@@ -8,9 +8,11 @@
 
 **Cause.** The brokers give a rank that needs no producer the run's first read as its oldest.
 
-**Fix.** Before it attaches, a guest of several ranks works out from the status the earliest read at which a rank with
-sources could begin. A rank without sources stores no earlier read, unless another rank has begun its file.
+**Fix.** Such a rank writes nothing, and no file waits for it: see `journal/ranks-without-sources.md`.
 
-**Cost.** It still makes the earlier gets, which wait for nobody, and the few days of margin are named as left out.
+A first fix had it store no read before the earliest that the status allowed. The files still waited while it made ten
+years of gets.
+
+**Cost.** See there.
 
 **Test.** `tests/apps/test_archive_histories.py`, `test_a_guests_rank_over_land_begins_where_the_others_do`.

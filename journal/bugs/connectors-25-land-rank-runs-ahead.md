@@ -16,7 +16,7 @@ totals that are newer than the latest cut are kept, as far back as a rank can le
 **Cost.** One more listing of a folder for each read of such a rank, and a status at intervals while it waits.
 
 **Test.** `tests/apps/test_archive_histories.py`,
-`test_a_rank_over_land_stays_near_the_others_and_takes_every_checkpoint`.
+`test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint`.
 
 Following the slowest producer rank was rejected: one that nobody needs may never put, and would then hold up every
 file.
@@ -28,3 +28,5 @@ is `test_a_guests_rank_over_land_holds_up_no_other_input_while_it_waits`, and th
 
 The `Pacer` also took a producer's close in the course of a crash for its end, as in `connectors/07`. It now goes by what
 the brokers tell other readers: `test_a_close_in_the_course_of_a_crash_is_not_the_end`.
+
+The wait has since gone: such a rank no longer writes at all (`journal/ranks-without-sources.md`).

@@ -14,4 +14,4 @@ checkpoints had been withdrawn, so none in between could complete.
 **Cost.** Those checkpoints, once for each job.
 
 **Test.** `tests/apps/test_archive_histories.py`,
-`test_a_rank_over_land_stays_near_the_others_and_takes_every_checkpoint`.
+`test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint`.

@@ -9,6 +9,7 @@ from typing import Any
 
 from gridlink.client import admin
 from gridlink.client.earlier_grids import kept_grids, stored_cells, stored_grids
+from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.grids.arrays import Bools
@@ -133,6 +134,10 @@ class RunHandle:
         A component is left out until all its ranks have joined.
         """
         return admin.covers(self._folder, timeout)
+
+    def sourceless_ranks(self, component: str, input: str, timeout: float = 10) -> set[int]:
+        """Those for which `has_sources(input)` is false. `Timeout` until the input is planned."""
+        return sourceless_ranks(self._folder, component, input, timeout)
 
     def detach(self, consumer: str, timeout: float = 10) -> None:
         """Ends its reads, so that it no longer holds up its producers."""

@@ -37,6 +37,7 @@ ranks = {ranks}
 """
 SEA = 'inputs.sea = "ocean.surface"'
 NORTHERN = gridlink.Grid.rectilinear(ocean.LON, ocean.LAT, np.arange(72).reshape(6, 12) >= 36)
+NO_LAND = gridlink.Grid.rectilinear(ocean.LON, ocean.LAT)
 HALVES = NORTHERN.index[:3], NORTHERN.index[3:]
 
 
@@ -150,7 +151,7 @@ def join_halves(run):
     return [run.join("ocean", r, grid=NORTHERN, cells=cells) for r, cells in enumerate(HALVES)]
 
 
-def test_a_rank_over_land_stays_near_the_others_and_takes_every_checkpoint(start_run):
+def test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint(start_run):
     text = DAILY.replace('checkpoint_every = "2d"', "")
     run = start_run(text.format(ranks=2, archiver=f'{SEA}\ncheckpoint_every = "2d"'))
     out = run.dir / "archive"
@@ -160,10 +161,9 @@ def test_a_rank_over_land_stays_near_the_others_and_takes_every_checkpoint(start
         put_daily(land, range(land.next_time("surface") // DAY, 100))
         put_daily(sea, range(first, last))
         wait_until(lambda last=last: len(names(out)) == last)
-        wait_until(lambda: len(list(out.glob(".gridlink/*/steps/*.draft"))) >= 5)
         wait_until(lambda last=last: run.status().components[1].restart_time == last * DAY)
-        archiver = [each for each in run.status().ranks if each.component == "archiver"]
-        assert archiver[0].inputs["sea"] <= (last + 6) * DAY
+        wait_until(lambda: run.status().ranks[2].inputs["sea"] >= 100 * DAY)
+        wait_until(lambda: not list(out.glob(".gridlink/*/steps/*.draft")))
         run.down()
         results(ranks)
         land.abort(), sea.abort()
@@ -183,7 +183,7 @@ def test_a_guests_rank_over_land_begins_where_the_others_do(start_run):
         rank.signal(signal.SIGINT)
         rank.wait()
     link.close()
-    assert sum(rank.output.count("left out") for rank in ranks) < 20
+    assert not any("left out" in rank.output for rank in ranks)
 
 
 def archive_where_no_folder_can_be_made_while(flag):
@@ -289,7 +289,5 @@ def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(start_r
         links[0].get("sea", day * DAY)
     for link in links:
         link.abort()
-    ranks = [start_archiver(run, "--out", tmp_path / "new")]
-    wait_until(lambda: any(tmp_path.glob("new/.gridlink/*/steps/*01-04*/*.written")))
-    results([*ranks, start_archiver(run, "--out", tmp_path / "new", rank=1)])
+    results([start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in range(2)])
     assert means(tmp_path / "new") == [0, 1, 2, 3]

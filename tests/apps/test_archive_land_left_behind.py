@@ -1,9 +1,14 @@
-"""The archiver's ranks change while one of them, over land, is days behind the others."""
+"""A job of 0.4.0 ended while the archiver's rank over land was days behind the others."""
+
+import os
 
 import netCDF4
 import numpy as np
 import pytest
 
+from gridlink import RunHandle
+from gridlink.apps.archive import archiver
+from gridlink.apps.consumer import Consumer
 from gridlink.config.runfile import load
 from tests.harness import gridlink_command, results, wait_until
 from tests.runs.stories import INDEX, globe
@@ -29,15 +34,21 @@ def archivers(run):
     return [run.start(command, rank) for rank in range(run.spec.components["archiver"].ranks)]
 
 
+def each_writes_its_own_cells(rank):
+    archiver.shares_written = lambda *_: [rank]
+    handle = RunHandle(os.environ["GRIDLINK_RUN"])
+    archiver.archive(Consumer(handle, "archiver", rank), handle.path / "archive", monthly=True)
+
+
 def put(ocean, days):
     for day in days:
         ocean.put("out", day * DAY, {"x": np.full(SEA.shape, float(day))})
 
 
-@pytest.mark.parametrize("ranks", [2, 7])
+@pytest.mark.parametrize("ranks", [2, 4, 7])
 def test_the_new_ranks_finish_its_days_and_its_month(start_run, ranks):
     run = start_run(text(4))
-    land, *sea = archivers(run)
+    land, *sea = (run.spawn(each_writes_its_own_cells, rank) for rank in range(4))
     with run.join("ocean", grid=SEA) as ocean:
         put(ocean, range(2))
         wait_until((run.dir / "archive/sea_2030-02-02.nc").exists)

@@ -14,6 +14,7 @@ from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import (
     DAILY,
+    NO_LAND,
     NORTHERN,
     SEA,
     daily_job,
@@ -73,7 +74,7 @@ def half_written(start_run, text, behind):
     """Gives a run that is down, and in which one of two ranks has yet to write days 1 to 3."""
     run = start_run(text)
     ranks = [start_archiver(run, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=NORTHERN) as ocean:
+    with run.join("ocean", grid=NO_LAND) as ocean:
         put_daily(ocean, [0])
         wait_until(lambda: names(run.dir / "archive"))
         ranks[behind].kill()
@@ -85,7 +86,7 @@ def half_written(start_run, text, behind):
 
 def job(run, days):
     ranks = [start_archiver(run, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=NORTHERN) as ocean:
+    with run.join("ocean", grid=NO_LAND) as ocean:
         put_daily(ocean, days)
     results(ranks)
 
@@ -108,7 +109,7 @@ def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run):
     other = '\n[components.other]\nranks = 1\ninputs.sea = { from = "ocean.surface", every = "9d" }'
     run = half_written(start_run, TWO_RANKS + other, 0)
     edit(run, TWO_RANKS.partition("[components.archiver]")[0] + other)
-    with run.up().join("ocean", grid=NORTHERN) as ocean:
+    with run.up().join("ocean", grid=NO_LAND) as ocean:
         put_daily(ocean, range(4, 6))
     run.down()
     edit(run, TWO_RANKS + other)

@@ -108,9 +108,9 @@ class Consumer:
                 return next((grid for grid in choices if grid.digest in stored), best)
         return best
 
-    def share(self, grid: Grid) -> range:
-        """This rank's cells."""
-        rank, ranks = self.own_rank, self.spec.ranks
+    def share(self, grid: Grid, rank: int | None = None) -> range:
+        """This rank's cells, or another's."""
+        rank, ranks = self.own_rank if rank is None else rank, self.spec.ranks
         return range(grid.size * rank // ranks, grid.size * (rank + 1) // ranks)
 
     @contextmanager

@@ -1,7 +1,6 @@
 """One rank of the archiver. It asks for a read only when the one before is on disk."""
 
 import logging
-import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial
@@ -9,19 +8,16 @@ from pathlib import Path
 
 from gridlink import Grid, Link
 from gridlink.apps.archive.input_writer import InputWriter
-from gridlink.apps.archive.sourceless import Siblings, earliest_guest_read
+from gridlink.apps.archive.sourceless import shares_written, without_sources
 from gridlink.apps.archive.target import Target, bare
-from gridlink.apps.archive.termination import Terminated, Termination
 from gridlink.apps.archive.unfinished import unfinished
-from gridlink.apps.consumer import Consumer, OnFrame, Read, is_sourceless
+from gridlink.apps.consumer import Consumer, OnFrame, Read
 from gridlink.errors import ConfigError, RunStopped, Timeout
 from gridlink.spec import Coupling, MergedCoupling
 from gridlink.util.full_disk import when_there_is_room
 
 log = logging.getLogger(__name__)
 _MOST_MOVES = 3
-_LAST_READ = 1.0
-"""Seconds for a guest's other ranks to begin the file of a read that came as the run stopped."""
 
 
 def archive(
@@ -37,14 +33,13 @@ def archive(
             defaults.append(grid)
             yield grid
 
-    grids, writers = consumer.grids(offered), {}
+    grids, writers, new_writer = consumer.grids(offered), {}, {}
     for name, coupling in consumer.couplings.items():
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        writers[name] = InputWriter(
-            consumer.handle, target, consumer.share(grid), out, monthly=monthly
-        )
+        new_writer[name] = partial(InputWriter, consumer.handle, target, out=out, monthly=monthly)
+        writers[name] = new_writer[name](consumer.share(grid))
 
     def ended(name: str, t: int) -> None:
         coupling = consumer.couplings[name]
@@ -66,67 +61,47 @@ def archive(
     def released(name: str, t: int) -> None:
         writers[name].require(t)
 
-    def store(read: Read) -> None:
-        writer, alone = writers[read.name], is_sourceless(read.link, read.name)
-        if alone:
-            latest[read.name] = read
-            if read.time < earliest.get(read.name, 0) and not writer.is_begun(read.time):
-                return
-        _persistently(partial(writer.store, read), read.link, out)
+    def writers_of(read: Read) -> Iterator[InputWriter]:
+        for rank in shares_written(consumer.handle, read, consumer.spec.ranks):
+            if rank == consumer.own_rank:
+                yield writers[read.name]
+            else:
+                writer = new_writer[read.name](consumer.share(read.grid, rank), sourceless=True)
+                _persistently(partial(writer.follow, read.link), read.link, out)
+                yield writer
 
     def take(read: Read) -> None:
         if on_frame:
             on_frame(read)
         if not len(read.cells):  # There may be more ranks than cells.
             return
-        if alone := is_sourceless(read.link, read.name):
-            termination.arm()
-        with termination.held():
-            store(read)
-        writer = writers[read.name]
-        if alone and (read.time >= earliest.get(read.name, 0) or writer.is_begun(read.time)):
-            siblings.keep_near(writer, read)
+        if read.name not in at_work:
+            at_work[read.name] = list(writers_of(read))
+        for writer in at_work[read.name]:
+            share = without_sources(read, writer.cells, read.time) if writer.sourceless else read
+            _persistently(partial(writer.store, share), read.link, out)
 
-    def catch_up() -> None:
-        """Without sources a rank holds no step, so the files it is behind with cannot wait."""
-        for name, last in list(latest.items()):
-            for read in writers[name].begun_after(last):
-                store(read)
-
-    latest: dict[str, Read] = {}
-    """Of each input without sources."""
-    termination = Termination()
+    at_work: dict[str, list[InputWriter]] = {}
+    """For each input that has been read. This rank's own cells come first."""
     links: list[Link] = []
-    guest, siblings, earliest = consumer.inputs is not None, Siblings(consumer.handle), {}
-    if guest and consumer.spec.ranks > 1:
-        for name, coupling in consumer.couplings.items():
-            earliest[name] = earliest_guest_read(consumer.handle, coupling)
-    with (
-        consumer.reads(
-            grids,
-            patient=guest,
-            leave_on=KeyboardInterrupt,
-            on_end=ended,
-            on_join=joined,
-            on_released=released,
-        ) as reads,
-        termination.passed_on(),
-    ):
+    with consumer.reads(
+        grids,
+        patient=consumer.inputs is not None,
+        leave_on=KeyboardInterrupt,
+        on_end=ended,
+        on_join=joined,
+        on_released=released,
+    ) as reads:
         try:
-            with suppress(Terminated), termination.interruptible():
-                for read in reads:
-                    take(read)
+            for read in reads:
+                take(read)
         except RunStopped as error:  # The rest of the reads are for the ranks of its next job.
             if not consumer.handle.stopped:
                 log.warning("%s", error)
                 return
-        with suppress(RunStopped):  # It was rewound.
-            catch_up()
-            if guest and latest and consumer.handle.stopped:
-                time.sleep(_LAST_READ)
-                catch_up()
-        for writer in writers.values():
-            _persistently(writer.close, links[0], out)
+        for name, own in writers.items():
+            for writer in at_work.get(name, [own]):
+                _persistently(writer.close, links[0], out)
 
 
 def _source_grids(

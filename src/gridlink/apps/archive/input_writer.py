@@ -3,10 +3,9 @@
 import hashlib
 import logging
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from itertools import count
 from math import inf
 from os.path import basename
 from pathlib import Path
@@ -17,13 +16,13 @@ from msgspec.structs import replace
 from gridlink import Frame, Grid, Link, RunHandle
 from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
-from gridlink.apps.archive.left_behind import earlier_read, has_no_source, oldest_kept
 from gridlink.apps.archive.meaning import Meaning
 from gridlink.apps.archive.months import Month, months, take_back
 from gridlink.apps.archive.series import Series, order
+from gridlink.apps.archive.sourceless import has_no_source, without_sources
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.writers import Writers
-from gridlink.apps.consumer import Read, is_sourceless
+from gridlink.apps.consumer import Read
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, DataLost, RunStopped, Timeout
 from gridlink.spec import Coupling, InputSpec, cut_period, version_at
@@ -35,14 +34,25 @@ HIDDEN = ".gridlink"
 
 class InputWriter:
     def __init__(
-        self, handle: RunHandle, target: Target, cells: range, out: Path, *, monthly: bool
+        self,
+        handle: RunHandle,
+        target: Target,
+        cells: range,
+        out: Path,
+        *,
+        monthly: bool,
+        sourceless: bool = False,
     ) -> None:
+        """The `cells` are this rank's own, or else another's and `sourceless`."""
+        self.sourceless = sourceless
         run, token = handle.spec(), handle.token()
-        self._handle, self._run, self._cells, self._out = handle, run, cells, out
+        self._handle, self._run, self.cells, self._out = handle, run, cells, out
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
         self._target, self._coupling = target, target.coupling
         self._guest = target.coupling.consumer not in run.components
         self._caught_up = self._guest
+        self._blank_to = -inf
+        """The last read that another rank wrote in these cells, before they gained sources."""
         self._whole_days = self._coupling.input.every % DAY == 0
         self._versions: dict[int | None, tuple[Layout, Callable[[Frame], Frame]]] = {}
         if monthly:
@@ -100,7 +110,7 @@ class InputWriter:
         self._latest = self._steps.latest(self._pattern)
         """Of earlier lives, until this one has stored a read."""
         self._months: list[tuple[Month, Series]] = []
-        totals = partial(months, self._run, self._coupling, self._own, self._cells, self._meaning)
+        totals = partial(months, self._run, self._coupling, self._own, self.cells, self._meaning)
         for month in totals() if self._monthly else ():
             series = self._month_series(month.cells)
             series.finish()
@@ -113,7 +123,7 @@ class InputWriter:
         if writers.is_abandoned() or writers.is_refused(link.run_id):
             raise self._another_runs()
         self._resume()
-        if not rewinds or not self._cells:
+        if not rewinds or not self.cells:
             return
         with exclusively(self._own / "lock"):
             if unheeded := rewinds[writers.heeded() :]:
@@ -128,7 +138,7 @@ class InputWriter:
             raise self._another_runs()
         to, month = self._out / "rewound", self._name(begin, "%Y-%m")
         moved = self._steps.take_back(self._pattern, self._step_name(begin), to)
-        moved += self._month_series(self._cells).take_back(self._pattern, month, to / "monthly")
+        moved += self._month_series(self.cells).take_back(self._pattern, month, to / "monthly")
         take_back(self._own, begin)
         self._writers.go_back(run, last)
         if moved:
@@ -158,33 +168,46 @@ class InputWriter:
             self._store(read)
 
     def _catch_up(self, read: Read) -> None:
-        """Write what an earlier rank without sources left undone in these cells."""
-        every, start = self._coupling.input.every, self._cells.start
-        for band, last in self._writers.bands():
+        """Write the reads that were passed over while some of these cells had no source.
+
+        Up to 0.4.0 a rank without sources wrote its own cells, and could be left behind. And one
+        that gains sources by an edit may be ahead of the rank that wrote them for it.
+        """
+        every, start = self._coupling.input.every, self.cells.start
+        for band, last, was_blank in self._writers.bands():
             first, places = read.time, slice(band.start - start, band.stop - start)
-            is_new = last == -inf and first > self._coupling.first  # The folder is, to the run.
-            if is_new and is_sourceless(read.link, read.name):
-                first = min(first, oldest_kept(self._handle, read))
-            while first > last and (first - every == last or self.is_begun(first - every)):
+            if has_gained := was_blank and not self.sourceless and band == self.cells:
+                first = min(first, max(int(last) + every, self._coupling.first))
+                self._blank_to = last
+            while first > last and (first - every == last or self._is_begun(first - every)):
                 first -= every
-            is_ours = band == self._cells and last >= read.time - every
-            if first < read.time and not is_ours and has_no_source(read, places):
+            is_ours = band == self.cells and last >= read.time - every
+            if first >= read.time or is_ours:
+                continue
+            if self.sourceless or has_gained or (last > -inf and has_no_source(read, places)):
                 old = InputWriter(
-                    self._handle, self._target, band, self._out, monthly=self._monthly
+                    self._handle,
+                    self._target,
+                    band,
+                    self._out,
+                    monthly=self._monthly,
+                    sourceless=True,
                 )
                 old.follow(read.link)
                 for t in range(first, read.time, every):
                     with alongside(self._own / "lock"):
-                        old._store(earlier_read(read, places, t))
+                        old._store(without_sources(read, band, t))
                 self._resume()
         self._caught_up = True
 
     def _store(self, read: Read) -> None:
         begin, end = self.bounds(read.time)
         name, previous = self._step_name(begin), self._step_name(begin - self._coupling.input.every)
-        if not self._writers.enter(read.link.run_id, read.time, read.repeated):
+        if self.sourceless:
+            self._writers.enter_blank(read.time)
+        elif not self._writers.enter(read.link.run_id, read.time, read.repeated):
             raise self._another_runs()
-        if self._latest and order(self._latest) < order(previous):
+        if self._latest and not self.sourceless and order(self._latest) < order(previous):
             log.warning(
                 "%s: the archive has a gap between %s and %s. The run no longer has those reads.",
                 *(self._coupling.key, self._latest, name),
@@ -194,13 +217,13 @@ class InputWriter:
             self._steps.finish()
         layout, fit = self._version(read)
         frame = fit(read.frame)
-        extents = list(layout.extents(begin, end, frame, self._cells))
+        extents = list(layout.extents(begin, end, frame, self.cells))
         self._forms.keep(layout)
         # A power cut may bring a read again. Only with other values is it of another history.
         if (
-            not (read.repeated or self._outlived_a_rewind(read))
+            not (read.repeated or read.time <= self._blank_to or self._outlived_a_rewind(read))
             and self._steps.contradicts(name, extents, layout.form, layout.length)
-            and not layout.is_in(self._out / name, frame, self._cells)
+            and not layout.is_in(self._out / name, frame, self.cells)
         ):
             self._writers.refuse(read.link.run_id)
             raise self._another_runs()
@@ -228,27 +251,9 @@ class InputWriter:
                 "run no longer has that read. To go on without it, choose another --out."
             )
 
-    def is_begun(self, t: int) -> bool:
+    def _is_begun(self, t: int) -> bool:
         """Whether some rank has left the file of this read half written."""
         return self._steps.is_begun(self.file_of(t))
-
-    def begun_after(self, last: Read) -> Iterator[Read]:
-        """For cells without sources: the later reads, as far as other ranks have begun files."""
-        spec, newest = self._coupling.input, order(self._steps.latest_draft())
-        version = version_at(spec, self._coupling.window(last.time)[0])
-        for t in count(last.time + spec.every, spec.every):
-            is_edited = version_at(spec, self._coupling.window(t)[0]) != version
-            if not newest or order(self.file_of(t)) > newest or is_edited:
-                return
-            yield earlier_read(last, slice(None), t)
-
-    def is_far_ahead(self, read: Read) -> bool:
-        """Whether another rank is more than `max_behind` reads behind this one, which is stored."""
-        spec = self._coupling.input
-        if self._writers.last_begun() is None:  # The archive has been moved away.
-            return False
-        lead = read.time - self._writers.slowest(self._target.grid.size)
-        return lead > spec.max_behind * spec.every and not self._writers.is_abandoned()
 
     def _version(self, read: Read) -> tuple[Layout, Callable[[Frame], Frame]]:
         """A file from before an edit has the fields that its frame has."""
@@ -258,7 +263,7 @@ class InputWriter:
             if version:
                 target = Target(self._coupling.at(read.time), target.grid, target.source)
                 layout = self._layout_of(target)
-            self._versions[key] = layout, target.fitter(read.grid, self._cells, self._plain)
+            self._versions[key] = layout, target.fitter(read.grid, self.cells, self._plain)
         return self._versions[key]
 
     def close(self) -> None:

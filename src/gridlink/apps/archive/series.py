@@ -107,10 +107,8 @@ class Series:
 
     def latest(self, pattern: re.Pattern[str]) -> str:
         """The last name that any rank has begun to write, or empty."""
-        return max([self.latest_draft(), *(file.name for file in self.files(pattern))], key=order)
-
-    def latest_draft(self) -> str:
-        return max((draft.stem for draft in self._drafts.glob("*.draft")), key=order, default="")
+        drafts = (draft.stem for draft in self._drafts.glob("*.draft"))
+        return max([*drafts, *(file.name for file in self.files(pattern))], key=order, default="")
 
     def take_back(self, pattern: re.Pattern[str], first: str, to: Path) -> int:
         """Drop the drafts from this name on, and move such files. Gives how many were moved."""

@@ -1,65 +1,72 @@
-"""Keeps a rank whose cells need no producer, as over land, near the archiver's other ranks.
+"""Cells that no producer reaches, as over land, and the ranks that write them.
 
-Its gets return at once, from the run's first read on. The `Pacer` holds it to the fastest producer
-rank, but that too may be one that nobody needs, and so be a year ahead.
+A rank that has only such cells holds no step, so it may be any number of reads from the others, or
+dead, while the run goes on. No file may therefore wait for it. What its cells hold follows from the
+run file, and a rank that does hold steps writes that together with its own cells.
 """
 
 import time
 from contextlib import suppress
-from functools import cached_property
+from dataclasses import replace
 
-from gridlink import RunHandle
-from gridlink.apps.archive.input_writer import InputWriter
+import numpy as np
+
+from gridlink import Frame, RunHandle
 from gridlink.apps.consumer import Read
-from gridlink.apps.pacer import has_ended
-from gridlink.apps.polling import IN_BACKGROUND
 from gridlink.errors import Timeout
-from gridlink.spec import Coupling
+from gridlink.spec import MergedCoupling
 
-_LONGEST_PAUSE = 0.5
-
-
-def earliest_guest_read(handle: RunHandle, coupling: Coupling) -> int:
-    """No rank of a guest that has yet to attach can begin with a source before this read."""
-    ranks, first = handle.status(max(20, handle.spec().lost)).ranks, []
-    for part in coupling.each_part():
-        unput = (r.outputs.get(part.input.output, 0) for r in ranks if r.component == part.producer)
-        slowest = min(filter(None, unput), default=0)  # One that nobody needs may never put.
-        first.append(slowest + part.input.lag - (part.input.max_behind + 2) * part.input.every)
-    return min(first)
+_LONGEST_PAUSE = 1.0
 
 
-class Siblings:
-    def __init__(self, handle: RunHandle) -> None:
-        self._handle = handle
-        self._free_to: dict[str, int] = {}
-        """For each input, the last read that may be made wherever the other ranks are."""
+def shares_written(handle: RunHandle, read: Read, ranks: int) -> list[int]:
+    """The ranks whose cells this rank writes: none, or its own and then some without sources."""
+    link, size = read.link, read.grid.size
+    if ranks == 1 or not link.run_id:  # In a replay no read is ever released.
+        return [link.rank]
+    sourceless = _sourceless_ranks(handle, read)
+    with_cells = [r for r in range(ranks) if size * r // ranks < size * (r + 1) // ranks]
+    writers = [rank for rank in with_cells if rank not in sourceless] or with_cells[:1]
+    if link.rank not in writers:
+        return []
+    idle = [rank for rank in with_cells if rank not in writers]
+    return [link.rank, *idle[writers.index(link.rank) :: len(writers)]]
 
-    def keep_near(self, writer: InputWriter, read: Read) -> None:
-        """After storing a read. It returns too if the other ranks' streams may have ended."""
-        pause, looked = 0.01, time.monotonic()
-        while read.time > self._free_to.get(read.name, -1) and writer.is_far_ahead(read):
-            self._handle.raise_if_stopped()
-            time.sleep(pause := min(2 * pause, _LONGEST_PAUSE))
-            if time.monotonic() - looked > self._rest:
-                with suppress(Timeout):
-                    self._look(read.link.component, read.link.couplings[read.name], read.time)
-                looked = time.monotonic()
 
-    @cached_property
-    def _rest(self) -> float:
-        return max(1, self._handle.spec().ranks / IN_BACKGROUND)
+def _sourceless_ranks(handle: RunHandle, read: Read) -> set[int]:
+    """Every rank gets the same answer. Another shard's schedule may come later than its own."""
+    pause = 0.01
+    while True:
+        with suppress(Timeout):
+            return handle.sourceless_ranks(read.link.component, read.name)
+        handle.raise_if_stopped()
+        time.sleep(pause := min(2 * pause, _LONGEST_PAUSE))
 
-    def _look(self, consumer: str, coupling: Coupling, t: int) -> None:
-        """The archive does not tell of a rank that still awaits its first read, but this does."""
-        status, spec = self._handle.status(), coupling.input
-        own = [rank for rank in status.ranks if rank.component == consumer]
-        cursors = (rank.inputs.get(part.name, 0) for rank in own for part in coupling.each_part())
-        unread = min(cursors, default=t + spec.every)  # A guest that was dropped has none.
-        self._free_to[coupling.name] = unread + (spec.max_behind - 1) * spec.every
-        for part in coupling.each_part():
-            ranks = [rank for rank in status.ranks if rank.component == part.producer]
-            unput = [rank.outputs.get(part.input.output, 0) for rank in ranks]
-            ends = [each for each, rank in zip(unput, ranks, strict=True) if has_ended(rank)]
-            if len(ends) == len(ranks) or any(end <= part.window(t)[1] for end in ends):
-                self._free_to[coupling.name] = max(unput, default=0) + part.input.lag
+
+def has_no_source(read: Read, places: slice) -> bool:
+    """Of some of the read's cells. One that no source covers may still take a neighbour's value."""
+    if not read.grid.mask.ravel()[read.cells[places]].any():
+        return True
+    coupling = read.link.couplings[read.name]
+    for spec in (part.input for part in coupling.each_part()):
+        if spec.fills_nearest or any(each.method == "nearest" for each in spec.fields.values()):
+            return False
+    if any(read.frame.fraction(name)[..., places].any() for name in read.frame):
+        return False
+    parts = list(coupling.parts) if isinstance(coupling, MergedCoupling) else [None]
+    return not any(read.link.coverage(read.name, part)[places].any() for part in parts)
+
+
+def without_sources(read: Read, band: range, t: int) -> Read:
+    """What that input gives at `t` in cells that have no source: nothing, or a `fill` number."""
+    coupling, cells = read.link.couplings[read.name].at(t), np.arange(band.start, band.stop)
+    exists, fields = read.grid.mask.ravel()[cells], {}
+    merge = coupling.merge if isinstance(coupling, MergedCoupling) else None
+    for name, spec in coupling.fields.items():
+        fill = merge.fill if merge else coupling.input.fill_of(name)
+        shape = (spec.levels, len(cells)) if spec.levels else len(cells)
+        fields[name] = np.ma.masked_array(np.zeros(shape, spec.dtype), True)
+        if isinstance(fill, float):
+            fields[name][..., exists] = fill
+    frame = Frame(t, coupling.window(t), fields, lambda name: np.zeros(fields[name].shape))
+    return replace(read, time=t, frame=frame, cells=cells, repeated=True)

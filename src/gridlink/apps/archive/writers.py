@@ -6,6 +6,7 @@ the archive ends. The other then finds a read there that it has not made, and is
 makes its entry before it looks at the others, so of two that come at once, one sees the other.
 """
 
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise, starmap
 from math import inf
@@ -14,6 +15,9 @@ from typing import NamedTuple
 
 from gridlink.apps.archive.series import make_folder
 from gridlink.util.durable import sync_folder
+
+_BLANK = "blank"
+"""In place of a run, for cells without sources: they are the same in every history."""
 
 
 class Entry(NamedTuple):
@@ -55,24 +59,17 @@ class Writers:
         """Whether the files have heeded a rewind of this run that this rank does not know of."""
         return any(e.history > self.history and e.run == self.run for e in self._entries())
 
-    def slowest(self, size: int) -> float:
-        """The last read that has been begun for every one of the grid's cells."""
-        entries = self._entries()
-        edges = {0, *(entry.stop for entry in entries)} - {size}
-        return min(
-            max((e.time for e in entries if e.start <= cell < e.stop), default=-inf)
-            for cell in edges
-        )
+    def bands(self) -> Iterator[tuple[range, float, bool]]:
+        """These cells, cut where earlier ranks' were.
 
-    def bands(self) -> list[tuple[range, float]]:
-        """These cells, cut where earlier ranks' were, each with the last read begun for it."""
+        Each has the last read begun for it, and whether it was then written as without sources.
+        """
         entries, cells = self._sharing(), self._cells
         edges = {edge for entry in entries for edge in (entry.start, entry.stop) if edge in cells}
-        bands = starmap(range, pairwise(sorted(edges | {cells.start, cells.stop})))
-        return [
-            (band, max((e.time for e in entries if e.start <= band.start < e.stop), default=-inf))
-            for band in bands
-        ]
+        for band in starmap(range, pairwise(sorted(edges | {cells.start, cells.stop}))):
+            begun = ((e.time, e.run == _BLANK) for e in entries if e.start <= band.start < e.stop)
+            last, was_blank = max(begun, default=(-inf, False))
+            yield band, last, was_blank
 
     def last_begun(self) -> int | None:
         """The last read that any rank has begun to write for these cells."""
@@ -113,21 +110,34 @@ class Writers:
         before = self._sharing()
         resumed = any(other.run == run for other in before)
         if self._agree(before, run, resumed):
-            make_folder(self._folder)
-            (self._folder / entry.name).touch()
-            sync_folder(self._folder)
+            self._make(entry)
             if self._agree(self._sharing(), run, resumed) and not self.strangers():
-                passed = (e for e in before if e.time < t or (e.time == t and e != entry))
-                self.forget([e for e in passed if entry.start <= e.start and e.stop <= entry.stop])
+                self._forget_passed(before, entry)
                 return True
             self.forget([entry])
         self.refuse(run)
         return False
 
+    def enter_blank(self, t: int) -> None:
+        """For cells without sources. The rank's own cells tell whether its run may write."""
+        entry = Entry(self._content, _BLANK, self._cells.start, self._cells.stop, t, self.history)
+        before = self._sharing()
+        self._make(entry)
+        self._forget_passed(before, entry)
+
+    def _make(self, entry: Entry) -> None:
+        make_folder(self._folder)
+        (self._folder / entry.name).touch()
+        sync_folder(self._folder)
+
+    def _forget_passed(self, before: list[Entry], entry: Entry) -> None:
+        passed = (e for e in before if e.time <= entry.time and e != entry)
+        self.forget([e for e in passed if entry.start <= e.start and e.stop <= entry.stop])
+
     def _agree(self, entries: list[Entry], run: str, resumed: bool) -> bool:
         """Whether other runs have written only this one's past, and it is not itself far ahead."""
         assert self._made is not None
-        reach = max((entry.time for entry in entries if entry.run != run), default=self._made)
+        reach = max((e.time for e in entries if e.run not in (run, _BLANK)), default=self._made)
         return reach <= self._made and (resumed or reach >= self._made - self._every)
 
     def _sharing(self) -> list[Entry]:
