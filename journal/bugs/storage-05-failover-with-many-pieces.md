@@ -13,8 +13,10 @@ which was every piece, and the source answered in one turn too. No heartbeat lef
 turn. The source indexes its pieces once, not for each request.
 
 Encoding the state still takes one turn, here as for each snapshot on disk. It cannot move to a thread while the next
-epoch may change the state. So there is still some number of pieces at which a broker passes for dead; it was not
-measured.
+epoch may change the state. It took 0.36 s of processor time for 400,000 pieces, and 1.95 s for two million, and a broker
+is suspected after a second. So from about a million pieces in one shard it may still pass for dead. The same walk lists a
+shard's blobs for the scrubber, spills and repairs. A fix needs a state that can be walked in parts, or heartbeats from outside
+the turn; neither was tried.
 
 **Cost.** A round trip for each 2,048 pieces.
 

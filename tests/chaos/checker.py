@@ -267,6 +267,18 @@ def no_read_is_skipped_or_doubled(history):
                 yield f"{consumer} rank {rank} never read {name} at {gaps[:5]}"
 
 
+def a_replaced_life_reads_nothing(history):
+    """A get that begins after a later life has joined returns no frame."""
+    for lives in history.joined.values():
+        for life in lives:
+            own, joins = life.join, (other.join for other in lives)
+            later = (x.ended for x in joins if x.name == own.name and x.began > own.ended + CLOCKS)
+            replaced = min(later, default=np.inf) + CLOCKS
+            for call in life.made("get"):
+                if call.returned and call.began > replaced:
+                    yield f"{life} read {call.name} at {call.step} after a later life had joined"
+
+
 def replays_are_told_apart(history):
     """ReplayMismatch is raised exactly when the valid values differ from the saved ones.
 
@@ -438,6 +450,7 @@ CHECKS = [
     a_redecomposition_changes_no_bit,
     kept_frames_do_not_change,
     no_read_is_skipped_or_doubled,
+    a_replaced_life_reads_nothing,
     replays_are_told_apart,
     puts_wait_for_slow_consumers,
     storage_is_bounded,

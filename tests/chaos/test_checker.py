@@ -180,6 +180,9 @@ SPOILERS = {
         ),
         "a read comes twice": lambda s: s.viewer[0].calls.insert(2, s.read(0)),
     },
+    checker.a_replaced_life_reads_nothing: {
+        "one more get": lambda s: s.viewer[0].calls.append(call("get", "sea", 6, 106.5)),
+    },
     checker.replays_are_told_apart: {
         "a difference passes": lambda s: fail(s.replay, ""),
         "a first put is refused": lambda s: fail(s.ocean[1].calls[2], "ReplayMismatch"),

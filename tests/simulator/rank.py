@@ -130,15 +130,24 @@ class Rank(Process):
     def _get(self, name, time):
         referee, reader = self._referee, (*self.key, name)
         referee.asked[reader] = max(referee.asked[reader], time)
-        self._getting = name, time
+        self._getting, replaced = (name, time), self._is_replaced()
         try:
             timeout = self._random.choice(self._world.scenario.timeouts)
             frame = self._call(self.link.get, name, time, timeout)
         except errors.Timeout:
             frame = self._call(self.link.get, name, time)
         self._getting = None
+        if replaced:
+            raise Breach(
+                "zombie", f"{self} began to get {name} at {time} after a later life joined"
+            )
         referee.got(reader, time, frame, self.generation)
         self._world.happened(self, "get", time)
+
+    def _is_replaced(self):
+        links = (each.link for each in self._world.rank_lives if each.key == self.key and each.link)
+        same = (link for link in links if link.component == self.link.component)
+        return any(link._session.life > self.link._session.life for link in same)
 
     def _read_past_the_end(self, time):
         coupling = self.link.couplings[INPUT]
