@@ -25,3 +25,5 @@ unreturned read from the frames alone would repeat a read after a job that was n
 
 Two more ways in were found on reading the fix beside those of the client: a read of an `initial` file, and a signal
 handler that closes the link during the write. Each has a test in the same file.
+
+The note has since gone: the frame is now written before the read is made (`clients3/01`).

@@ -49,6 +49,12 @@ from gridlink.wire.status import Timing
 
 _WAITING_CALLS = "put", "get", "checkpoint", "next_time", "restart_time", "_finish", "_coverage"
 
+Keep = Callable[[Frame], Frame]
+
+
+def unchanged(frame: Frame) -> Frame:
+    return frame
+
 
 class Receipt:
     """Stands for a put that is on its way to the brokers."""
@@ -179,9 +185,18 @@ class Link:
             raise
 
     def get(
-        self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
+        self,
+        input: str,
+        t: Any,
+        timeout: float | None = None,
+        out: Out | None = None,
+        *,
+        keep: Keep = unchanged,
     ) -> Frame:
-        """This rank's cells of one read. Fields named in `out` are written into those arrays."""
+        """This rank's cells of one read. Fields named in `out` are written into those arrays.
+
+        The read counts as made only once `keep` has been given the frame, and has given it back.
+        """
         flow, expected, early = self._inputs.get(input), None, None
         queued: list[bool] = []
         try:
@@ -206,13 +221,13 @@ class Link:
                     if time != flow.cursor.next and (reads := self._early[input]).times:
                         reads.check(time, flow.cursor.next, flow.oldest_kept)
                         if time in reads.times:
-                            frame = self._keep(input, self._initial(input, time, out))
+                            frame = keep(self._initial(input, time, out))
                             self._labels.named(frame, flow.coupling.input.grid)
                             early, reads.next = reads, time + flow.coupling.input.every
                             flow.cursor.tell_early(reads.next)
                             return frame
                     expected = time if flow.cursor.next in (None, time) else None
-                    frame = self._keep(input, flow.fetch(time, began, timeout, out))
+                    frame = keep(flow.fetch(time, began, timeout, out))
                     self._labels.named(frame, flow.coupling.input.grid)
                     flow.commit(time)
                 except GridlinkError as error:
@@ -235,10 +250,6 @@ class Link:
                 if flow is not None and expected is not None:
                     flow.cursor.take_back(expected)
             raise
-
-    def _keep(self, input: str, frame: Frame) -> Frame:
-        """For a recorder: what must be done before the read counts as made."""
-        return frame
 
     @contextmanager
     def _turn(self) -> Iterator[None]:

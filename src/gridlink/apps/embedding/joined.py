@@ -1,6 +1,6 @@
 """A link whose puts and gets use a C or Fortran model's own arrays."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import combinations
@@ -60,6 +60,16 @@ def _validity(frame: Frame, bundle: _Bundle, name: str, what: str) -> NDArray[An
     return frame.fraction(name)
 
 
+def _unequal(frame: Frame, bundle: _Bundle) -> Iterator[str]:
+    for what, *names in bundle.shared:
+        one, other = (_validity(frame, bundle, name, what) for name in names)
+        if not np.array_equal(one, other):
+            yield (
+                f'fields "{names[0]}" and "{names[1]}" were read, but they differ in `{what}` '
+                "and share one array for it. Give each its own."
+            )
+
+
 def _sharing(arrays: Arrays) -> list[tuple[str, str]]:
     return [(a, b) for a, b in combinations(arrays, 2) if np.shares_memory(arrays[a], arrays[b])]
 
@@ -96,8 +106,19 @@ class Joined:
         return self._receipts.get(output, 0)
 
     def get(self, input: str, t: int, fields: list[Field], timeout: float | None) -> None:
-        bundle = self._bundle("get", input, t, fields)
-        frame = self.link.get(input, t, timeout, bundle.in_place or None)
+        bundle, mistakes = self._bundle("get", input, t, fields), list[str]()
+
+        def keep(frame: Frame) -> Frame:
+            """A rank that dies in here has not read."""
+            self._deliver(input, frame, bundle)
+            mistakes.extend(_unequal(frame, bundle))
+            return frame
+
+        self.link.get(input, t, timeout, bundle.in_place or None, keep=keep)
+        if mistakes:
+            raise self._mistake(f'get("{input}", t={t})', mistakes[0])
+
+    def _deliver(self, input: str, frame: Frame, bundle: _Bundle) -> None:
         for name, values in bundle.copied.items():
             values[...] = _field(frame, bundle, name)  # its data, which is NaN where it is missing
         for name, fill in bundle.fills.items():
@@ -110,14 +131,6 @@ class Joined:
         for name in frame if self.link.couplings[input].input.budget else ():
             with suppress(UsageError):
                 read.budgets[name] = frame.budget(name)
-        for what, *names in bundle.shared:
-            one, other = (_validity(frame, bundle, name, what) for name in names)
-            if not np.array_equal(one, other):
-                raise self._mistake(
-                    f'get("{input}", t={t})',
-                    f'fields "{names[0]}" and "{names[1]}" were read, but they differ in `{what}` '
-                    "and share one array for it. Give each its own.",
-                )
 
     def window(self, input: str) -> tuple[int, int]:
         return self._last_read("window", input).window

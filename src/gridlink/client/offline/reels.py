@@ -7,7 +7,6 @@
     INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
     INPUT/HASH.sourceless   exists if no producer cell reached those cells
     INPUT/sent              with a budget, what the producer sent
-    INPUT/RANK.getting      until that rank closes, the time and HASH of the last get that it began
 
 Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
 same place. Each has a checksum, so one that was torn, misplaced or never written is not taken for

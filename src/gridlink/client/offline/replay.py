@@ -4,7 +4,7 @@ import os
 import threading
 import time as clock
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -15,7 +15,7 @@ import numpy as np
 
 from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.labels import Labels
-from gridlink.client.link import Link, Receipt
+from gridlink.client.link import Keep, Link, Receipt, unchanged
 from gridlink.client.model_time import model_time
 from gridlink.client.net.discovery import REPLAY_FROM, find_rank
 from gridlink.client.offline.merges import (
@@ -25,7 +25,7 @@ from gridlink.client.offline.merges import (
     recorded_coverage,
 )
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import BY_UMASK, adopt, read_label, write_label
+from gridlink.client.offline.recording import adopt, read_label, write_label
 from gridlink.client.offline.reels import Sent, Track, take_back
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -66,8 +66,8 @@ class RecordingLink(Link):
         self._root, self._who, self._shares = root, who, own.grids
         self._reels: dict[str, list[Track | Sent]] = {}
         self._tracks: dict[str, Track] = {}
-        self._unreturned: dict[str, int] = {}
-        """For each input, a read that the brokers gave an earlier life, but the model never got."""
+        self._noted: set[str] = set()
+        """The inputs of which this life has recorded whether they have sources."""
         try:
             self._write(self._prepare)
         except BaseException as error:
@@ -88,70 +88,32 @@ class RecordingLink(Link):
                 reels.append(PartTrack.create(root, part, share))
             self._tracks[name] = track = Track.create(root, coupling, share)
             self._reels[name] = [*reels, track]  # The last vouches for the others.
-            with suppress(FileNotFoundError, ValueError):
-                begun, cells = self._note(name).read_text().split()
-                if cells == track.path.stem and track.read(int(begun)) is None:
-                    self._unreturned[name] = int(begun)
 
     def _coverage(self, coupling: Coupling) -> Floats:
         found, share = super()._coverage(coupling), self._shares[coupling.input.grid]
         self._write(partial(record_coverage, self._root, coupling, share, found))
         return found
 
-    def next_time(self, name: str) -> int:
-        time, begun = super().next_time(name), self._unreturned.get(name)
-        if begun is None or self._inputs[name].cursor.next is not None:
-            return time
-        coupling = self.couplings[name]
-        return begun if coupling.first <= begun == time - coupling.input.every else time
-
     def get(
-        self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
+        self,
+        input: str,
+        t: Any,
+        timeout: float | None = None,
+        out: Out | None = None,
+        *,
+        keep: Keep = unchanged,
     ) -> Frame:
-        if input not in self._inputs or self._closed or not self.due(input, t):
-            return super().get(input, t, timeout, out)  # It says what is wrong.
-        time, flow, early = model_time(self.run, t), self._inputs[input], self._early[input]
         deadline = inf if timeout is None else clock.monotonic() + timeout
-        before, frame = flow.cursor.next, None
-        # A close by a signal handler finds `flow` and `expected` here, as it does in `Link.get`.
-        expected = time if before in (None, time) and time not in early.times else None
-        try:
-            if expected is not None:
-                self._write(partial(self._note_get, input, time), deadline)
-            frame = super().get(input, t, timeout)  # The arrays in `out` may overlap.
-            if before is None and (found := self.has_sources(input)) is not None:
+
+        def record(frame: Frame) -> Frame:
+            if input not in self._noted and (found := self.has_sources(input)) is not None:
                 self._write(partial(self._tracks[input].note_sources, found), deadline)
+                self._noted.add(input)
             for reel in self._reels[input]:
                 self._write(partial(reel.write, frame), deadline)
-            try:
-                return copy_out(frame, out)
-            except GridlinkError as error:
-                raise self._placed(error, "get", input, t) from None
-        except BaseException as error:
-            if frame is not None or not isinstance(error, GridlinkError):
-                with self._lock:
-                    if frame is not None and time in early.times:
-                        early.next = time
-                    elif flow.cursor.next != before:
-                        self._session.torn = True
-                        flow.cursor.take_back(time)
-            raise
+            return keep(copy_out(frame, out))  # Only now, since its arrays may overlap.
 
-    def close(self) -> None:
-        was_open = not self._closed
-        super().close()
-        for name in self._reels if was_open else ():
-            if name not in self._unreturned or self._inputs[name].cursor.next is not None:
-                with _writing(self._root):
-                    self._note(name).unlink(missing_ok=True)
-
-    def _note(self, input: str) -> Path:
-        return self._root / input / f"{self.rank}.getting"
-
-    def _note_get(self, input: str, time: int) -> None:
-        """In place, so that it is never found empty."""
-        with open(os.open(self._note(input), os.O_WRONLY | os.O_CREAT, BY_UMASK), "wb") as file:
-            file.write(f"{time:20} {self._tracks[input].path.stem}".encode())
+        return super().get(input, t, timeout, keep=record)
 
     def _write(self, write: Callable[[], None], deadline: float = inf) -> None:
         with _writing(self._root, deadline):
@@ -208,10 +170,16 @@ class ReplayLink(Link):
         return None if wait else Receipt(lambda: None)
 
     def get(
-        self, input: str, t: Any, timeout: float | None = None, out: Out | None = None
+        self,
+        input: str,
+        t: Any,
+        timeout: float | None = None,
+        out: Out | None = None,
+        *,
+        keep: Keep = unchanged,
     ) -> Frame:
         with self._step("get", input, t, self._inputs, "input") as (playback, time):
-            frame = copy_out(playback.frame(time), out)
+            frame = keep(copy_out(playback.frame(time), out))
             return self._labels.named(frame, self.couplings[input].input.grid)
 
     def checkpoint(self, t: Any) -> None:
