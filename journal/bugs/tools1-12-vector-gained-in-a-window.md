@@ -8,8 +8,9 @@
 
 **Cause.** The total had each field over its own valid puts, and went on with only those valid for both.
 
-**Fix.** A pair whose counts differ in the total ends that window apart. If the counts are equal though the valid puts were not,
-that cannot be seen, and the window goes on as a vector. Refusing the gain was ruled out, since runs of 0.3.0 need it to go on.
+**Fix.** A pair that does not share a mask in the total ends that window apart. The fold shares one only if the two did at every
+put, and a carryover now keeps that. A first fix compared the counts, which can be equal though the valid puts were not.
+Refusing the gain was ruled out, since runs of 0.3.0 need it to go on.
 
 **Cost.** One comparison of two mask numbers for each pair in a fold.
 

@@ -1,10 +1,12 @@
 """Two fields become a vector while a mean of them is half added up."""
 
 import numpy as np
+import pytest
 
 from gridlink.config.coupling import couplings
 from gridlink.config.edits import with_settings
 from gridlink.config.runfile import parse
+from gridlink.plan.carryover import Cut, cut_total
 from gridlink.plan.pieces import fold
 from gridlink.regrid.blocks import Column, assemble, columns
 
@@ -29,3 +31,20 @@ def test_each_keeps_all_its_valid_puts():
     pieces = [piece(None, 2.0), piece(2.0, 4.0), piece(3.0, None)]
     total = fold(after, fold(before, None, pieces[:2]), pieces[2:])
     assert [plane.values[0] for plane in columns(total)] == [5, 6]
+
+
+def couplings_of_a_gain():
+    gained = with_settings(parse(RUN), parse(RUN.replace('"mean"', '"mean", vectors = ["u", "v"]')))
+    return [couplings(run.components)["air.i"] for run in (parse(RUN), gained)]
+
+
+@pytest.mark.parametrize("carried_over", [False, True])
+@pytest.mark.parametrize("gained, sums", [(True, [12, 2]), (False, [0, 0])])
+def test_equal_counts_do_not_hide_other_valid_puts(gained, sums, carried_over):
+    before, after = couplings_of_a_gain()
+    before = before if gained else after
+    total = fold(before, None, [piece(None, 2.0), piece(4.0, None)])
+    if carried_over:
+        total = cut_total(after, 1, 1, [(total, Cut(np.arange(1), np.arange(1)))], before)
+    total = fold(after, total, [piece(8.0, None)])
+    assert [plane.values[0] for plane in columns(total)] == sums

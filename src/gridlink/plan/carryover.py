@@ -15,7 +15,7 @@ from gridlink.config.spec import OutputSpec
 from gridlink.grids.arrays import Ints
 from gridlink.plan.field_groups import Totals, piece_order, planes_of, totals
 from gridlink.plan.pieces import fold, plane_widths
-from gridlink.regrid.blocks import Buffer, Column, assemble, columns
+from gridlink.regrid.blocks import Buffer, Column, assemble, columns, masks_of
 
 
 class Cut(NamedTuple):
@@ -50,7 +50,10 @@ def cut_total(
     either = zip(alike, _places(now.names, was.names), strict=True)
     places = [named if same is None else same for same, named in either] + [len(was.names)] * graft
     steps = _steps(coupling, through)
-    return assemble(_gather([8] * len(places), places, rows, steps, parts), steps, mask_width=8)
+    masks = [masks_of(total) for total, _ in parts]
+    kinds = [None if place is None else tuple(each[place] for each in masks) for place in places]
+    planes = _gather([8] * len(places), places, rows, steps, parts)
+    return assemble(planes, steps, mask_width=8, kinds=kinds)
 
 
 def _with_partners(planes: Totals) -> list[Hashable]:
@@ -71,7 +74,8 @@ def _places(wanted: Sequence[Hashable], among: Sequence[Hashable]) -> list[int |
 def as_graft(coupling: Coupling, through: int, total: Buffer) -> Buffer:
     planes = columns(total)
     flags = Column(np.ones(len(planes[0].values)), None)
-    return assemble([*planes, flags], _steps(coupling, through), mask_width=8)
+    steps, kinds = _steps(coupling, through), [*masks_of(total), 0]
+    return assemble([*planes, flags], steps, mask_width=8, kinds=kinds)
 
 
 def fold_grafting(

@@ -14,7 +14,7 @@ from gridlink.plan.field_groups import piece_order, planes_of, totals, width_of
 from gridlink.plan.ranges import Ranges
 from gridlink.plan.registration import Registration
 from gridlink.regrid import _apply, blocks
-from gridlink.regrid.blocks import Buffer, columns, masks_of, steps_of
+from gridlink.regrid.blocks import Buffer, masks_of
 from gridlink.regrid.derivation import derive
 from gridlink.regrid.preparation import fold_planes, valid_together
 from gridlink.regrid.sparse_operator import Arithmetic, Pick, SparseOperator
@@ -135,11 +135,9 @@ def fold(coupling: Coupling, total: Buffer | None, pieces: Sequence[Buffer]) -> 
 
 
 def _begun_together(vectors: Sequence[tuple[int, int]], total: Buffer) -> list[tuple[int, int]]:
-    """Two fields that became a vector within a window, with other valid puts, end it apart."""
+    """Two fields that became a vector within a window, with other valid puts, end it apart.
+
+    Planes of a total share a mask only if they did at every put. Equal counts do not show that.
+    """
     masks = masks_of(total) if vectors else ()
-
-    def counts(plane: int) -> object:
-        found = columns(total)[plane].counts
-        return steps_of(total) if found is None else found
-
-    return [(x, y) for x, y in vectors if masks[x] == masks[y] or np.all(counts(x) == counts(y))]
+    return [(x, y) for x, y in vectors if masks[x] == masks[y]]

@@ -1,7 +1,7 @@
 """The Python side of `block.h`: the layout of pieces, fold totals, packets and deliveries."""
 
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -131,20 +131,25 @@ def columns(block: Buffer) -> list[Column]:
     return [Column(arrays[k], counts[mask]) for k, mask in enumerate(described[:, 1])]
 
 
-def assemble(planes: Sequence[Column], steps: int, mask_width: int) -> Buffer:
-    """The reverse of `columns`. Equal masks are shared, and numbered as the kernels do."""
-    masks: dict[bytes, int] = {}
+def assemble(
+    planes: Sequence[Column], steps: int, mask_width: int, kinds: Sequence[Hashable] = ()
+) -> Buffer:
+    """The reverse of `columns`. Equal masks are shared, and numbered as the kernels do.
+
+    With `kinds`, only planes of one kind share them.
+    """
+    masks: dict[tuple[bytes, Hashable], int] = {}
     described = [
         (
             values.itemsize,
-            0 if counts is None else masks.setdefault(counts.tobytes(), len(masks) + 1),
+            0 if counts is None else masks.setdefault((counts.tobytes(), kind), len(masks) + 1),
         )
-        for values, counts in planes
+        for (values, counts), kind in zip(planes, kinds or [0] * len(planes), strict=True)
     ]
     parts = [
         np.array(described, np.uint32).tobytes(),
         *(p.values.tobytes() for p in planes),
-        *masks,
+        *(mask for mask, _ in masks),
     ]
     body = b"".join(part.ljust(padded(len(part)), b"\0") for part in parts)
     shape = len(planes), len(planes[0].values), steps, len(masks), mask_width
