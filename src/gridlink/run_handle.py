@@ -9,6 +9,7 @@ from typing import Any
 
 from gridlink.client import admin
 from gridlink.client.earlier_grids import kept_grids, stored_cells, stored_grids
+from gridlink.client.join import as_archiver
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -150,6 +151,10 @@ class RunHandle:
     def declare_archiver(self, component: str) -> None:
         """Says that it writes every saved step, in the fields and units that the step had."""
         admin.declare_role(self._folder, component, "archive")
+
+    def as_archiver(self) -> AbstractContextManager[None]:
+        """A link that is made within it gets each saved step in the units that the step had."""
+        return as_archiver()
 
     def declare_staying(self, component: str) -> None:
         """Asks `gridlink run` to leave this consumer running if the run fails."""

@@ -2,8 +2,9 @@
 
 import os
 import socket
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from functools import partial
 from math import ceil
 from pathlib import Path
@@ -30,6 +31,7 @@ from gridlink.client.net.poller import Poller
 from gridlink.client.net.session import Session
 from gridlink.client.output import Output
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.earlier_fields import for_a_model
 from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
@@ -50,6 +52,16 @@ AnInput = TypeVar("AnInput", bound=Input)
 
 _START_PATIENCE = 20.0
 """The least time that brokers, which may be starting at the same moment, are given to answer."""
+_archiving = ContextVar("archiving", default=False)
+
+
+@contextmanager
+def as_archiver() -> Iterator[None]:
+    token = _archiving.set(True)
+    try:
+        yield
+    finally:
+        _archiving.reset(token)
 
 
 def join(
@@ -208,6 +220,8 @@ def enter(
         else:
             session.claim(component, rank, patience)
         run = in_history(run, session.rewinds)
+        if not (guest or _archiving.get()):
+            run = for_a_model(run, component)
         spec = run.components.get(component, spec)
         sender, address = Sender(rank), ""
         if writers:

@@ -11,10 +11,10 @@ from typing import NamedTuple
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from gridlink.config.coupling import Coupling
+from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.expressions import operands, parse
 from gridlink.config.levels import axis_of
-from gridlink.config.spec import Conversion, FieldSpec, InputSpec, ReadField, Version
+from gridlink.config.spec import Conversion, FieldSpec, InputSpec, ReadField, RunSpec, Version
 from gridlink.config.units import conversion, same_units
 from gridlink.config.versions import explicit_fields
 from gridlink.errors import ConfigError
@@ -99,6 +99,35 @@ def with_versions(
         )
 
 
+def for_a_model(run: RunSpec, component: str) -> RunSpec:
+    """As a program sees it that has taken the archiver's place, which the edit could not know."""
+    spec = run.components[component]
+    if not any(each.archived for read in spec.inputs.values() for each in read.versions or ()):
+        return run
+    inputs = dict(spec.inputs)
+    for each in couplings(run.components, all_versions=False).values():
+        if each.consumer == component and (versions := each.input.versions):
+            fitted = tuple(_for_a_model(v, each) if v.archived else v for v in versions)
+            inputs[each.name] = replace(each.input, versions=fitted)
+    return replace(run, components=run.components | {component: replace(spec, inputs=inputs)})
+
+
+def _for_a_model(version: Version, new: Coupling) -> Version:
+    """Only the client converts. A field that cannot stand for today's gets another name."""
+    fields, names = dict(version.fields), {name: name for name in version.fields}
+    for name in fields.keys() & new.input.fields.keys():
+        try:
+            fields[name] = _as_today(fields[name], new, name)
+        except ValueError:
+            names[name] = f"{name}.archived"
+    return Version(
+        version.until,
+        {names[name]: field for name, field in fields.items()},
+        tuple((names[x], names[y]) for x, y in version.vectors),
+        {names[name]: own for name, own in version.served.items()},
+    )
+
+
 def _all_versions(old: Coupling, unput: int, refused: set[str]) -> list[Version]:
     """No frame ever had the `refused` fields, and with them none could be built."""
 
@@ -167,7 +196,7 @@ def _fitted(
                         "them. Add the new field under another name."
                     ) from None
         vectors = tuple(pair for pair in version.vectors if lost.isdisjoint(pair))
-        fitted.append(Version(version.until, fields, vectors))
+        fitted.append(Version(version.until, fields, vectors, archived=archived or UNSET))
     return fitted
 
 

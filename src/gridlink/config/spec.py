@@ -103,6 +103,8 @@ class Version(Struct, frozen=True):
     vectors: Vectors
     served: dict[str, str] = {}
     """The name under which each is served, beside the fields of the other versions."""
+    archived: bool | UnsetType = UNSET
+    """Its fields were left in their own units, since the archiver was to read them."""
 
 
 class InputSpec(Struct, frozen=True, kw_only=True):

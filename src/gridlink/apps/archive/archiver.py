@@ -84,14 +84,17 @@ def archive(
     at_work: dict[str, list[InputWriter]] = {}
     """For each input that has been read. This rank's own cells come first."""
     links: list[Link] = []
-    with consumer.reads(
-        grids,
-        patient=consumer.inputs is not None,
-        leave_on=KeyboardInterrupt,
-        on_end=ended,
-        on_join=joined,
-        on_released=released,
-    ) as reads:
+    with (
+        consumer.handle.as_archiver(),
+        consumer.reads(
+            grids,
+            patient=consumer.inputs is not None,
+            leave_on=KeyboardInterrupt,
+            on_end=ended,
+            on_join=joined,
+            on_released=released,
+        ) as reads,
+    ):
         try:
             for read in reads:
                 take(read)
