@@ -8,9 +8,9 @@
 
 **Cause.** The fingerprint is of each folder's stored run, which keeps the first order, and keeps gained pairs apart.
 
-**Fix.** The fingerprint sorts fields, and lists gained pairs with the others. This is partial. For an input with `reduce`, gained
-pairs order the stored totals differently, so the refusal is right and stays. So does that for reordered components, inputs or
-outputs.
+**Fix.** The fingerprint sorts fields, inputs and outputs, and lists gained pairs with the others. This is partial. For an input with `reduce`, gained
+pairs order the stored totals differently, so the refusal is right and stays. So does that for reordered components, whose
+order deals the ranks to the machines.
 
 **Cost.** None.
 

@@ -24,6 +24,14 @@ def test_both_agree_after_an_edit_that_any_machine_can_make(edit):
     assert fingerprint(with_settings(parse(RUN), edited)) == fingerprint(edited)
 
 
+def test_both_agree_after_inputs_and_outputs_were_reordered():
+    output, read = 'outputs.t = { every = 1, fields = ["w"] }\n', 'inputs.j = "ocean.t"\n'
+    first = parse(RUN.replace("outputs.s", f"{output}outputs.s") + read)
+    moved = RUN.replace("[components.air]", f"{output}[components.air]")
+    edited = parse(moved.replace("inputs.i", f"{read}inputs.i"))
+    assert fingerprint(with_settings(first, edited)) == fingerprint(edited)
+
+
 @pytest.mark.xfail(strict=True, reason="a new machine would order the stored totals otherwise")
 def test_both_agree_after_a_mean_has_gained_vectors():
     mean = RUN.replace('"ocean.s"', '"ocean.s", every = 2, reduce = "mean"')

@@ -35,9 +35,10 @@ def after(stored, put, read, archivers=()):
 
 @pytest.mark.parametrize("archivers", [set(), {"land"}])
 @pytest.mark.parametrize("meant, factor", [("kg/(m2 s)", 86400), ("(kg/m2) s", 1 / 86400)])
-def test_saved_steps_are_converted_as_the_brackets_say(meant, factor, archivers):
+@pytest.mark.parametrize("unclear", ["", "kg/m2day"])
+def test_saved_steps_are_converted_as_the_brackets_say(meant, factor, unclear, archivers):
     read = meant.replace("s", "day")
-    stored = stored_by_0_4("kg/m2s", read, 1 / factor)
+    stored = stored_by_0_4("kg/m2s", unclear or read, 1 / factor)
     coupling = after(stored, meant, read, archivers)["land.in"]
     for time in 0, 2:
         assert coupling.at(time).input.fields["x"].conversion.factor == pytest.approx(factor)

@@ -15,7 +15,7 @@ from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.expressions import operands, parse
 from gridlink.config.levels import axis_of
 from gridlink.config.spec import Conversion, FieldSpec, InputSpec, ReadField, RunSpec, Version
-from gridlink.config.units import conversion, same_units
+from gridlink.config.units import clarifies, conversion, same_units
 from gridlink.config.versions import explicit_fields
 from gridlink.errors import ConfigError
 from gridlink.util.wording import shown
@@ -206,7 +206,7 @@ def _is_corrected(old: ReadField, new: Coupling, name: str) -> bool:
     if old.source != now.source or not now.conversion:
         return False
     was = old.conversion or _UNCONVERTED
-    return was.units == now.conversion.units and was.factor != now.conversion.factor
+    return clarifies(was.units, now.conversion.units) and was.factor != now.conversion.factor
 
 
 def _as_today(old: ReadField, new: Coupling, name: str) -> ReadField:

@@ -17,6 +17,7 @@ def fingerprint(run: RunSpec) -> str:
 
 
 def _portable(spec: ComponentSpec) -> ComponentSpec:
+    merges = sorted((spec.merges or {}).items())
     return replace(
         spec,
         command="",
@@ -26,11 +27,10 @@ def _portable(spec: ComponentSpec) -> ComponentSpec:
         grids={},  # The ranks' grids are compared when they join.
         outputs={
             name: replace(output, fields=dict(sorted(output.fields.items())))
-            for name, output in spec.outputs.items()
+            for name, output in sorted(spec.outputs.items())
         },
-        inputs={name: _portable_input(read) for name, read in spec.inputs.items()},
-        merges=spec.merges
-        and {name: replace(m, initial=basename(m.initial)) for name, m in spec.merges.items()},
+        inputs={name: _portable_input(read) for name, read in sorted(spec.inputs.items())},
+        merges=spec.merges and {n: replace(m, initial=basename(m.initial)) for n, m in merges},
     )
 
 
