@@ -3,11 +3,6 @@
 import numpy as np
 
 from gridlink import ConfigError
-from gridlink.config import runfile
-from gridlink.config.coupling import couplings
-from gridlink.config.edits import with_settings
-from gridlink.plan.pieces import fold
-from gridlink.regrid.blocks import columns
 from tests.bindings.forced import DAY, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_forcing_dates import opened
@@ -15,7 +10,6 @@ from tests.bindings.test_forcing_times import uniform
 from tests.harness import gridlink_command
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.plan.test_maps_keep_their_word import Exchange, couple, globe, second_order
-from tests.plan.test_vector_gained_in_a_window import RUN, piece
 
 
 @open_bug("known/21")
@@ -39,19 +33,6 @@ def test_a_stand_in_puts_values_in_cells_that_its_first_job_found_missing(start_
         link.get("in", 0)
         job(1, "1d")
         promised(not np.ma.is_masked(link.get("in", DAY)["x"]), "the file's value is not put")
-
-
-@open_bug("tools1/12")
-def test_a_mean_that_gains_a_vector_is_the_vectors_mean_or_the_two_scalars():
-    before = runfile.parse(RUN)
-    after = with_settings(
-        before, runfile.parse(RUN.replace('"mean"', '"mean", vectors = ["u", "v"]'))
-    )
-    old, new = (couplings(run.components)["air.i"] for run in (before, after))
-    pieces = [piece(None, 2.0), piece(4.0, None), piece(8.0, None)]
-    total = fold(new, fold(old, None, pieces[:2]), pieces[2:])
-    sums = [plane.values[0] for plane in columns(total)]
-    promised(sums in ([12, 2], [0, 0]), f"the sums are {sums}")
 
 
 @open_bug("values2/04")

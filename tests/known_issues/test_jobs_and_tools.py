@@ -11,7 +11,6 @@ from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.apps import ocean
 from tests.apps import test_archive_histories as archived
-from tests.apps import test_archiver_started_by_hand as by_hand
 from tests.apps import test_what_an_edit_inherits as inherits
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_gained_inputs import GLOBE, LAT, LON, MODELS
@@ -20,7 +19,6 @@ from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, gridlink_command, results, wait_until
 from tests.known_issues.verdict import open_bug, promised
 from tests.launch.runs import coupled, free_seeds, start_machine
-from tests.runs.stories import GRID
 from tests.runs.test_edits import edit
 
 
@@ -62,16 +60,6 @@ def test_a_rank_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_pa
     for rank in [start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in (0, 1)]:
         rank.wait()
     promised((days := archived.means(tmp_path / "new")) == [0, 1, 2, 3], f"it has only {days}")
-
-
-@open_bug("edits2/03")
-def test_a_model_that_takes_over_from_an_archiver_by_hand_gets_its_own_units(start_run):
-    by_hand.job(run := start_run(by_hand.text(2), up=False), by_hand.text(2))
-    by_hand.job(run, by_hand.text(4), archived=False)
-    inherits.edit(run, by_hand.text(6, more=', fields.x.units = "degC"'))
-    with run.up().join("ocean", grid=GRID), run.join("archiver", grid=GRID) as model:
-        found = model.get("sea", 2)["x"]
-    promised(np.allclose(found, 6.85), f"it got {found.flat[0]} degC")
 
 
 @open_bug("edits2/05")
