@@ -12,6 +12,7 @@ or for being beside the ranks, and may have no digests.
 
 **Fix.** The other holder sends its digests with its request for the shard, and the source merges them in before it
 answers.
+A source that cannot read its own goes by those alone. If there are none, the epoch fails and is tried again.
 
 **Cost.** One message of about 20 bytes for each step that is remembered, after a power cut.
 

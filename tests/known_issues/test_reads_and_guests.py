@@ -74,7 +74,7 @@ def test_a_get_in_which_a_rank_dies_with_its_broker_is_unread(story):
 
 
 @open_bug("core3/09")
-def test_an_input_that_is_not_read_after_a_power_cut_holds_its_producer(story):
+def test_a_rank_that_only_puts_after_a_power_cut_holds_its_producer(story):
     run = story(pair({"checkpoint_every": 10}, {"puts": True, "checkpoint_every": 1000}), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
     exchange(ocean, air, 0)

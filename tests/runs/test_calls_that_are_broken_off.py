@@ -218,10 +218,10 @@ def test_shared_memory_past_the_limit_on_files_raises_no_sigxfsz(story):
     assert story(pair(), up=False).spawn(grows_past_the_limit_on_files).result() == "File too large"
 
 
-def stops_while_it_fills_its_array():
+def stops_within(function):
     link = gridlink.join("air", rank=0, grid=GRID)
     read(link, 0, 10, 20)
-    striking(lambda name, *_: name == "copy_out", lambda: os.kill(os.getpid(), signal.SIGSTOP))
+    striking(lambda name, *_: name == function, lambda: os.kill(os.getpid(), signal.SIGSTOP))
     link.get("ocean", 30, out={"x": np.zeros(GRID.shape)})
 
 
@@ -233,7 +233,7 @@ inputs.ocean.merge = { a = { from = "ocean.out" }, b = { from = "ocean.out", res
 """
     run = story(model("ocean", puts=True) + model("air") + merge if merged else pair(max_behind=8))
     put(run.link("ocean"), 0, 10, 20, 30, 40)
-    air = run.spawn(stops_while_it_fills_its_array, broker="b1")
+    air = run.spawn(stops_within, "Merger.merge" if merged else "copy_out", broker="b1")
     wait_until(lambda: psutil.Process(air.pid).status() == psutil.STATUS_STOPPED)
     if then != "its successor joins":
         run.kill_broker(lost := run.holders("air")[then == "far is lost"])

@@ -8,10 +8,10 @@ import gridlink
 from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.digest_log import DigestLog
 from tests.harness import cli, wait_until
-from tests.runs.stories import exchange, pair, put, read, values
+from tests.runs.stories import Pending, exchange, model, pair, put, read, values
 
 
-def cut_the_power(run, last, emptied=()):
+def cut_the_power(run, last, damage=lambda: None):
     """Once the holders' disks have caught up with the last put."""
 
     def has_it(name):
@@ -25,8 +25,7 @@ def cut_the_power(run, last, emptied=()):
     for name in names:
         run.pause_broker(name)
     run.kill_broker(*names)
-    for name in emptied:
-        shutil.rmtree(run.folder.data_dir(name))
+    damage()
     run.up()
     return run.link("ocean", broker="b1")
 
@@ -57,18 +56,40 @@ def test_a_lost_step_that_is_put_with_other_values_raises(begun):
     put_other_values(ocean, 50)
 
 
-@pytest.mark.parametrize("mishap", ["near's disk", "far's disk", "an earlier move"])
+@pytest.mark.parametrize("mishap", ["near's disk", "far's disk", "an earlier move", "a read error"])
 def test_either_holder_s_digests_are_enough(begun, mishap):
     run, ocean = begun
-    emptied = [run.holders("ocean")[mishap == "far's disk"]]
+    disk = run.folder.data_dir(run.holders("ocean")[mishap == "far's disk"])
+
+    def damage():
+        if mishap == "a read error":
+            for file in disk.glob("b1.*.digests"):
+                file.unlink(), file.mkdir(), (file / "size").touch()
+        elif mishap != "an earlier move":
+            shutil.rmtree(disk)
+
     if mishap == "an earlier move":
-        run.kill_broker(emptied.pop())
+        run.kill_broker("b1")
         wait_until(lambda: "b1" not in run.holders("ocean"))
     put(ocean, 50)
-    ocean = cut_the_power(run, 50, emptied)
+    ocean = cut_the_power(run, 50, damage)
     put(ocean, *range(ocean.restart_time, 50, 10))
     with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
         put_other_values(ocean, 50)
+
+
+def test_an_input_that_is_not_read_after_a_power_cut_holds_its_producer(story):
+    air = model("air", puts=True, reads={"ocean": {}, "ice": {}})
+    run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)
+    exchange(run.link("ocean", broker="b1"), run.link("air", broker="b2"), 0)
+    ocean = cut_the_power(run, 0)
+    ice, air = run.link("ice"), run.link("air", broker="b2")
+    for t in range(0, 100, 10):
+        put(ice, t), read(air, t, input="ice"), put(air, t)
+    put(ocean, 0, 10, 20, 30)
+    held = Pending(put, ocean, 40).still_waits()
+    read(air, 0)
+    held.result()
 
 
 def test_an_exact_replay_goes_on_quietly(begun):

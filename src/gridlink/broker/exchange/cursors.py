@@ -111,7 +111,8 @@ class CursorReporter:
         """For each rank, the first read for which its producers wait.
 
         A cursor that a power cut set back moves only with the input's next get. Until then it is
-        taken to be where the rank's other calls are, or a put held for it could starve them.
+        taken to be at the life's first get of any input, and before that at its latest put. Or a
+        put held for it could starve those calls.
         """
         coupling, word, unread = self._coupling, self.word, {}
         self.final = True
@@ -125,7 +126,8 @@ class CursorReporter:
             if made:
                 known += cursor.every  # No more, or credit would outrun the cursor and its release.
             if cursor.reach == m.ANY and member.time is not None:
-                known = max(known, coupling.round_up(member.time))
+                resumed = member.time if member.first_get is None else member.first_get
+                known = max(known, coupling.round_up(resumed))
             if not (made and rank in self.watched) or cursor.reach == m.ANY:
                 self.final = False
             unread[rank] = known

@@ -208,28 +208,25 @@ class Replica:
                 ready()
 
         self._handlers = {m.GetBlobs: self._lend}
+        made = self._puts_before(placement)
         if placement.source == context.me:
             state = begin_epoch(context, placement, store, self.state)
-            state.note_lost(self._puts_before(placement))
-            self._transfer = Donor(context, placement, store, state, finished)
+            self._transfer = Donor(context, placement, store, state, finished, made)
             self._handlers[m.GetLackingCuts] = partial(self._tell_lacking, state)
         else:
             ahead = self._ahead.blobs if self._ahead else {}
-            made = self._puts_before(placement)
             self._transfer = Joiner(context, placement, store, self.state, ahead, finished, made)
         self._handlers |= self._transfer.handlers
 
-    def _puts_before(self, placement: Placement) -> LostPuts:
-        """If the shard goes back after a power cut. Either new holder may be the one that knows."""
+    def _puts_before(self, placement: Placement) -> LostPuts | None:
+        """If the shard goes back after a power cut. None if this disk cannot tell."""
         if self._digests is None or placement.start != "rollback":
             return {}
         try:
             return self._digests.read(placement.complete_in, self._context.view.run.history)
         except OSError as error:
-            if placement.source == self._context.me:
-                raise
             log.warning("cannot read the digests of %s's steps: %s", placement.shard, error)
-            return {}
+            return None
 
     def _tell_lacking(self, state: ShardState, peer: Peer, _: m.GetLackingCuts, __: None) -> None:
         view = self._context.view

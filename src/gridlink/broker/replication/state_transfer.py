@@ -62,8 +62,12 @@ class Donor:
         store: ShardStore,
         state: ShardState,
         finished: Callable[[ShardState], None],
+        made: LostPuts | None,
     ) -> None:
+        """`made` has the puts that this broker knew of before a power cut, if it can tell."""
         self._context, self._placement, self._state = context, placement, state
+        self._needs_digests = made is None
+        state.note_lost(made or {})
         self._finished: Callable[[ShardState], None] | None = finished
         self._damaged: dict[bytes, list[Blob]] = {}
         self._peer: Peer | None = None
@@ -92,10 +96,18 @@ class Donor:
         self._finished, self.handlers = None, {}
 
     def _send_snapshot(self, peer: Peer, request: m.GetSnapshot, made: Body | None) -> None:
+        if made is None and self._needs_digests:
+            cause = "the digests of its lost steps cannot be read"
+            failed = m.EpochFailed(request.shard, request.epoch, cause=cause)
+            return self._context.env.later(RETRY, partial(self._give_up, failed))
         if made is not None:
             self._state.note_lost(msgpack.decode(made.data.data, type=LostPuts))
             self._frozen = freeze(self._state)[0]
         peer.send(m.Snapshot(request.shard, request.epoch), Body.of(self._frozen))
+
+    def _give_up(self, failed: m.EpochFailed) -> None:
+        if self.handlers:
+            self._context.end_epoch(failed)
 
     def _checked(self, unreadable: list[Blob]) -> None:
         for blob in unreadable:
@@ -130,9 +142,8 @@ class Joiner:
         old: ShardState | None,
         copied_ahead: dict[bytes, Blob],
         finished: Callable[[ShardState], None],
-        made: LostPuts,
+        made: LostPuts | None,
     ) -> None:
-        """`made` has the puts that this broker knew of before a power cut."""
         self._context, self._placement, self._store = context, placement, store
         self._made = Body.of(msgpack.encode(made)) if made else None
         self._finished: Callable[[ShardState], None] | None = finished

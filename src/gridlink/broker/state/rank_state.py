@@ -133,6 +133,8 @@ class RankState(Struct):
     """Its last calls may have been forgotten."""
     checkpoint: int = 0
     time: int | None = None
+    first_get: int | None = None
+    """The time of this life's, of any input."""
     marks: tuple[int, ...] = ()
     """The checkpoints that this life has taken, and does not know to be complete."""
     unwinding: bool = False
