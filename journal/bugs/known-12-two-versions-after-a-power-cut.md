@@ -9,11 +9,11 @@ consumer had the old values and another the new, and nothing was raised.
 
 **Cause.** The digests by which a replay is compared were only in memory, with the pieces.
 
-**Fix.** Each holder appends its digests to a small file of their own, at once but with no put waiting. After a power
-cut, a lost step that is put with other values raises `ReplayMismatch`. [The decision](../digests-on-disk.md) has the
+**Fix.** Each holder appends its digests to a small file of their own, and far answers a put only when it has done so. After a
+power cut, a lost step that is put with other values raises `ReplayMismatch`. [The decision](../digests-on-disk.md) has the
 options, and what remains.
 
-**Cost.** One synced write of 4 kB on each holder for each step, or fewer on a slow disk. Until a model has put its lost
+**Cost.** One synced write of 4 kB on each holder for each step, which a put waits for, up to a second. Until a model has put its lost
 steps again, its puts go by the log.
 
 **Test.** `tests/runs/test_replays_after_a_power_cut.py`. The simulator does not have these files.

@@ -87,7 +87,7 @@ def test_a_rank_that_only_puts_after_a_power_cut_holds_its_producer(story):
 
 
 @open_bug("known/12")
-def test_a_step_put_just_before_a_power_cut_is_compared_with_its_replay(story):
+def test_a_step_whose_digest_no_disk_has_taken_is_compared_with_its_replay(story):
     run = story(pair({"checkpoint_every": 20}, max_behind=20), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     exchange(ocean, air, 0, 10)
@@ -98,7 +98,7 @@ def test_a_step_put_just_before_a_power_cut_is_compared_with_its_replay(story):
     assert synced
     exchange(ocean, air, 30)
     cut_power(run, [ocean, air])
-    for file, content in synced.items():  # The last write had not been synced.
+    for file, content in synced.items():  # As if both disks had been full.
         file.write_bytes(content)
     ocean = run.up().link("ocean", broker="b1")
     put(ocean, 20)

@@ -5,6 +5,7 @@ Every other write it puts in order, and passes to the near holder by the log.
 """
 
 from contextlib import suppress
+from functools import partial
 
 from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.reduction import TimeReducer
@@ -30,6 +31,8 @@ class FarHolder:
         self._near = epoch.context.peer(epoch.partner)
         self._near.probe_rarely(LOG_PATIENCE)
         self._reducer = TimeReducer(epoch, None)
+        self._unsent = 0
+        """The entries that wait for a put's digest to be on disk, or behind one that does."""
         self.pinned: dict[tuple[str, int, str], tuple[int, Body]] = {}
         """For each output of each rank, the last piece that was answered directly. Should the rank
         not commit it, the near holder has no other way to get it."""
@@ -95,13 +98,22 @@ class FarHolder:
             entry.component, entry.rank = session.component, session.rank
             entry.attachment = session.attachment
         epoch.apply(entry, None if body is None else Blob.of(self._memory, body))
-        self._near.send(entry, None if type(write) is m.Put and write.slot >= 0 else body)
+        sent = None if type(write) is m.Put and write.slot >= 0 else body
+        self._unsent += 1
+        if type(write) is m.Put or self._unsent > 1:
+            epoch.when_noted(partial(self._send, entry, sent))
+        else:
+            self._send(entry, sent)
         if sync:
             synced = m.Synced(epoch.shard, epoch.number, entry.number)
             epoch.store.append(self._state, lambda: self._near.send(synced))
 
     def _synced(self, _: Peer, synced: m.Synced, __: None) -> None:
         self.epoch.note_synced(synced.number)
+
+    def _send(self, entry: m.LogEntry, body: Body | None) -> None:
+        self._unsent -= 1
+        self._near.send(entry, body)
 
     def _member(self, session: RankSession) -> RankState | None:
         """The caller's state, if it is the present life of a rank."""
@@ -162,14 +174,14 @@ class FarHolder:
         put.size, put.digest = len(piece.data), piece.digest
         sync = self._durable or memory.used > memory.budget
         is_new = put.time == stream.next and not self._state.has_lost(component, rank, put.output)
+        self.epoch.note_put(component, rank, put.output)
         if put.commits and is_new and not sync:
             self._state.put(member, put, Blob(memory, put.digest, put.size, piece.data))
             self.pinned[component, rank, put.output] = put.time, piece
-            peer.send(m.Stored(put.ticket))
+            self.epoch.when_noted(partial(peer.send, m.Stored(put.ticket)))
         else:
             self.pinned.pop((component, rank, put.output), None)
             self._order(put, session, piece, sync)
-        self.epoch.note_put(component, rank, put.output)
         self._reducer.notice(rank, stream)
 
     def _read(self, peer: Peer, read: m.Get | m.ReadDone, _: None) -> None:

@@ -244,7 +244,7 @@ class Replica:
         epoch = ShardEpoch(self._context, placement, self.state, self.store, self.sessions)
         if self._digests and not placement.durable:
             self._digests.follow(self.state)
-            epoch.note_put = self._digests.note
+            epoch.note_put, epoch.when_noted = self._digests.note, self._digests.after
         if self.mark and placement.durable:
             epoch.note_synced = partial(self.mark.advance, placement.generation, placement.epoch)
         if isinstance(self._transfer, Donor) and not self._transfer.mended:

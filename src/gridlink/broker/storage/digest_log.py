@@ -1,12 +1,13 @@
 """The digests of a shard's puts, on disk although the pieces are only in memory.
 
 A power cut takes the pieces, which some consumers may have read. A model that then puts other
-values for those steps must hear of it. No put waits for this log: it is one write behind.
+values for those steps must hear of it. So the far holder lets nobody see a piece until this log has
+its digest. A disk that fails or is very slow is not waited for, since the copies are in memory.
 """
 
 import logging
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 import msgspec
@@ -24,6 +25,8 @@ _HEADER = struct.Struct("<I16s")
 """The length and the digest of the MessagePack that follows. A record is padded to a block."""
 _MOST_APPENDED = 1 << 17
 _RETRY = 5.0
+_PATIENCE = 1.0
+"""After a write that takes longer, nothing waits for the log until one has been quicker."""
 
 Output = tuple[str, int, str]
 
@@ -47,6 +50,11 @@ class DigestLog:
         self._file = self._end = self._full_at = 0
         self._busy = self._failed = self._unwanted = False
         self._timer = Timer(env, self._write)
+        self._after_this: list[Callable[[], None]] = []
+        self._after_next: list[Callable[[], None]] = []
+        """What waits for the write that is under way, and for the one after it."""
+        self._began, self._slow = 0.0, False
+        self._overdue = Timer(env, self._stop_waiting)
 
     def read(self, generation: int, history: int) -> LostPuts:
         """The puts that were made then. Raises OSError if a read fails."""
@@ -70,8 +78,16 @@ class DigestLog:
             self._changed.add((component, rank, output))
             self._timer.set(_RETRY if self._failed else 0)
 
+    def after(self, action: Callable[[], None]) -> None:
+        """Once every put that has been noted is on disk. Actions keep their order."""
+        if self._failed or self._slow or not (self._changed or self._busy):
+            return action()
+        (self._after_next if self._changed else self._after_this).append(action)
+        self._overdue.set(_PATIENCE)
+
     def seal(self) -> None:
         self._state, self._changed = None, set()
+        self._after_this, self._after_next = [], []
 
     def erase(self) -> None:
         """Other brokers have the shard now."""
@@ -102,7 +118,8 @@ class DigestLog:
             if anew:
                 self._remove_before(self._file)
 
-        self._busy, self._changed = True, set()
+        self._busy, self._changed, self._began = True, set(), self._env.now()
+        self._after_this, self._after_next = self._after_next, []
         self._env.work("disk", write, self._finished, self._finished)
 
     def _finished(self, error: Exception | None) -> None:
@@ -113,6 +130,22 @@ class DigestLog:
             self._full_at = 0
         if self._changed or not self._full_at:
             self._timer.set(_RETRY if error else 0)
+        self._slow = self._env.now() - self._began >= _PATIENCE
+        self._let_go(everything=self._failed or self._slow)
+
+    def _stop_waiting(self) -> None:
+        if self._busy and (left := self._began + _PATIENCE - self._env.now()) <= 0:
+            self._slow = True
+            self._let_go(everything=True)
+        elif self._after_this or self._after_next:
+            self._overdue.set(left if self._busy else _PATIENCE)
+
+    def _let_go(self, everything: bool) -> None:
+        due, self._after_this = self._after_this, []
+        if everything:
+            due, self._after_next = due + self._after_next, []
+        for action in due:
+            action()
 
     def _run(self, state: ShardState, output: Output) -> tuple[str, int, int, bytes]:
         stream = state.members[output[0]][output[1]].streams[output[2]]
