@@ -7,6 +7,7 @@ from functools import cache, partial
 from pathlib import Path
 
 from gridlink import Grid, Link
+from gridlink.apps.archive.earlier_folders import EarlierFolder, earlier_folders
 from gridlink.apps.archive.input_writer import InputWriter
 from gridlink.apps.archive.sourceless import shares_written, without_sources
 from gridlink.apps.archive.target import Target, bare
@@ -38,8 +39,8 @@ def archive(
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        new_writer[name] = partial(InputWriter, consumer.handle, target, out=out, monthly=monthly)
-        writers[name] = new_writer[name](consumer.share(grid))
+        new_writer[name] = partial(InputWriter, consumer.handle, target, monthly=monthly)
+        writers[name] = new_writer[name](consumer.share(grid), out)
 
     def ended(name: str, t: int) -> None:
         coupling = consumer.couplings[name]
@@ -54,21 +55,31 @@ def archive(
         if link.run_id and consumer.inputs is None:
             with suppress(RunStopped):
                 consumer.handle.declare_archiver(consumer.name)
+            _persistently(partial(note_folder, link), link, out)
         links.append(link)
         for writer in writers.values():
             _persistently(partial(writer.follow, link), link, out)
 
+    def note_folder(link: Link) -> None:
+        folders[:] = earlier_folders(consumer.handle.path, link, out)
+
     def released(name: str, t: int) -> None:
         writers[name].require(t)
 
-    def writers_of(read: Read) -> Iterator[InputWriter]:
-        for rank in shares_written(consumer.handle, read, consumer.spec.ranks):
-            if rank == consumer.own_rank:
-                yield writers[read.name]
-            else:
-                writer = new_writer[read.name](consumer.share(read.grid, rank), sourceless=True)
-                _persistently(partial(writer.follow, read.link), read.link, out)
-                yield writer
+    def writers_of(read: Read, shares: list[int], folder: Path) -> list[InputWriter]:
+        found = []
+        for rank in shares:
+            if rank == consumer.own_rank and folder == out:
+                found.append(writers[read.name])
+                continue
+            cells, is_others = consumer.share(read.grid, rank), rank != consumer.own_rank
+            found.append(new_writer[read.name](cells, folder, sourceless=is_others))
+            _persistently(partial(found[-1].follow, read.link), read.link, folder)
+        return found
+
+    def store(writer: InputWriter, read: Read) -> None:
+        share = without_sources(read, writer.cells, read.time) if writer.sourceless else read
+        _persistently(partial(writer.store, share), read.link, writer.out)
 
     def take(read: Read) -> None:
         if on_frame:
@@ -76,13 +87,21 @@ def archive(
         if not len(read.cells):  # There may be more ranks than cells.
             return
         if read.name not in at_work:
-            at_work[read.name] = list(writers_of(read))
+            shares = shares_written(consumer.handle, read, consumer.spec.ranks)
+            at_work[read.name] = writers_of(read, shares, out)
+            earlier[read.name] = [
+                EarlierFolder(partial(writers_of, read, shares, each), store) for each in folders
+            ]
+        is_elsewhere = [folder.finishes(read) for folder in earlier[read.name]]
         for writer in at_work[read.name]:
-            share = without_sources(read, writer.cells, read.time) if writer.sourceless else read
-            _persistently(partial(writer.store, share), read.link, out)
+            store(writer, read)
+        if at_work[read.name] and not (read.repeated or any(is_elsewhere)):
+            _persistently(partial(writers[read.name].owe, read.time), read.link, out)
 
     at_work: dict[str, list[InputWriter]] = {}
     """For each input that has been read. This rank's own cells come first."""
+    earlier: dict[str, list[EarlierFolder]] = {}
+    folders: list[Path] = []
     links: list[Link] = []
     with (
         consumer.handle.as_archiver(),

@@ -46,7 +46,7 @@ class InputWriter:
         """The `cells` are this rank's own, or else another's and `sourceless`."""
         self.sourceless = sourceless
         run, token = handle.spec(), handle.token()
-        self._handle, self._run, self.cells, self._out = handle, run, cells, out
+        self._handle, self._run, self.cells, self.out = handle, run, cells, out
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
         self._target, self._coupling = target, target.coupling
         self._guest = target.coupling.consumer not in run.components
@@ -76,7 +76,8 @@ class InputWriter:
         pattern = re.compile(rf"{re.escape(name)}_-?\d{{4,}}-\d\d(-\d\d(T\d{{6}})?)?\.nc")
         strangers = self._writers.strangers()
         in_sight = (file for where in ("*", "monthly/*") for file in out.glob(where))
-        if not any(pattern.fullmatch(file.name) for file in in_sight):
+        self._had_files = any(pattern.fullmatch(file.name) for file in in_sight)
+        if not self._had_files:
             self._writers.forget(strangers)
         elif strangers or not own.exists():
             raise ConfigError(
@@ -103,7 +104,13 @@ class InputWriter:
         """
         if self._guest or order(name) < order(self.file_of(self._coupling.first)):
             return True
-        return all(order(file.name) > order(name) for file in self._steps.files(self._pattern))
+        is_first = all(order(file.name) > order(name) for file in self._steps.files(self._pattern))
+        return is_first and not self._steps.is_owed(name)
+
+    def owe(self, t: int) -> None:
+        """No other folder has this read, so its file may not be left out as one of the first."""
+        if not self._guest and not self._had_files:
+            self._steps.owe(self.file_of(t))
 
     def _resume(self) -> None:
         self._steps.finish()
@@ -136,7 +143,7 @@ class InputWriter:
         # An archive in the run's folder was copied with it, so what others wrote is its own past.
         if not self._in_run_folder and self._writers.are_others_past(run, last):
             raise self._another_runs()
-        to, month = self._out / "rewound", self._name(begin, "%Y-%m")
+        to, month = self.out / "rewound", self._name(begin, "%Y-%m")
         moved = self._steps.take_back(self._pattern, self._step_name(begin), to)
         moved += self._month_series(self.cells).take_back(self._pattern, month, to / "monthly")
         take_back(self._own, begin)
@@ -148,7 +155,7 @@ class InputWriter:
 
     def _another_runs(self) -> ConfigError:
         return ConfigError(
-            f"{self._out} has files of {self._coupling.name} from another run, such as a copy "
+            f"{self.out} has files of {self._coupling.name} from another run, such as a copy "
             "of this one, its original, or what followed a backup that has been restored. Choose "
             "another folder with --out: no read is lost."
         )
@@ -179,7 +186,7 @@ class InputWriter:
             if has_gained := was_blank and not self.sourceless and band == self.cells:
                 first = min(first, max(int(last) + every, self._coupling.first))
                 self._blank_to = last
-            while first > last and (first - every == last or self._is_begun(first - every)):
+            while first > last and (first - every == last or self.is_begun(first - every)):
                 first -= every
             is_ours = band == self.cells and last >= read.time - every
             if first >= read.time or is_ours:
@@ -189,7 +196,7 @@ class InputWriter:
                     self._handle,
                     self._target,
                     band,
-                    self._out,
+                    self.out,
                     monthly=self._monthly,
                     sourceless=True,
                 )
@@ -223,7 +230,7 @@ class InputWriter:
         if (
             not (read.repeated or read.time <= self._blank_to or self._outlived_a_rewind(read))
             and self._steps.contradicts(name, extents, layout.form, layout.length)
-            and not layout.is_in(self._out / name, frame, self.cells)
+            and not layout.is_in(self.out / name, frame, self.cells)
         ):
             self._writers.refuse(read.link.run_id)
             raise self._another_runs()
@@ -247,11 +254,11 @@ class InputWriter:
         """The last life was given the read at `t`, and the run has let it go since."""
         if not self._guest and self._writers.last_begun() == t - self._coupling.input.every:
             raise DataLost(
-                f"{self._coupling.key}: {self._out / self.file_of(t)} was never written, and the "
+                f"{self._coupling.key}: {self.out / self.file_of(t)} was never written, and the "
                 "run no longer has that read. To go on without it, choose another --out."
             )
 
-    def _is_begun(self, t: int) -> bool:
+    def is_begun(self, t: int) -> bool:
         """Whether some rank has left the file of this read half written."""
         return self._steps.is_begun(self.file_of(t))
 
@@ -308,12 +315,12 @@ class InputWriter:
             )
 
     def _work_folder(self, content: str) -> Path:
-        return self._out / HIDDEN / f"{self._coupling.name}-{content}"
+        return self.out / HIDDEN / f"{self._coupling.name}-{content}"
 
     def _begun_by_0_3(self, token: str) -> tuple[str, Grid] | None:
         """That release's name for this content, and its grid, if the archive has its folder."""
         read, grid = self._coupling.input.original or self._coupling.input, self._target.grid
-        if any(self._out.glob(f"{HIDDEN}/{self._coupling.name}-{'?' * 16}")):
+        if any(self.out.glob(f"{HIDDEN}/{self._coupling.name}-{'?' * 16}")):
             for shown in (grid, bare(grid)):
                 for kept in range(len(read.vectors) + 1):  # The run may have gained some.
                     content = _hash(token, replace(read, vectors=read.vectors[:kept]), shown)[:16]

@@ -102,6 +102,14 @@ class Series:
     def is_begun(self, name: str) -> bool:
         return self._draft(name).exists()
 
+    def owe(self, name: str) -> None:
+        """Tell the other ranks that this draft is the only place that has some of its cells."""
+        with suppress(FileNotFoundError):
+            (self._draft(name) / "owed").touch()
+
+    def is_owed(self, name: str) -> bool:
+        return (self._draft(name) / "owed").exists()
+
     def files(self, pattern: re.Pattern[str]) -> list[Path]:
         return [file for file in self._folder.glob("*") if pattern.fullmatch(file.name)]
 
