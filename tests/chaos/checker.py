@@ -107,10 +107,11 @@ class History:
     @cached_property
     def _first_puts(self):
         """By rank and step, when the first of its puts began."""
-        return {
-            rank: {call.step: call.began for life in lives[::-1] for call in life.made("put")[::-1]}
-            for rank, lives in self.joined.items()
-        }
+        first = {rank: {} for rank in self.joined}
+        for rank, lives in self.joined.items():
+            for call in (call for life in lives for call in life.made("put")):
+                first[rank][call.step] = min(call.began, first[rank].get(call.step, np.inf))
+        return first
 
     @cached_property
     def _unsaved(self):

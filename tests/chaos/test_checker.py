@@ -265,6 +265,13 @@ def test_a_faultless_history_has_no_breach():
     assert Story().breaches() == {}
 
 
+def test_a_replaced_life_s_late_put_does_not_date_the_read_of_that_step():
+    story = Story()
+    late = call("put", OUTPUT, 5, 108, error="UsageError", text="taken its place")
+    story.ocean[0].calls.append(late)
+    assert "puts_wait_for_slow_consumers" not in story.breaches()
+
+
 def test_every_check_has_a_way_to_fail():
     assert list(SPOILERS) == checker.CHECKS
 
