@@ -8,12 +8,14 @@
 
 **Cause.** It was not recorded.
 
-**Fix.** A rank without sources leaves a file `HASH.sourceless`. A replayed rank has none if all its cells are masked or
+**Fix.** Each rank notes its cells without sources in `HASH.sourceless`. A replayed rank has none if all its cells are masked or
 were recorded so, and gives `None` before its first get. The archiver and the viewer do not pace themselves in a replay.
 
 **Cost.** None.
 
 **Test.** `tests/runs/test_recording_is_faithful.py`, `test_a_replay_knows_which_ranks_had_sources`.
 
-**Left.** It is known for each recorded rank, not each cell. A replay on a finer decomposition, or of a recording by
-0.4.0, may still say true.
+A first fix noted whole ranks, which misled a replay on more ranks (`test_a_replay_on_more_ranks_knows_which_have_sources`).
+
+**Left.** A recording by 0.4.0 may still say true. No fix can be right there: a cell whose source was invalid at every step
+has the same bytes as a cell with none.

@@ -15,3 +15,8 @@ continued as they are, without this check.
 
 **Test.** `tests/runs/test_recording_is_faithful.py`, `test_the_frames_of_another_input_are_not_taken_for_its_own`. The
 fuzzer no longer excuses this case.
+
+**Left, with no fix possible.** A file of format 1 is only values, masks and fractions, with a checksum of these and the time.
+Take a run in which input B had just A's values. Its true recording is byte for byte the one in which A's file was copied over
+B's, and a reader must accept it. Refusing equal files was considered: two inputs of one output, or two constant fields,
+rightly give them, and a swap of two files gives none.

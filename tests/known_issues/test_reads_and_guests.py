@@ -13,7 +13,7 @@ import gridlink
 from tests.harness import wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import GRID, INDEX, Pending, exchange, globe, model, pair, put, read, values
+from tests.runs.stories import GRID, INDEX, Pending, exchange, model, pair, put, read, values
 from tests.runs.test_calls_that_are_broken_off import after_the_read_is_noted, striking
 
 OCEAN = {"ocean": {"from": "ocean.out"}}
@@ -104,19 +104,6 @@ def test_a_step_whose_digest_no_disk_has_taken_is_compared_with_its_replay(story
     put(ocean, 20)
     got = outcome(ocean.put, "out", 30, {"x": values(30) + 0.5})
     promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
-
-
-@open_bug("clients1/10")
-def test_a_replay_on_more_ranks_knows_which_have_sources(story, tmp_path, monkeypatch):
-    run = story(pair())
-    put(run.link("ocean", grid=globe(6, 4, INDEX >= 12)), 0)
-    with monkeypatch.context() as recording:
-        recording.setenv("GRIDLINK_RECORD", str(tmp_path / "tape"))
-        run.link("air").get("ocean", 0)
-    monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "tape"))
-    with gridlink.join("air", grid=GRID, cells=INDEX[:2]) as over_land:
-        assert over_land.get("ocean", 0)["x"].mask.all()
-        promised(not over_land.has_sources("ocean"), "a rank over land has sources")
 
 
 @open_bug("clients1/13")

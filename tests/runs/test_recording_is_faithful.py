@@ -219,6 +219,17 @@ def test_a_replay_knows_which_ranks_had_sources(story, tape):
     assert answers([tape.replay(cells=cells) for cells in bands]) == live
 
 
+@pytest.mark.parametrize("keys", [{}, {"budget": True}, {"delivery": "bundled"}])
+def test_a_replay_on_more_ranks_knows_which_have_sources(story, tape, keys):
+    run = story(pair(**keys))
+    put(run.link("ocean", grid=NORTHERN_SEA), 0)
+    tape.record(run).get("ocean", 0, timeout=PATIENCE)
+    links = [tape.replay(cells=cells) for cells in (SOUTH, NORTH)]
+    for link in links:
+        link.get("ocean", 0)
+    assert [link.has_sources("ocean") for link in links] == [False, True]
+
+
 def test_a_grid_of_which_each_rank_knows_its_own_cells_must_be_the_same(story, tape):
     def own(west):
         lon = west + 60.0 * np.arange(6)[:, None] + [0, 60, 60, 0]

@@ -4,6 +4,8 @@ import logging
 from collections.abc import Callable
 from math import inf
 
+import numpy as np
+
 from gridlink.client import ahead
 from gridlink.client.assembler import FrameAssembler, Layout
 from gridlink.client.bundled import BoardSource
@@ -18,9 +20,11 @@ from gridlink.client.source import Source
 from gridlink.client.unit_conversion import assembler_for
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
+from gridlink.grids.arrays import Bools
 from gridlink.plan import codec
+from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
-from gridlink.plan.schedule import RankSchedule
+from gridlink.plan.schedule import AssemblyPlan, RankSchedule
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.segment import RankSegment
@@ -65,6 +69,7 @@ class Input:
         """The only segment in which the read that was fetched may be noted."""
         self.waited = 0.0
         self.has_sources: bool | None = None
+        self._finishes: list[AssemblyPlan] = []
         if coupling.first < self._unread <= self._reach < m.ANY:  # Far may not know yet.
             self.cursor.tell(self._unread)
         if self._kept == self._unread < self._reach:  # The last life may have died in that get.
@@ -77,6 +82,12 @@ class Input:
         if self._detached:
             return m.ANY
         return self._reach if self.cursor.next is None else max(self.cursor.next, self._unread)
+
+    def reached(self) -> Bools:
+        """For each of the rank's cells, whether it has a source. Once a get has had its frame."""
+        groups = zip(field_groups(self.coupling), self._finishes, strict=True)
+        rows = [np.diff(finish.operator.starts) for group, finish in groups if not group.budget]
+        return np.asarray(np.any(rows, axis=0))
 
     def next_time(self) -> int:
         if self.cursor.next is not None:
@@ -272,6 +283,7 @@ class Input:
         if part.fault:
             log.warning("%s %s", self.coupling.key, part.fault)
         self.has_sources = any(finish.size for finish in part.finishes)
+        self._finishes = part.finishes
         if part.lanes:
             self._source = self._direct = DirectSource(self._session, self.coupling, part.lanes)
             self._layout = "packets"

@@ -17,6 +17,7 @@ from gridlink.client.merger import Merger, PartAssembler
 from gridlink.client.versions import of_its_time
 from gridlink.config.coupling import MergedCoupling
 from gridlink.errors import UsageError
+from gridlink.grids.arrays import Bools
 from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import LocalCells
 
@@ -105,6 +106,9 @@ class MergedInput:
     def has_sources(self) -> bool | None:
         found = any(part.has_sources for part in self.parts.values())
         return None if self._merger is None else found
+
+    def reached(self) -> Bools:
+        return np.asarray(np.any([part.reached() for part in self.parts.values()], axis=0))
 
     @property
     def made_before(self) -> int:

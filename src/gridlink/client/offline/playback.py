@@ -35,7 +35,7 @@ class Playback:
             place, found = locate(track.index[order], self._index)
             self._sources.append((track, np.flatnonzero(found), order[place[found]]))
             recorded |= found
-            sourceless |= found & track.is_sourceless
+            sourceless[found] |= track.sourceless()[order[place[found]]]
         self.has_sources = not sourceless.all()
         if not recorded.all():
             raise ConfigError(

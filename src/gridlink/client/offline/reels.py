@@ -5,7 +5,7 @@
     history                 how many of the run's rewinds it has heeded
     INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
     INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
-    INPUT/HASH.sourceless   exists if no producer cell reached those cells
+    INPUT/HASH.sourceless   a bit for each of those cells, set if no producer cell reached it
     INPUT/sent              with a budget, what the producer sent
 
 Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
@@ -28,7 +28,7 @@ from gridlink.client.frame import Frame
 from gridlink.client.offline.recording import BY_UMASK, damaged, read_label
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Floats, locate
+from gridlink.grids.arrays import Bools, Floats, locate
 from gridlink.grids.cells import Cells
 from gridlink.plan import codec
 from gridlink.plan.cell_query import BUDGET_RANK
@@ -210,15 +210,16 @@ class Track(Reel):
                 found.append((shared / index.size, track))
         return [track for _, track in sorted(found, key=lambda pair: -pair[0])]
 
-    @property
-    def is_sourceless(self) -> bool:
-        return self.path.with_suffix(".sourceless").exists()
+    def sourceless(self) -> Bools:
+        """For each cell. 0.4.0 did not record this."""
+        try:
+            bits = np.frombuffer(self.path.with_suffix(".sourceless").read_bytes(), np.uint8)
+        except FileNotFoundError:
+            return np.zeros(self.index.size, bool)
+        return np.unpackbits(bits, count=self.index.size).astype(bool)
 
-    def note_sources(self, has_sources: bool) -> None:
-        if has_sources:
-            self.path.with_suffix(".sourceless").unlink(missing_ok=True)
-        else:
-            write_whole(self.path.with_suffix(".sourceless"), b"", BY_UMASK)
+    def note_sources(self, reached: Bools) -> None:
+        write_whole(self.path.with_suffix(".sourceless"), np.packbits(~reached).tobytes(), BY_UMASK)
 
     def write(self, frame: Frame) -> None:
         stored = np.zeros((), self.layout)

@@ -67,7 +67,7 @@ class RecordingLink(Link):
         self._reels: dict[str, list[Track | Sent]] = {}
         self._tracks: dict[str, Track] = {}
         self._noted: set[str] = set()
-        """The inputs of which this life has recorded whether they have sources."""
+        """The inputs of which this life has recorded which cells have sources."""
         try:
             self._write(self._prepare)
         except BaseException as error:
@@ -106,8 +106,9 @@ class RecordingLink(Link):
         deadline = inf if timeout is None else clock.monotonic() + timeout
 
         def record(frame: Frame) -> Frame:
-            if input not in self._noted and (found := self.has_sources(input)) is not None:
-                self._write(partial(self._tracks[input].note_sources, found), deadline)
+            if input not in self._noted and self.has_sources(input) is not None:
+                reached = self._inputs[input].reached()
+                self._write(partial(self._tracks[input].note_sources, reached), deadline)
                 self._noted.add(input)
             for reel in self._reels[input]:
                 self._write(partial(reel.write, frame), deadline)
