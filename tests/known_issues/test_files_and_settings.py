@@ -3,11 +3,9 @@
 import numpy as np
 
 from gridlink import ConfigError
-from tests.bindings.forced import DAY, run_file, saved
-from tests.bindings.netcdf_files import dataset, grid_of
+from tests.bindings.forced import DAY
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_times import uniform
-from tests.harness import gridlink_command
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.plan.test_maps_keep_their_word import Exchange, couple, globe, second_order
 
@@ -17,22 +15,6 @@ def test_records_that_are_missing_at_the_start_of_a_file_are_a_gap(tmp_path):
     days = [0, 2, 4, 6, 7, 8, 9]
     data = outcome(opened, [uniform(days, days)], tmp_path, until=9 * DAY)
     promised(isinstance(data, ConfigError), "days 1, 3 and 5 are interpolated")
-
-
-@open_bug("user/02")
-def test_a_stand_in_puts_values_in_cells_that_its_first_job_found_missing(start_run, tmp_path):
-    def job(corner, until):
-        values = np.ones((2, 2, 4))
-        values[:, 0, 0] = corner
-        paths = saved([dataset(values, days=[0, 1])], tmp_path)
-        run.start(gridlink_command("stand-in", "files", *paths, "--until", until)).result()
-
-    run = start_run(run_file())
-    with run.join("model", grid=grid_of(4)) as link:
-        job(np.nan, "0")
-        link.get("in", 0)
-        job(1, "1d")
-        promised(not np.ma.is_masked(link.get("in", DAY)["x"]), "the file's value is not put")
 
 
 @open_bug("values2/04")

@@ -39,6 +39,9 @@ def command(
             show_default="the end of the files",
         ),
     ] = None,
+    keep_mask: Annotated[
+        bool, Option("--keep-mask", help="Leave out values in cells that the run has masked.")
+    ] = False,
 ) -> None:
     """Put a netCDF time series as a component's outputs, for a forced run."""
     from gridlink import RunHandle
@@ -55,5 +58,5 @@ def command(
         raise typer.BadParameter(
             f"{error} Whole years are 1y, 2y and so on.", param_hint="--cycle"
         ) from None
-    forcing = Forcing(files, names, between, period, until, stamped, max_gap or 0)
+    forcing = Forcing(files, names, between, period, until, stamped, max_gap or 0, keep_mask)
     stand_in(RunHandle(folder), component, forcing)

@@ -1,5 +1,6 @@
 """A component's grids and fields, from the files that stand in for its model."""
 
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -17,14 +18,15 @@ from gridlink.client.offline.stored_field import (
     check_vector,
     stated_component,
 )
+from gridlink.config.coupling import couplings
 from gridlink.config.meaning import put_vectors
 from gridlink.config.quantities import duration_text
-from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Vectors
+from gridlink.config.spec import SCALARS, ComponentSpec, InputSpec, OutputSpec, RunSpec, Vectors
 from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import Years, refuse_drift
-from gridlink.forcing.grid import Variable, grid_for
+from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for
 from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, record_units
@@ -54,6 +56,8 @@ class Forcing:
     until: int | None = None
     stamped: Stamped | None = None
     max_gap: int = 0
+    keep_mask: bool = False
+    """Whether to leave out the values in cells that the run has masked."""
 
     def variable(self, name: str) -> str:
         return self.variables.get(name, name)
@@ -90,10 +94,18 @@ class ForcingData:
         files = files_with(map(forcing.variable, names), forcing.files)
         narrow = narrow and not handle.begun_by_0_3
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
+        needed, self._added = _masks_needed(run, component), _added_fields(run, component)
+
+        def masking(grid: str) -> Masking:
+            return Masking(begun.get(grid), forcing.keep_mask, grid in needed)
+
         with handle.reading_grids():
-            made, regions = _grids(spec, forcing, files, vectors, region, begun)
+            made, regions = _grids(spec, forcing, files, vectors, region, masking, self._added)
         grids = dict(handle.kept_grids(component, rank, made))
         earlier = {name for name, grid in made.items() if grids[name] is not grid}
+        for name in {output.grid for output in spec.outputs.values()} - {SCALARS}:
+            # Or `join` might fall back on the file's own mask, and hide other records' values.
+            grids[name].read_from = None
         cells = {}
         for name, grid in grids.items():
             count = len(regions[name]) if name in regions else grid.size
@@ -147,7 +159,7 @@ class ForcingData:
         if forcing.cycle and not isinstance(forcing.cycle, Years):
             for found in dated:
                 refuse_drift(run, forcing.cycle, found[0].time, last)
-        sampled = checks.keys() - spec.grids.keys() - earlier - begun.keys()
+        sampled = set() if forcing.keep_mask else checks.keys() - spec.grids.keys() - earlier
         masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
         self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
         self.last = last
@@ -159,7 +171,8 @@ class ForcingData:
         for zeros in self._zeros[output]:
             zeros.before_put(t)
         fields = {name: one.at(t) for name, one in self._series[output].items()}
-        _refuse_unforeseen(fields, self._masked.get(self._outputs[output].grid), t)
+        first = {name: each for name, each in fields.items() if (output, name) not in self._added}
+        _refuse_unforeseen(first, self._masked.get(self._outputs[output].grid), t)
         return fields
 
 
@@ -169,7 +182,8 @@ def _grids(
     files: Files,
     vectors: Mapping[str, Vectors],
     narrow: Narrow,
-    begun: Mapping[str, Cells],
+    masking: Callable[[str], Masking],
+    added: set[tuple[str, str]],
 ) -> tuple[dict[str, Grid], dict[str, Ints]]:
     """The run file's grids, or else those of the data; and the cells of those that are narrowed."""
     variables: dict[str, list[Variable]] = {}
@@ -180,7 +194,8 @@ def _grids(
             with open_file(paths[0]) as file:
                 component = stated_component(file, variable, field_spec)
             partners = [other for pair in vectors[key] if name in pair for other in pair]
-            found = Variable(variable, paths, component, tuple(map(forcing.variable, partners)))
+            vector = tuple(map(forcing.variable, partners))
+            found = Variable(variable, paths, component, vector, (key, name) in added)
             variables.setdefault(output.grid, []).append(found)
     grids, regions = {}, {}
     for name, found_on in variables.items():
@@ -188,7 +203,7 @@ def _grids(
             grids[name] = scalar_grid()
             continue
         grids[name], cells = grid_for(
-            spec.grids.get(name), found_on, partial(narrow, name), begun.get(name)
+            spec.grids.get(name), found_on, partial(narrow, name), masking(name)
         )
         if cells is not None:
             regions[name] = cells
@@ -199,6 +214,29 @@ def _grids(
     spare = next(whole, scalar_grid())  # inputs are thrown away, so any grid will do
     grids = dict.fromkeys(read, spare) | grids
     return grids | {name: scalar_grid() for name in grids.keys() & {SCALARS}}, regions
+
+
+def _masks_needed(run: RunSpec, component: str) -> set[str]:
+    """The grids of which some reader tells masked cells from invalid ones."""
+    return {
+        each.output.grid
+        for each in couplings(run.components).values()
+        for name, read in each.input.fields.items()
+        if each.producer == component
+        if each.input.weights or read.method != "conservative" or each.input.fill_of(name) != "none"
+    }
+
+
+def _added_fields(run: RunSpec, component: str) -> set[tuple[str, str]]:
+    """By output, those that are read only since an edit."""
+
+    def sources(read: InputSpec) -> set[tuple[str, str]]:
+        texts = (f"{each.source} {each.weight_by}" for each in read.fields.values())
+        return {(read.output, name) for text in texts for name in re.findall(r"\w+", text)}
+
+    reads = [c.input for c in couplings(run.components).values() if c.producer == component]
+    now = set[tuple[str, str]]().union(*map(sources, reads))
+    return now.difference(*(sources(r.original or r) for r in reads if not r.first_read))
 
 
 def _records(
@@ -266,6 +304,5 @@ def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools | None, t: int) 
         if (masked & ~values.mask).any():
             raise ConfigError(
                 f'at t={t}, "{name}" has values in cells that were taken for masked, being missing '
-                "in all the records that were sampled. Name the grid in the run file, with a mask "
-                "or with mask = false, and begin a new run."
+                f"in all the records that were sampled. {ADVICE}"
             )

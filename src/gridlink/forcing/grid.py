@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import groupby, product
 from pathlib import Path
 from typing import Any, TypeVar
@@ -34,6 +35,11 @@ log = logging.getLogger(__name__)
 MOST_LAYERS, MOST_VALUES = 20_000, 500_000_000
 """How much is read to find the mask: a few seconds' worth, since the other ranks are waiting."""
 
+ADVICE = (
+    "A run's mask cannot change. To have those values, begin a new run, and name the grid in its "
+    "run file with mask = false. To go on without them, add --keep-mask."
+)
+
 _ANGLE = "angle_of_rotation_from_east_to_x"
 
 T = TypeVar("T")
@@ -49,20 +55,36 @@ class Variable:
     """Of a vector, as `component_of` gives it."""
     vector: tuple[str, ...]
     """The variables of any `vectors` that the run file has it in."""
+    is_added: bool = False
+    """By an edit. Like a model's new field, it has the mask that its grid has."""
+
+
+@dataclass(frozen=True)
+class Masking:
+    """What decides a mask, besides the files."""
+
+    begun: Cells | None = None
+    """The run's. Their mask cannot change."""
+    may_hide: bool = False
+    """Whether the files may have values in cells that it masks."""
+    is_needed: bool = True
+    """Whether some reader gets other values beside a masked cell than beside an invalid one."""
 
 
 def grid_for(
     source: GridSource | None,
     variables: Sequence[Variable],
     narrow: Callable[[Floats, Floats], Ints | None],
-    begun: Cells | None = None,
+    masking: Masking,
 ) -> tuple[Grid, Ints | None]:
     """The run file's grid, or else that of the data; and its only cells, if `narrow` gives any."""
     first = variables[0]
     path = source.file if source else str(first.paths[0])
     given = dict(source.options) if source else {"variable": first.name}
     try:
-        grid, cells = _read(path, given, source, variables, narrow, begun)
+        grid, cells = _read(path, given, source, variables, narrow, masking)
+    except HiddenValues as error:
+        raise ConfigError(str(error)) from None
     except ConfigError as error:
         grid, cells = Grid.despite(error, path, given), None
     grid.read_from = path, given
@@ -75,8 +97,9 @@ def _read(
     source: GridSource | None,
     variables: Sequence[Variable],
     narrow: Callable[[Floats, Floats], Ints | None],
-    begun: Cells | None,
+    masking: Masking,
 ) -> tuple[Grid, Ints | None]:
+    begun = masking.begun
     if source is None:
         given = {**given, "mask": False}
     is_forcing = any(Path(path).samefile(each) for one in variables for each in one.paths)
@@ -96,13 +119,16 @@ def _read(
             begun = None
         if begun is not None and len(begun) < outline.size:
             cells = begun.index
+        sampling = partial(_ever_present, variables, outline.shape, cells, masking)
         if source is None or (by_data and options.mask is False):
-            outline.mask = _ever_present(variables, outline.shape, cells)
+            outline.mask = sampling()
         elif by_data and outline.mask is not None:
-            present = _ever_present(variables, outline.shape, cells)
+            present = sampling()
             outline.mask = None if present is None else present | outline.mask.ravel()
         if begun is not None and (source is None or by_data):
-            outline.mask = _as_begun(outline, begun, variables)
+            if not masking.may_hide:
+                _check_hidden(outline, begun, variables, cells)
+            outline.mask = _as_begun(outline, begun)
         if cells is not None:
             exists = np.ones(len(cells), bool) if outline.mask is None else outline.mask.flat[cells]
             if exists.any():
@@ -114,31 +140,49 @@ def _read(
     return grid, cells
 
 
-def _as_begun(outline: Outline, begun: Cells, variables: Sequence[Variable]) -> Bools:
-    """The mask that the run has, in place of the one that these files would give."""
-    hidden = begun.index[~begun.mask]
-    if outline.mask is not None:
-        hidden = hidden[outline.mask.flat[hidden]]
-    if len(hidden):
-        log.warning(
-            "The run keeps the mask of its first job. So %s will not be put in %d cells that these "
-            "files may have values in: %s. To have them, begin a new run.",
-            listing(variable.name for variable in variables),
-            len(hidden),
-            np.array2string(hidden, threshold=6),
+class HiddenValues(ConfigError):
+    """The files have values in cells that the run has masked."""
+
+
+def _check_hidden(
+    outline: Outline, begun: Cells, variables: Sequence[Variable], cells: Ints | None
+) -> None:
+    def hidden(present: Bools | None) -> Ints:
+        masked = begun.index[~begun.mask]
+        return masked if present is None else masked[present.flat[masked]]
+
+    def said(some: Sequence[Variable], where: Ints) -> str:
+        return (
+            f"These files have values of {listing(each.name for each in some)} in {len(where)} "
+            "cells that the run's first job found missing, and masked: "
+            f"{np.array2string(where, threshold=6)}."
         )
+
+    if not len(lost := hidden(outline.mask)):
+        return
+    added, first = ([v for v in variables if v.is_added == kind] for kind in (True, False))
+    if first:
+        own = hidden(_ever_present(first, outline.shape, cells, Masking(begun))) if added else lost
+        if len(own):
+            raise HiddenValues(f"{said(first, own)} {ADVICE}")
+    log.warning("%s They are not put, unless they get a `grid` of their own.", said(added, lost))
+
+
+def _as_begun(outline: Outline, begun: Cells) -> Bools:
+    """The mask that the run has, in place of the one that these files would give."""
     mask = np.zeros(outline.size, bool)
     mask[begun.index] = begun.mask
     return mask
 
 
 def _ever_present(
-    variables: Sequence[Variable], shape: tuple[int, ...], cells: Ints | None
+    variables: Sequence[Variable], shape: tuple[int, ...], cells: Ints | None, masking: Masking
 ) -> Bools | None:
     """The cells in which any field has a value, at any time or level. Only they can be filled.
 
     Of a long series, evenly spaced records stand for all. If their missing cells move, so may
-    those of the others, and then no cell is masked.
+    those of the others, and then no cell is masked. Nor is one if no reader needs that, since the
+    next job's files may have values there.
     """
     size = math.prod(shape) if cells is None else len(cells)
     most = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
@@ -155,7 +199,8 @@ def _ever_present(
                     present |= (here := ~np.isnan(data_on(file, variable.name, across, at, cells)))
                     level = tuple(n for d, n in at.items() if not file.is_time(d))
                     moves = counts.setdefault(level, here.sum()) != here.sum()
-                    if present.all() or (moves and is_sample):
+                    may_grow = moves and (is_sample or not masking.is_needed)
+                    if present.all() or (may_grow and masking.begun is None):
                         return None
     if cells is None or not present.any():
         return present if present.any() else None

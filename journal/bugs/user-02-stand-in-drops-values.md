@@ -1,0 +1,24 @@
+# A stand-in's later jobs dropped values under the first job's mask
+
+`user/02`
+
+**Found by** an independent tester (a model). This is what the fix of `user/01` had left.
+
+**How it showed.** Next year's sea ice reached one cell further. The job warned, and put nothing there.
+
+**Cause.** The first job masks the cells that its files never have a value in, and a run's mask cannot change.
+
+**Fix.** If the missing cells move from record to record, and no reader of the run file tells a masked cell from an
+invalid one, nothing is masked, so later values arrive. Otherwise a later job whose files have values under the mask is
+refused before it joins. `--keep-mask` goes on without them. A record that the sample missed is refused at its put.
+
+`join` could also fall back on the first file's own mask, taking the run for one of 0.4.0. A stand-in has its own way back
+to that release's grids, and now uses only that.
+
+Never masking was rejected: `fill` and `coverage` need land to be masked. A field that an edit adds is not refused, since `check --dir` cannot see the files
+and has accepted the edit (`user/01`). Like a model's new field it takes its grid's mask, with a warning.
+
+**Cost.** In a new run on such files, `coverage` is 1 everywhere and a guest's `fill` fills nothing, as was already so for
+long series. A later job reads its whole sample, even once it has seen cells move.
+
+**Test.** `tests/bindings/test_stand_in_rejoins.py`.
