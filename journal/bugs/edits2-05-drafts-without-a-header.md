@@ -9,8 +9,9 @@ undone.
 
 **Cause.** Finishing a draft of another form needs that form's header, which 0.4.0 did not keep.
 
-**Fix.** The header is taken from a draft whose first cells are written, or from a finished file of that form. Left: if
-there is neither, as when all finished files were moved away or compressed, the error remains.
+**Fix.** The header is taken from a draft whose first cells are written, or from a finished file of that form. If
+there is neither, as when all finished files were moved away, a header of the right length is made: it lacks the labels
+that an edit can change, and is padded. The form's name, a hash, tells the length.
 
 **Cost.** One search of the archive for each such form.
 

@@ -105,6 +105,16 @@ def test_drafts_of_a_release_that_kept_no_headers_outlive_an_edit(start_run, beh
     assert means(run.dir / "archive") == list(range(6))
 
 
+def test_they_are_finished_without_labels_if_no_file_has_their_header(start_run):
+    run = half_written(start_run, TWO_RANKS, 0)
+    for file in [*run.dir.glob("archive/.gridlink/*/*.header"), *run.dir.glob("archive/*.nc")]:
+        file.unlink()
+    edit(run, TWO_RANKS.replace('["x"]', '{ x.long_name = "A label that needs more room" }'))
+    job(run.up(), range(4, 6))
+    assert means(run.dir / "archive")[-5:] == list(range(1, 6))
+    assert "long_name" not in xarray.load_dataset(run.dir / "archive/sea_1980-01-03.nc").x.attrs
+
+
 def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run):
     other = '\n[components.other]\nranks = 1\ninputs.sea = { from = "ocean.surface", every = "9d" }'
     run = half_written(start_run, TWO_RANKS + other, 0)

@@ -11,7 +11,6 @@ from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.apps import ocean
 from tests.apps import test_archive_histories as archived
-from tests.apps import test_what_an_edit_inherits as inherits
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_gained_inputs import GLOBE, LAT, LON, MODELS
 from tests.bindings.forced import DAY
@@ -60,19 +59,6 @@ def test_a_rank_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_pa
     for rank in [start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in (0, 1)]:
         rank.wait()
     promised((days := archived.means(tmp_path / "new")) == [0, 1, 2, 3], f"it has only {days}")
-
-
-@open_bug("edits2/05")
-def test_drafts_with_no_header_outlive_an_edit_though_the_finished_files_are_gone(start_run):
-    run = inherits.half_written(start_run, inherits.TWO_RANKS, 0)
-    for file in [*run.dir.glob("archive/.gridlink/*/*.header"), *run.dir.glob("archive/*.nc")]:
-        file.unlink()
-    labelled = '{ x.long_name = "A label that needs more room" }'
-    inherits.edit(run, inherits.TWO_RANKS.replace('["x"]', labelled))
-    ranks = [start_archiver(run.up(), rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=archived.NO_LAND) as link:
-        archived.put_daily(link, range(4, 6))
-    promised([rank.wait() for rank in ranks] == [0, 0], ranks[0].output + ranks[1].output)
 
 
 @open_bug("copies2/07")

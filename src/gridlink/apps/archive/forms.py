@@ -43,8 +43,11 @@ class Forms:
         drafts = [mark.with_name("data") for mark in self._folder.glob("*/*.draft/0-*written")]
         for file in drafts + sorted(self._finished(), reverse=True):
             if opening := layout.opening_in(file, form):
-                write_whole(self._file(form), opening, 0o666)
-                return
+                break
+        else:
+            opening = layout.unlabelled(form)
+        if opening:
+            write_whole(self._file(form), opening, 0o666)
 
     def _file(self, form: str) -> Path:
         return self._folder / f"{form}.header"

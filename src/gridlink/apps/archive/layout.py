@@ -32,6 +32,7 @@ _END_OF_TIME = struct.pack(">I4sII4sII", 4, b"axis", 2, 1, b"T", 6, 8)
 attribute (axis, of type char, length 1, "T"), its type (double) and its size."""
 _MOST_HEADER = 1 << 20
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
+_EDITABLE = {"standard_name", "long_name", "regridding"}
 _FRACTION = np.dtype(">f4")
 
 
@@ -88,6 +89,15 @@ class Layout:
                 return opening if len(opening) == record_at else None
         return None
 
+    def unlabelled(self, form: str) -> bytes | None:
+        """An opening that fits another form, whose own is lost. It lacks what may have differed."""
+        least = _record_at(self._make_opening(padding=0))
+        for padding in range(0, _MOST_HEADER, 4):
+            if self._form(least + padding) == form:
+                opening = self._make_opening(padding=padding)
+                return opening[:4] + struct.pack(">I", 1) + opening[8 : least + padding]
+        return None
+
     def is_in(self, path: Path, frame: Frame, cells: range) -> bool:
         """Whether a finished file has these values, though it may have been compressed since."""
         with suppress(OSError, IndexError, ValueError), netCDF4.Dataset(path) as file:
@@ -139,11 +149,12 @@ def _record_at(opening: bytes) -> int:
     return int(struct.unpack_from(">Q", opening, begin)[0])
 
 
-def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:
+def _opening(run: RunSpec, target: Target, plain: Grid | None, padding: int | None = None) -> bytes:
     """The whole of a file that has no record yet.
 
     A run may gain `vectors` and `extensive` between two jobs, while a file is half written. So the
-    length of this must not depend on them.
+    length of this must not depend on them. With `padding`, fields have none of the labels that an
+    edit can change, and the header has that many bytes more.
     """
     coupling = target.coupling
     parts = coupling.parts.values() if isinstance(coupling, MergedCoupling) else [coupling]
@@ -158,7 +169,7 @@ def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:
                 "Conventions": "CF-1.8",
                 "title": f"{source} of run {run.name}",
                 "source": f"{source}, put every {duration_text(coupling.output.every)}",
-                "history": "Written by gridlink archive" + " " * shortened,
+                "history": "Written by gridlink archive" + " " * (shortened + (padding or 0)),
             }
         )
         define_time(file, run, bounded=coupling.reduced)
@@ -174,6 +185,8 @@ def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:
                 (levels[axis_of(specs[name])], *dimensions) if specs[name].levels else dimensions
             )
             field = _define_field(file, coupling, name, across, names.get(name, {}))
+            for label in set(field.ncattrs()) & _EDITABLE if padding is not None else ():
+                field.delncattr(label)
             field.setncatts(ties)
             if not plain:
                 fraction = _define_fraction(file, coupling, field)
