@@ -106,7 +106,7 @@ while, gave no report. The kernels copy a block's description before they check 
   gets `DataLost` as it attaches. A restarted rank may put a step again with other values.
 - A power cut may take reads that were only in memory. Reads made since it are checked like any others.
 - An error, or the drop of a guest, is timed from the start of any trouble, which may be felt for some seconds after its end.
-  If a shard was starting or moving just then, it is timed from a second earlier (seed 7302544).
+  If a shard was starting or moving just then, it is timed from a second earlier.
   Past the promise a trouble need not end, and `DataLost` may come at any time.
 - A consumer that is detached or closing is not held to `max_behind`.
 - A disk that is full as a registration is sealed refuses that component.

@@ -10,7 +10,6 @@ from gridlink import errors
 from gridlink.cluster import membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.folder import RunManifest
-from gridlink.wire.messages import Ready
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
 from tests.simulator.broker import Broker, thresholds
@@ -61,9 +60,6 @@ class World:
         self._outlasts_healing = False
         """Past the promise, a trouble may never end."""
         self.network.taps.append(partial(audit.check_message, self))
-        self._ready_at = 0.0
-        """When a holder last began an epoch. The coordinator counts it from its next tick."""
-        self.network.taps.append(self._note_ready)
         if trace:
             trace(str(scenario))
             self.network.taps.append(self._show)
@@ -192,7 +188,6 @@ class World:
         self.faults.append(text.split()[0])
         if not (self.troubled() or self._outlasts_healing):
             served = all(placement.active for placement in self.placements().values())
-            served &= self.clock.now > self._ready_at + membership.TICK
             self._trouble_began = self.clock.now - (0 if served else _MOVE)
         self._troubles += 1
         self._outlasts_healing = self.beyond
@@ -270,10 +265,6 @@ class World:
     def note(self, text):
         if self.trace:
             self.trace(f"{self.clock.now:9.4f} {text}")
-
-    def _note_ready(self, _, message):
-        if isinstance(message, Ready):
-            self._ready_at = self.clock.now
 
     def _show(self, end, message):
         self.note(f"  {end.process} > {end.other.process or end.other.machine}: {message}")

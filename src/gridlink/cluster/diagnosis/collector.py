@@ -47,7 +47,8 @@ class WaitCollector:
         self._memory = Memory()
         self._calm = False
         self._still_rest = 0.0
-        self._unserved_since: dict[str, int] = {}
+        self._unserved_since: dict[tuple[str, int], int] = {}
+        """By shard, and the last epoch in which it served."""
 
     def stir(self) -> None:
         """A broker's ranks have begun to wait, or have stopped."""
@@ -130,7 +131,7 @@ class WaitCollector:
     def _note_unserved(self) -> None:
         brokers, since = self._brokers, self._unserved_since
         self._unserved_since = {
-            shard: since.get(shard, brokers.ticks)
+            (key := (shard, placement.complete_epoch)): since.get(key, brokers.ticks)
             for shard, placement in self._view.placements.items()
             if not placement.active or not all(map(brokers.alive, placement.holders))
         }
@@ -152,7 +153,7 @@ class WaitCollector:
         findings = Findings(
             _merged(report for answer in answers.values() for report in answer.ranks),
             merge_wait_edges([edge for answer in answers.values() for edge in answer.wait_edges]),
-            {shard: (ticks - since) * TICK for shard, since in self._unserved_since.items()},
+            {shard: (ticks - since) * TICK for (shard, _), since in self._unserved_since.items()},
         )
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
         roots, self._memory = graph.roots(), graph.memory

@@ -1,0 +1,26 @@
+"""`lost` counts from a shard's fault, not from its start a moment before."""
+
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.clock import sleep
+from tests.simulator.scripting import AIR, OCEAN, after, holding, one_way, play
+
+
+def test_a_shard_that_has_served_between_two_looks_begins_its_wait_anew():
+    """The referee refuses an error that comes early."""
+
+    def story(world):
+        errors = []
+        world.watchers.append(lambda _, call, __: errors.append(call == "PeerLost"))
+        with holding(world, m.Ready):
+            sleep(1.15)  # The coordinator looks once a second.
+        after(world, OCEAN, "put", 0)
+        sleep(1.9 - world.clock.now)
+        faults.pause(world, world.brokers[world.placements()["b3"].far.name], 9)
+        faults.crash_broker(world, "b3", 9)
+        sleep(9)
+        assert any(errors)
+
+    scenario = one_way(run={"lost": 6.0}, brokers=7, hiccups=0, steps=40, pace=0.1)
+    scenario.homes |= {OCEAN: "b3", AIR: "b1"}
+    play(scenario, story)
