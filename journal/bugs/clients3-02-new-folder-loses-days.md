@@ -12,7 +12,8 @@ Those days were in neither folder, with only a warning.
 **Fix.** The run's folder notes each `--out`. Ranks finish an earlier folder's drafts as they get those reads, up to the
 first read that has none. A copy of the run, or a rewind, begins new notes, so it touches no other history's folder. A read
 that is new to a rank and went to no earlier folder is marked as owed. If its file cannot be finished, a component fails
-with `DataLost` and names the draft.
+with `DataLost` and names the draft. Earlier releases made no notes, so the default folder is always looked at; a first version
+forgot that, and failed on the archive stored by 0.3.0.
 
 **Left.** If the old folder has gone, or was refused after a backup was restored, those days are still lost, but loudly.
 Keeping them would need every rank to wait for each file, which was rejected (`journal/ranks-without-sources.md`).

@@ -89,7 +89,8 @@ def test_it_goes_on_as_one_dataset(start_run, text):
 
 
 def test_another_folder_has_the_models_centres_and_vectors(start_run, tmp_path):
-    resumed(start_run, GAINED, "--out", tmp_path / "new")
+    run, _ = resumed(start_run, GAINED, "--out", tmp_path / "new")
+    assert (run.dir / "archive" / "sea_2030-02-04.nc").exists()
     found = xarray.load_dataset(tmp_path / "new" / "sea_2030-02-28.nc")
     assert found.lat.values.tolist() == [3, 13]
     np.testing.assert_allclose([found.u[0], found.v[0]], [CELLS, -2 * CELLS], atol=1e-13)

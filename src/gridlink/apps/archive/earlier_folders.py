@@ -25,8 +25,11 @@ def earlier_folders(run: Path, link: Link, out: Path) -> list[Path]:
     if not (note := notes / f"{hashlib.sha256(own).hexdigest()[:16]}.path").exists():
         make_folder(notes)
         write_whole(note, own)
-    others = (Path(os.fsdecode(each.read_bytes())) for each in notes.glob("*.path") if each != note)
-    return [folder for folder in others if any(folder.glob(f"{HIDDEN}/*/steps/*.draft"))]
+    others = {Path(os.fsdecode(each.read_bytes())) for each in notes.glob("*.path")}
+    if not link.rewinds:  # Releases up to 0.4.0 made no notes, and the run may have been moved.
+        others.add((run / "archive").resolve())
+    others.discard(out.resolve())
+    return [folder for folder in sorted(others) if any(folder.glob(f"{HIDDEN}/*/steps/*.draft"))]
 
 
 class EarlierFolder:
