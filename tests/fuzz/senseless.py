@@ -50,6 +50,8 @@ def _value(dice, kind, names):
             return [of(kind.item_type) for _ in some]
         case inspect.TupleType():
             return tuple(map(of, kind.item_types))
+        case inspect.NamedTupleType():
+            return kind.cls(*(of(field.type) for field in kind.fields))
         case inspect.DictType():
             return {of(kind.key_type): of(kind.value_type) for _ in some}
         case inspect.StructType():

@@ -121,7 +121,7 @@ def consumer_dies_with_its_broker_after_a_get_that_its_put_had_asked_for(world):
     world.finish()
 
 
-@case(one_way(resumes=("last",), air={"produces": False}), mutations.no_fence, "StepReleased")
+@case(one_way(resumes=("last",), air={"produces": False}), mutations.no_fence, "^zombie")
 def zombie_asks_for_the_next_read_while_its_successor_repeats_the_last(world):
     world.start()
     zombie = after(world, AIR, "get", 2, pause=True)
