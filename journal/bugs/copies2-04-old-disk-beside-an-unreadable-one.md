@@ -17,8 +17,8 @@ calls raise `DataLost`, and the next job goes back to the checkpoints. `drain --
 unreadable copies that shards wait for.
 
 Heartbeats carry the marks too, and the coordinator stores them all in one record every 5 s. That serves when a holder's own
-mark is gone with its log, as on a new disk. It counts only if a holder has no log, since a backup of a running run may have its
-records from a later moment than its logs.
+mark is gone with its log, as on a new disk. At first marks counted only if a holder had no log, which
+[was not enough](disks3-01-old-disk-beside-a-rotten-step.md).
 
 A mark is never ahead of a sound disk, so one bad disk alone recovers as before.
 

@@ -15,7 +15,8 @@ def test_a_disk_that_is_only_moments_old_is_not_taken_for_the_whole_shard(story)
     run.link("air", broker="b0")
     put(ocean, 0, 10)
     near, far = run.holders("ocean")
-    old = {file: file.read_bytes() for file in stored(run, far)}
+    files = [*stored(run, far), *run.folder.data_dir(far).glob("*.acked")]
+    old = {file: file.read_bytes() for file in files}
     for seed in {"b0", "b1", "b2"} - {far}:
         run.pause_broker(seed)
     put(ocean, 20)

@@ -1,6 +1,11 @@
 """What befalls a run's machines: damage to their disks, and the loss of power."""
 
 import os
+from contextlib import closing
+
+import msgspec
+
+from gridlink.cluster.store.sqlite_store import SqliteStore
 
 
 def stored(run, broker="*"):
@@ -16,6 +21,15 @@ def damage(files, content):
                 os.pwrite(opened.fileno(), bytes([content[0] ^ 1]), at)
             count += 1
     assert count
+
+
+def forget_marks(run):
+    """For a test that takes writes off both disks, as if they had never been synced."""
+    for file in run.dir.glob("data/*/*.acked"):
+        file.unlink()
+    with closing(SqliteStore(run.folder.store_file)) as store:
+        marks = store.get("marks/all")
+        assert store.swap("marks/all", marks, {"marks/all": msgspec.msgpack.encode({})})
 
 
 def cut_power(run, links):

@@ -9,7 +9,7 @@ from gridlink.config.edits import refuse_at_sight
 from gridlink.config.runfile import parse
 from gridlink.launch.redecompose.stored_run import StoredRun
 from tests.harness import PATIENCE, cli, wait_until
-from tests.runs.mishaps import cut_power, stored
+from tests.runs.mishaps import cut_power, forget_marks, stored
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, pair, put, read, values
 from tests.runs.test_redecompose import refused, resume
 from tests.runs.test_redecompose_readers import halves, put_halves
@@ -40,6 +40,7 @@ def test_a_join_that_a_power_cut_undid_leaves_its_carryover(story):
         file.unlink()
     for file, content in synced.items():
         file.write_bytes(content)
+    forget_marks(run)
     run.up().holders("air")
     run.down()
     assert run.up().link("ocean").next_time("out") == 20

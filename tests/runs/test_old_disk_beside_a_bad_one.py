@@ -1,6 +1,7 @@
-"""After a power cut, one holder of a synced shard has no log to show, and the other an old one."""
+"""After a power cut, one holder of a synced shard has no whole log, and the other an old one."""
 
 import shutil
+import subprocess
 from contextlib import closing
 
 import msgspec
@@ -13,8 +14,8 @@ from gridlink.broker.storage.shard_file import read_log
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, wait_until
-from tests.runs.mishaps import cut_power, stored
-from tests.runs.stories import pair, put, table
+from tests.runs.mishaps import cut_power, damage, stored
+from tests.runs.stories import pair, put, read, table, values
 
 SYNCED = table("storage", durability="disk") + table("timeouts", lost=6) + pair(max_behind=8)
 
@@ -31,19 +32,29 @@ def rot(run, broker):
         file.write_bytes(bytes(8) + file.read_bytes()[8:])
 
 
+def rot_a_step(run, broker):
+    damage(stored(run, broker), values(30).tobytes())
+
+
+def cut_short(run, broker):
+    for file in stored(run, broker):
+        file.write_bytes(file.read_bytes().partition(values(30).tobytes())[0])
+
+
 def stamp(run, broker):
     disk = OwnDisk(RunFolder(run.dir), broker, str)
     return read_log(disk, "b3", disk.files()["b3"])[-1].state.stamp
 
 
 def mark(run, broker):
-    return MarkFiles(OwnDisk(RunFolder(run.dir), broker, str)).read().get("b3", ())[1:]
+    marks, _ = MarkFiles(OwnDisk(run.folder, broker, str), run.folder).read()
+    return marks.get("b3", ())[1:3]
 
 
 def recorded_mark(run, _):
     with closing(SqliteStore(run.folder.store_file)) as store:
         marks = store.get("marks/all")
-    return tuple(msgspec.msgpack.decode(marks).get("b3", ())[1:]) if marks else ()
+    return tuple(msgspec.msgpack.decode(marks).get("b3", ())[1:3]) if marks else ()
 
 
 def wipe(run, broker):
@@ -59,8 +70,9 @@ def crash(story, bad, spoil, old=True, mark=mark):
     holders = list(run.holders("ocean"))
     bad, (other,) = holders.pop(bad), holders
     copy = {file: file.read_bytes() for file in stored(run, other) if old}
+    put(ocean, 20, 30)
     before = stamp(run, other)
-    put(ocean, 20, 30, 40, 50)
+    put(ocean, 40, 50)
     wait_until(lambda: mark(run, bad) > before)
     cut_power(run, [ocean])
     for file, content in copy.items():
@@ -95,7 +107,66 @@ def test_beside_a_new_disk_the_records_show_it_to_be_old(story):
         run.up().link("ocean")
 
 
-@pytest.mark.parametrize("spoil", [make_unreadable, rot, wipe])
+def restore(run):
+    subprocess.run(["cp", "-a", run.dir, backup := run.path / "backup"], check=True)
+    shutil.rmtree(run.dir)
+    backup.rename(run.dir)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_beside_a_rotten_step_only_that_step_is_lost(story, restored):
+    run, _ = crash(story, 0, rot_a_step)
+    if restored:
+        restore(run)
+    assert run.up().link("ocean").next_time("out") == 60
+    read(air := run.link("air"), 0, 10, 20)
+    with pytest.raises(gridlink.DataLost):
+        read(air, 30)
+
+
+@pytest.mark.parametrize("bad", [0, 1], ids=["near", "far"])
+def test_beside_a_log_that_is_cut_short_the_loss_is_told(story, bad):
+    run, _ = crash(story, bad, cut_short)
+    with pytest.raises(gridlink.DataLost, match="is an old copy or was cut short"):
+        run.up().link("ocean")
+
+
+def test_the_records_alone_show_that_both_logs_lack_steps(story):
+    run, _ = crash(story, 0, cut_short, mark=recorded_mark)
+    for file in run.dir.glob("data/*/*.acked"):
+        file.unlink()
+    with pytest.raises(gridlink.DataLost, match="is an old copy"):
+        run.up().link("ocean")
+
+
+def test_a_backup_whose_logs_were_copied_before_its_marks_goes_on(story):
+    run, _ = crash(story, 0, cut_short, mark=recorded_mark)
+    restore(run)
+    assert run.up().link("ocean").next_time("out") == 30
+    read(run.link("air"), 0, 10, 20)
+
+
+def test_the_mark_of_a_job_that_was_undone_counts_for_nothing(story):
+    def job(*times):
+        put(ocean := run.up().link("ocean"), *times)
+        ocean.close()
+        run.down()
+
+    run = story(SYNCED, brokers=2)
+    put(ocean := run.link("ocean", broker="b0"), 0)
+    ocean.close()
+    run.down()
+    subprocess.run(["cp", "-a", run.dir, backup := run.path / "backup"], check=True)
+    job(10, 20, 30, 40)
+    left = (file := run.dir / "data/b1/b0.acked").read_bytes()
+    shutil.rmtree(run.dir)
+    backup.rename(run.dir)
+    job(10)
+    file.write_bytes(left)
+    assert run.up().link("ocean").next_time("out") == 20
+
+
+@pytest.mark.parametrize("spoil", [make_unreadable, rot, rot_a_step, cut_short, wipe])
 def test_one_bad_disk_alone_loses_nothing(story, spoil):
     run, _ = crash(story, 0, spoil, old=False, mark=recorded_mark)
     assert run.up().link("ocean").next_time("out") == 60

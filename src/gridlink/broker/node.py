@@ -64,7 +64,8 @@ class Node:
         """
         self._env, self._card, self._disk, self._terms = env, card, disk, dict(terms or {})
         self.view, self._digests = ClusterMetadata(spec), digests
-        self._marks, self._old_marks = marks, marks.read() if marks else {}
+        self._marks = marks
+        self._old_marks, self._copied = marks.read() if marks else ({}, [])
         self._context = Context(env, self.view, card.holder, card.cores)
         self._pipes = self._context.tunnels.pipes
         self._subscriptions = self._context.subscriptions
@@ -190,11 +191,10 @@ class Node:
         card = replace(card, identity=served) if served.run else card
         heard = [r.placement for r in self.replicas.values() if r.placement and self._terms]
         disks, health = self._disks(), self._health()
-        marks = {s: mark for s, mark in self._old_marks.items() if disks.get(s, UNREAD) == UNREAD}
         states = [r.state for r in self.replicas.values() if r.role and r.state and self._terms]
         lives = [(c, rank, each.life) for state in states for c, rank, each in state.everyone()]
-        run = self._fingerprint
-        return m.RegisterBroker(card, disks, health, run, self._terms, heard, lives, marks)
+        run, marks, copied = self._fingerprint, self._old_marks, self._copied
+        return m.RegisterBroker(card, disks, health, run, self._terms, heard, lives, marks, copied)
 
     def _enlist_again(self) -> None:
         """So that the coordinator learns what the disk has."""

@@ -67,7 +67,8 @@ def marked(old: Placement, mark: Mark) -> Placement | None:
     """The same epoch, if the mark is news of how far the last active one got."""
     stamp = mark.epoch, mark.number
     latest = (mark.generation, mark.epoch) == (old.complete_in, old.complete_epoch)
-    return replace(old, acked=stamp) if latest and stamp > old.acked else None
+    undone = dict(old.jobs).get(mark.generation, mark.job) != mark.job
+    return replace(old, acked=stamp) if latest and not undone and stamp > old.acked else None
 
 
 def remembered(old: Placement, heard: Placement) -> Placement | None:

@@ -249,11 +249,13 @@ class Placer:
             for holder, state in self._on_disk.get(old.shard, ())
             if self._usable(old, state)
         }
-        # A sound copy beats a newer one that is damaged, unless it lacks what `down` saved.
+        # A sound copy beats a newer one that is damaged, unless it is known to lack saved steps.
+        acked = self._acked(old, copies)
+        saved = acked if old.closed_at == NEVER else old.closed_at
         sound = {
             holder: stamp
             for holder, stamp in copies.items()
-            if holder.life not in old.damaged and (old.closed_at == NEVER or stamp >= old.closed_at)
+            if holder.life not in old.damaged and stamp >= saved
         }
         cold = old.complete_in < self._view.run.generation
         dispensable = cold and self._usable(old, DiskState((0, 0), {}))
@@ -265,12 +267,14 @@ class Placer:
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
         emptied = all(map(brokers.gone, old.complete))
-        if newest is not None and newest < self._acked(old):
+        if newest is not None and newest < acked:
             if away or not emptied:
                 return "disk", []
             if old.lost:  # The operator has been told, and has started the run again.
                 return "rollback", sources
-            old_copy = f"the one disk that still has any, {sources[0].name}'s, is an old copy"
+            old_copy = (
+                f"the best disk that is left, {sources[0].name}'s, is an old copy or was cut short"
+            )
             return "disk", f"{old_copy}. {_GO_BACK}"
         # A lasting read error is taken as damage is, if the other holder's disk is sound.
         unread_only = all(map(brokers.named, away)) and brokers.overdue(self._view.spec.lost)
@@ -291,12 +295,17 @@ class Placer:
         names = " and ".join(holder.name for holder in old.complete)
         return "disk", f"both of its holders, {names}, lost their copies. {_GO_BACK}"
 
-    def _acked(self, old: Placement) -> Stamp:
-        """Two logs need no mark, and in a backup the records may be of a later moment."""
-        logs = {h.name for h, state in self._on_disk.get(old.shard, ()) if state.stamp >= old.floor}
-        mark = self._brokers.marks.by_shard.get(old.shard)
-        if mark and any(holder.name not in logs for holder in old.complete):
+    def _acked(self, old: Placement, copies: dict[Holder, Stamp]) -> Stamp:
+        """The highest mark, on a disk or in the records. A copy that is behind it is not whole.
+
+        A backup of a running run is not of one moment, so its history ends with its newest log.
+        """
+        brokers = self._brokers
+        if mark := brokers.marks.by_shard.get(old.shard):
             old = marked(old, mark) or old
+        restored = {h.name for h in copies if old.shard in brokers.by_name[h.name].copied}
+        if all(holder.name in restored for holder in old.complete):
+            return min(old.acked, max(copies.values()))
         return old.acked
 
     def _usable(self, placement: Placement, state: DiskState) -> bool:

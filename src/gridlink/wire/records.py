@@ -39,6 +39,8 @@ class Mark(NamedTuple):
     generation: int
     epoch: int
     number: int
+    job: int
+    """The generation's number in `Placement.jobs`."""
 
 
 class Holder(Struct, frozen=True):
@@ -83,7 +85,7 @@ class Placement(Struct, frozen=True, kw_only=True):
     floor: Stamp = (0, 0)
     """A state on disk that is older than this is out of date."""
     acked: Stamp = (0, 0)
-    """The mark of a holder that has lost its log. A state on disk that is older is an old copy."""
+    """The highest mark that its holders have shown. A state on disk that is older is not whole."""
     written_off: tuple[str, ...] = ()
     """The holders whose unreadable logs the operator has given up."""
     closed_at: Stamp = NEVER

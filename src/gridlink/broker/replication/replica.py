@@ -246,7 +246,7 @@ class Replica:
             self._digests.follow(self.state)
             epoch.note_put, epoch.when_noted = self._digests.note, self._digests.after
         if self.mark and placement.durable:
-            epoch.note_synced = partial(self.mark.advance, placement.generation, placement.epoch)
+            epoch.note_synced = partial(self.mark.advance, placement)
         if isinstance(self._transfer, Donor) and not self._transfer.mended:
             epoch.scrub()
         self._transfer = None

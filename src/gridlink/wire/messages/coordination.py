@@ -69,7 +69,9 @@ class RegisterBroker(Message):
     lives: list[tuple[str, int, int]] = []
     """Likewise, the component, rank and last life of each rank of the shards that it serves."""
     marks: dict[str, Mark] = {}
-    """Of the shards whose logs it cannot read, or has lost."""
+    """Those that its disk had when it started."""
+    copied: list[str] = []
+    """The shards whose marks were written in a folder of which this one is a copy."""
 
 
 class Update(Message):
