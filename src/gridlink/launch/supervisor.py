@@ -274,16 +274,17 @@ class _Supervisor:
             self._show(life)
 
     def _collect(self) -> list[Crash]:
-        crashed = []
+        crashed, ended = [], set()
         for task, life in list(self._lives.items()):
             if (status := life.status()) is not None:
                 self._lives.pop(task).kill()
+                ended.add(life.start_id)
             if status:
                 crashed.append((Crash(task, status, life.last_words(), life.log), life))
             elif status == 0:
                 self._exited.append(task)
             self._show(life)
-        kill_orphans({life.start_id for _, life in crashed})
+        kill_orphans(ended)
         known = None
         if not (self._signal or all(crash.complaint for crash, _ in crashed)):
             with suppress(GridlinkError):
