@@ -1,5 +1,6 @@
 """One broker, without its sockets, threads and clock: messages in, messages out."""
 
+import logging
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any
@@ -32,6 +33,8 @@ from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.records import UNREAD, DiskState
 from gridlink.wire.report import Failure, Health
+
+log = logging.getLogger(__name__)
 
 _LIVELY_TICKS = 4
 """After a message for a shard, so many ticks come one by one. Later ones come in threes."""
@@ -223,6 +226,9 @@ class Node:
             self._flush(message.shard)
         elif isinstance(message, m.NameClaimed) and not self._halting:
             self._context.tell(m.NameInUse(message.life))
+        elif isinstance(message, m.Shutdown) and message.ranks_stay:
+            log.warning("leaving this machine's ranks to other brokers: %s", message.refusal)
+            self._env.exit()
         elif isinstance(message, m.Shutdown) and message.refusal:
             self.refusal = message.refusal
             if message.ousted:

@@ -271,12 +271,12 @@ class Coordinator:
             return self._records.after(partial(peer.send, m.Shutdown(refusal=later)))
         if self._brokers.overtaken(enlist.card):
             return peer.close()
-        if self._namesakes.contests(peer, enlist):
-            return None
         run = self.view.run
+        if self._namesakes.contests(peer, enlist, run.generation + run.waking):
+            return None
         broker = self._brokers.enlist(peer, enlist, run.generation + run.waking)
         if broker is None:
-            return peer.send(m.Shutdown(refusal=self._brokers.why_ousted(enlist.card), ousted=True))
+            return peer.send(self._brokers.oust(enlist.card))
         if run.waking and self._brokers.known[broker.holder.name].generation <= run.generation:
             self._generations.stay()
         for shard, mark in enlist.marks.items():

@@ -100,6 +100,8 @@ class Membership:
         self._probed: list[Broker] = []
         self._missed: set[int] = set()
         self._dead: set[int] = set()
+        self.hung_up: set[int] = set()
+        """The lives whose connections to this coordinator have ended."""
         self.shunned: set[int] = set()
         """The lives that get no more shards, since their disks failed as the run was stopping."""
         self.slow = {name: record.slow for name, record in self.known.items() if record.slow}
@@ -146,8 +148,16 @@ class Membership:
         self.changed = True
         return broker
 
-    def why_ousted(self, card: BrokerInfo) -> str:
+    def oust(self, card: BrokerInfo) -> m.Shutdown:
         """For a life that `enlist` has turned away."""
+        record = self.known[card.name]
+        succeeded = record.heir or (
+            record.card.life != card.life and record.card.share == card.share
+        )
+        stay = bool(card.share) and not succeeded
+        return m.Shutdown(refusal=self._why_ousted(card), ousted=True, ranks_stay=stay)
+
+    def _why_ousted(self, card: BrokerInfo) -> str:
         heir = self.known[card.name].card
         if heir.life == card.life:
             return "while it did not answer, it was given up with `gridlink drain --lost`."
@@ -182,6 +192,7 @@ class Membership:
         if broker := self.by_peer.pop(peer, None):
             del self.by_name[broker.holder.name]
             self._missed.add(broker.holder.life)
+            self.hung_up.add(broker.holder.life)
             self.changed = True
 
     def hear(self, broker: Broker) -> None:

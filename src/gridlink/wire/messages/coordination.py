@@ -232,3 +232,5 @@ class Shutdown(Message):
     """Why it is not let in, if it is not."""
     ousted: bool = False
     """Its life has been ended for it, so what it holds is out of date, and is not written."""
+    ranks_stay: bool = False
+    """Though it is ousted, nobody else runs its machine's ranks. It leaves as if drained."""
