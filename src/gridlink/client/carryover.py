@@ -64,12 +64,14 @@ def inherit(
     def cut_stream(name: str, output: OutputSpec) -> KeptStream:
         index = registration.grids[output.grid].piece_index
         sources, digests, outline = [], None, carried.streams[name]
+        lost = {}
         for owner in np.unique(owners[output.grid][index]).tolist():
             old = old_rank(owner)
             old_index = old.grids[output.grid].piece_index
             _, *rows = np.intersect1d(old_index, index, assume_unique=True, return_indices=True)
             source = old.streams[name]
             if np.array_equal(old_index, index):
+                lost = source.lost
                 if name in old.ahead:
                     source, outline = old.ahead[name], _own_outline(old.ahead[name], outline)
                 digests = source.digests
@@ -80,6 +82,7 @@ def inherit(
                 feeds = [(old.feeds[key], cut) for old, cut in sources]
                 stream.feeds[key] = _cut_feed(were[key], wired[key], wanted, len(index), feeds)
         if output.fields.keys() == outputs[name].fields.keys():
+            stream.lost = lost
             stream.digests = (
                 _digests(output, wired, stream, sources) if digests is None else digests
             )

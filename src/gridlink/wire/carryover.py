@@ -55,6 +55,8 @@ class KeptStream(Struct):
     next: Time
     digests: bytes
     feeds: dict[str, KeptFeed]
+    lost: dict[Time, bytes] = {}
+    """The digests of the later puts that a power cut has taken."""
 
 
 class RankPosition(Struct):

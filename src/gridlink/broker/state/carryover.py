@@ -27,6 +27,10 @@ class Carryover:
     def registration(self) -> Blob:
         return self._keep(self._carried.registration)
 
+    def lost_puts(self) -> dict[str, dict[int, bytes]]:
+        """By output."""
+        return {name: kept.lost for name, kept in self._carried.streams.items() if kept.lost}
+
     def restore(self, member: RankState, couplings: Mapping[str, Coupling]) -> None:
         """Gives a rank that has just joined its cursors, digests and kept steps."""
         position = self.position

@@ -134,8 +134,12 @@ class ShardState(Struct):
         carryover.restore(member, self.couplings)
         if carryover.position.uncompared:
             self.recovered_in = max(self.recovered_in, carryover.position.history)
-        for cut in self.rewinds[carryover.position.history :]:
+        rewinds = self.rewinds[carryover.position.history :]
+        for cut in rewinds:
             cuts.rewind(self.couplings, entry.component, member, cut)
+        for output, puts in () if rewinds else carryover.lost_puts().items():
+            name = output_name(entry.component, entry.rank, output)
+            self.lost[name] = puts | self.lost.get(name, {})
 
     def put(self, member: RankState, put: m.Put, piece: Blob) -> m.Outcome:
         """The first saved bytes of a step stand."""

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import OutputState, RankState, Retention
+from gridlink.broker.state.shard_state import output_name
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.positions import Reading, position_of, slowest
@@ -112,7 +113,8 @@ def _write(
             stream = member.streams[name]
             dropped = (stream.next - common.next) // stream.period * len(UNCHECKED)
             digests = bytes(stream.digests[: -dropped or None])
-            streams[name] = KeptStream(common.next, digests, {})
+            lost = _lost_puts(stored_run, component, rank, name)
+            streams[name] = KeptStream(common.next, digests, {}, lost)
             for key, union in common.feeds.items():
                 feed, coupling = stream.feeds[key], view.couplings[key]
                 streams[name].feeds[key] = _add(stored_run, coupling, feed, union, common.next)
@@ -144,6 +146,11 @@ def _write(
     return ComponentCarryover(
         standing, wanted, digests_of, owners, own, uneven, view.spec.components, files, furthest
     )
+
+
+def _lost_puts(stored_run: StoredRun, component: str, rank: int, output: str) -> dict[int, bytes]:
+    state = next(each for each in stored_run.states.values() if each.member(component, rank))
+    return state.lost.get(output_name(component, rank, output), {})
 
 
 def _whole(stored_run: StoredRun, stream: OutputState, common: KeptStream) -> KeptStream:

@@ -1,0 +1,42 @@
+"""A power cut takes steps that were read, and the run file is edited before they are put again."""
+
+import pytest
+
+import gridlink
+from tests.runs.stories import exchange, pair, put
+from tests.runs.test_redecompose import resume
+from tests.runs.test_replays_after_a_power_cut import cut_the_power, put_other_values
+from tests.runs.test_rewind import rewind
+
+CUTS = {"checkpoint_every": 20}
+
+
+@pytest.fixture
+def edited(story):
+    run = story(pair(CUTS, CUTS, max_behind=20), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    exchange(ocean, air, 0, 10)
+    ocean.checkpoint(20), air.checkpoint(20)
+    exchange(ocean, air, 20, 30, 40)
+    assert cut_the_power(run, 40).next_time("out") == 20
+    run.link("air", broker="b2")
+    run.down()
+    return resume(run, pair(CUTS, CUTS | {"ranks": 2}, max_behind=20))
+
+
+@pytest.mark.parametrize("again", [False, True])
+def test_the_lost_steps_are_still_compared(edited, again):
+    if again:
+        edited.link("ocean")
+        edited.down()
+        resume(edited, pair(CUTS, CUTS, max_behind=20))
+    put(ocean := edited.link("ocean"), 20)
+    with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
+        put_other_values(ocean, 30)
+
+
+def test_but_not_after_a_rewind(edited):
+    edited.down()
+    rewind(edited, "--to", 20)
+    put_other_values(ocean := edited.up().link("ocean"), 20)
+    assert ocean.next_time("out") == 30
