@@ -1,8 +1,10 @@
 """A climatology's bounds span all its years or days, but each record stands for a part of one.
 
-CF marks such bounds. CDO writes them as ordinary ones, which are known by outlasting the cycle.
+CF marks such bounds. CDO writes them as ordinary ones, which are known by lasting a cycle or
+more, or else by the file's history.
 """
 
+import re
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -19,13 +21,27 @@ from gridlink.grids.arrays import Ints
 from gridlink.grids.files.netcdf import File
 
 _SHORTEST_YEAR = 360 * DAY
+_CDO_CLIMATOLOGY = re.compile(r"\b(y(seas|mon|day|hour)|dhour)(mean|avg|min|max|std|var|pctl)")
 
 
-def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years) -> TimeAxis:
-    """With each record's bounds in the year or day of its stamp. The axis counts in `units`."""
-    if axis.bounds is None:
-        return _seasons(file, axis, units)
-    bounds = axis.bounds
+def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years, files: int) -> TimeAxis:
+    """With each record's bounds in the year or day of its stamp.
+
+    The axis counts in `units`. The series is split into this many `files`.
+    """
+    records = len(axis.stamps) * files
+    is_one_total = records == 1 and axis.method == "sum" and not axis.is_climatology
+    if axis.bounds is not None and not is_one_total:
+        axis = _in_one_cycle(file, axis, axis.bounds, units, cycle)
+    elif records == 4:
+        axis = _seasons(file, axis, units)
+    return _in_its_leap_year(axis, units) if cycle == Years(1) else axis
+
+
+def _in_one_cycle(
+    file: File, axis: TimeAxis, given: Ints, units: str, cycle: int | Years
+) -> TimeAxis:
+    bounds = given
     years = cycle.count if isinstance(cycle, Years) else cycle // _SHORTEST_YEAR
     period = 0 if isinstance(cycle, Years) or years else cycle
     if axis.is_climatology or years:
@@ -33,12 +49,15 @@ def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years) -> TimeAx
     lengths = np.diff(bounds)
     if axis.is_climatology and axis.over_days and ((lengths - 1) % DAY < DAY // 2).all():
         period = DAY
-    if period and (lengths > period).all():
+    # Bounds of two cycles run from stamp to stamp. A running mean is dated inside its own.
+    at_an_end = (axis.stamps[:, None] == bounds).any(axis=1, keepdims=True)
+    is_folded = (lengths > period) | (at_an_end & np.isin(lengths, (0, period)))
+    if period and is_folded.all():
         begins = axis.stamps - (axis.stamps - bounds[:, 0]) % period
         widths = lengths[:, 0] % period
         begins = np.where(widths, begins, axis.stamps)
         bounds = np.column_stack([begins, begins + widths])
-    if bounds is not axis.bounds and 0 < np.count_nonzero(np.diff(bounds)) < len(bounds):
+    if bounds is not given and 0 < np.count_nonzero(np.diff(bounds)) < len(bounds):
         raise file.error(
             "the time bounds of some records of this climatology span whole cycles, and so do not "
             "say for which part of one they stand. Make it from whole seasons, or correct them."
@@ -48,13 +67,39 @@ def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years) -> TimeAx
     if axis.is_climatology:
         return replace(axis, bounds=bounds, method=axis.method or "mean")
     # CDO leaves a climatology the cell_methods of what went into it.
-    is_mean = axis.method in ("", "point") and not np.array_equal(bounds, axis.bounds)
+    is_changed = not np.array_equal(bounds, given)
+    is_mean = axis.method in ("", "point") and (is_changed or _is_of_one_cycle(file, axis, bounds))
     return replace(axis, bounds=bounds, method="mean" if is_mean else axis.method)
+
+
+def _is_of_one_cycle(file: File, axis: TimeAxis, bounds: Ints) -> bool:
+    """CDO's bounds then need no folding. Of snapshots, they run from the first to the last."""
+    are_apart = len(bounds) > 1 and (bounds[1:, 0] > bounds[:-1, 1]).all()
+    if are_apart and (axis.stamps == bounds[:, 1]).all():
+        return True
+    return bool(_CDO_CLIMATOLOGY.search(file.text(None, "history")))
+
+
+def _in_its_leap_year(axis: TimeAxis, units: str) -> TimeAxis:
+    """CDO dates each day in the last year that has it, so 29 February may be years earlier."""
+    if np.ptp(axis.stamps) < 366 * DAY:
+        return axis
+    with any_year():
+        dates = cftime.num2date(axis.stamps, units, axis.calendar)
+        is_leap_day = np.array([(date.month, date.day) == (2, 29) for date in dates])
+        others = axis.stamps[~is_leap_day]
+        if not 0 < len(others) < len(dates) or np.ptp(others) >= 366 * DAY:
+            return axis
+        year = dates[is_leap_day][0].year
+        moved = cftime.date2num([date.replace(year=year) for date in dates], units, axis.calendar)
+    stamps = np.asarray(np.rint(moved), np.int64)
+    bounds = None if axis.bounds is None else axis.bounds + (stamps - axis.stamps)[:, None]
+    return replace(axis, stamps=stamps, bounds=bounds)
 
 
 def _seasons(file: File, axis: TimeAxis, units: str) -> TimeAxis:
     """`cdo yseasmean` dates a season by its last record, and leaves no sign but in the history."""
-    if len(axis.stamps) != 4 or "yseas" not in file.text(None, "history"):
+    if "yseas" not in file.text(None, "history"):
         return axis
     with any_year():
         dates = cftime.num2date(axis.stamps, units, axis.calendar)
@@ -70,7 +115,7 @@ def _seasons(file: File, axis: TimeAxis, units: str) -> TimeAxis:
 
 
 def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:
-    if not axis.is_climatology and np.diff(bounds).max() <= years * _SHORTEST_YEAR:
+    if not axis.is_climatology and np.diff(bounds).max() < years * _SHORTEST_YEAR:
         return bounds
     is_monthly = bool((np.diff(np.sort(axis.stamps)) >= 27 * DAY).all())
     with any_year():
@@ -78,10 +123,14 @@ def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:
         for row, (time, begin, end) in zip(dates, dates.tolist(), strict=True):
             if axis.is_climatology:
                 row[:] = _in_one_year(time, begin, end)
-            elif end > _anniversaries(begin, [begin.year + years])[0]:
+            elif end.year >= begin.year + years:
+                is_longer = end > _anniversaries(begin, [begin.year + years])[0]
                 is_whole = end == _anniversaries(begin, [end.year])[0]
                 is_whole |= is_monthly and end == time and _is_leap_shift(begin, end)
-                row[:] = (time, time, time) if is_whole else _in_one_year(time, begin, end)
+                if is_whole and (is_longer or time in (begin, end)):
+                    row[:] = time
+                elif is_longer:
+                    row[:] = _in_one_year(time, begin, end)
         seconds = cftime.date2num(dates[:, 1:], units, axis.calendar)
     return np.asarray(np.rint(seconds), np.int64)
 
@@ -103,10 +152,10 @@ def refuse_unfolded(field: StoredField, axes: Sequence[TimeAxis]) -> None:
     begins, lengths = np.unique(bounds[:, 0]), np.diff(bounds)
     if len(begins) < 2 or abs(2 * stamps - bounds.sum(axis=1)).max() <= np.diff(begins).min():
         return
-    for lap, cycle in ((DAY, "1d"), (366 * DAY, "1y")):
-        if np.ptp(begins) < lap < lengths.min():
+    for shortest, longest, cycle in ((DAY, DAY, "1d"), (_SHORTEST_YEAR, 366 * DAY, "1y")):
+        if np.ptp(begins) < longest and shortest <= lengths.min():
             raise ConfigError(
-                f"the records of {field} all begin within {cycle} and last longer, as in a "
+                f"the records of {field} all begin within {cycle} and last as long, as in a "
                 f"climatology. Give --cycle {cycle}; or date running means at their middles."
             )
 

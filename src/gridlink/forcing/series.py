@@ -75,7 +75,7 @@ def find_records(
                 if field.shared_time:
                     shared = read_axis(run, file, variable, field.shared_time, yearly)
                     axis = own_or_shared(file, field, axis, shared)
-                axes.append(folded(file, axis, record_units(run, cycle), cycle))
+                axes.append(folded(file, axis, record_units(run, cycle), cycle, len(paths)))
                 records += records_of(field, axes[-1])
             else:
                 records.append(Record(0, 0, 0, field, 0))

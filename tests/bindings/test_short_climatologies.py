@@ -1,0 +1,68 @@
+"""Climatologies of one or two cycles, and daily ones, with the dates that CDO gives them."""
+
+import numpy as np
+import pytest
+
+from gridlink.forcing import Years
+from tests.bindings.forced import DAY, refused, run_file
+from tests.bindings.test_forcing_dates import opened, put
+from tests.bindings.test_forcing_times import MONTHS, uniform
+from tests.bindings.test_forecasts_and_means import yseasmean
+
+
+def days(dates):
+    return (dates.astype("M8[D]") - np.datetime64("2000-01-01")).astype(float)
+
+
+def two_years(first, method):
+    firsts = days(np.datetime64(f"{first}-01") + np.arange(25))
+    bounds = ((firsts[1:] + firsts[:-1]) / 2).reshape(2, 12).T
+    return uniform(np.arange(12), bounds[:, 1], bounds, method, since="2000-01-01")
+
+
+@pytest.mark.parametrize("split", [False, True])
+@pytest.mark.parametrize("method", ["", "time: mean"])
+@pytest.mark.parametrize("first", [2001, 2003, 2004])
+def test_the_months_of_two_years_stay_in_season(first, method, split, tmp_path):
+    data = two_years(first, method)
+    files = [data.isel(time=[n]) for n in range(12)] if split else [data]
+    data, middles = opened(files, tmp_path, cycle=Years(1)), (MONTHS[1:] + MONTHS[:12]) / 2
+    got = [data.at("out", round(day * DAY))["x"].mean() for day in middles]
+    assert got == pytest.approx(np.arange(12), abs=0.03)
+
+
+def test_they_need_a_cycle(tmp_path):
+    refused("--cycle 1y", run_file(), [two_years(2001, "time: mean")], tmp_path, until=0)
+
+
+def test_the_hours_of_two_days_stay_in_place(tmp_path):
+    hours = (np.arange(24) + 0.5) / 24
+    data = uniform(np.arange(24), hours + 1, np.column_stack([hours, hours + 1]), "time: mean")
+    assert put(opened([data], tmp_path, cycle=DAY), hours) == list(range(24))
+
+
+@pytest.mark.parametrize("method", ["", "time: point"])
+@pytest.mark.parametrize("history", ["", "cdo ymonmean days.nc months.nc"])
+def test_the_months_of_one_year_stand_at_their_middles(history, method, tmp_path):
+    bounds = np.column_stack([MONTHS[:12], MONTHS[1:] - (not history)])
+    data = uniform(bounds.mean(axis=1), MONTHS[1:] - 1, bounds, method, since="2001-01-01")
+    data = opened([data.assign_attrs(history=history)], tmp_path, cycle=Years(1))
+    assert put(data, [100, 150, 200]) == [100, 150, 200]
+
+
+@pytest.mark.parametrize("half", [0, 0.5], ids=["no bounds", "bounds"])
+def test_29_february_may_be_dated_in_an_earlier_year(half, tmp_path):
+    firsts, lasts = (
+        np.insert(days(np.datetime64(f"{year}-01-01") + np.arange(365)), 59, days(leap)) + 0.5
+        for year, leap in ((2001, np.datetime64("2004-02-29")), (2010, np.datetime64("2008-02-29")))
+    )
+    bounds = np.column_stack([firsts - half, lasts + half]) if half else None
+    data = uniform(np.arange(366), lasts, bounds, "time: mean", since="2000-01-01")
+    data = opened([data], tmp_path, run_file(start="2032-01-01"), cycle=Years(1))
+    assert put(data, np.arange(366) + 0.5) == list(range(366))
+
+
+def test_seasons_of_snapshots_are_refused_in_a_file_each(tmp_path):
+    data = yseasmean([58, 150, 242, 333], "time: point")
+    files = [data.isel(time=[n]) for n in range(4)]
+    refused("--stamped", run_file(), files, tmp_path, cycle=Years(1), until=0)
