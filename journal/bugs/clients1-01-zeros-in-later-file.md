@@ -19,3 +19,5 @@ only if it finds one. A file that the sample passes stops the run when its bad r
 the sea floor needs a `missing_value`, since a mask has no levels.
 
 **Test.** tests/bindings/test_forcing_labels.py and tests/bindings/test_each_record_as_meant.py.
+
+**Since then** no run goes on with such zeros: see `values3-04-next-job-puts-zeros.md`.

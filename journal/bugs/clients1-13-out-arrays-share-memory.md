@@ -27,3 +27,5 @@ It costs a look-up for each masked `out` array. Test: `test_a_get_leaves_an_earl
 
 **In Fortran and C** fields that share their `values` are refused too. One `valid` or `fraction` for several fields is
 ordinary there, so it is an error only at a get where they differ: `test_fields_of_a_get_share_only_what_they_agree_in`.
+
+The check between two gets refused a scratch mask: see `values3-03-scratch-mask.md`.

@@ -26,3 +26,5 @@ is refused, with the advice of `.drop_vars`. Test: tests/bindings/test_each_reco
 
 **What is left.** A file that ends on such an hour is refused up to twelve hours late. Until then its puts are the very
 same as a forecast's, so no check at the put can refuse one and take the other.
+
+**Undone.** That later fix refused right programs. See `values3-02-record-held-for-a-day.md`.

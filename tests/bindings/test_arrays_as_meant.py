@@ -120,8 +120,8 @@ def test_masks_survive_in_lazy_and_nested_fields(start_run):
 
 
 def test_a_date_that_has_moved_may_not_stay_behind(start_run):
-    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 04"):
-        put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2])
+    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 08"):
+        put_dated(start_run, "2030-01-01", [0, 1] + [2] * 7)
 
 
 def test_a_record_may_be_held_through_a_longer_month(start_run):
@@ -197,6 +197,17 @@ def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(start_run, par
         for t, least in (2, 7), (3, 9):
             b.get("in", t, out={"t": other[part]})
             assert other[part].mask.tolist() == (least > TRUTH).tolist()
+
+
+@pytest.mark.parametrize("part", [np.s_[:], np.s_[1:-1]], ids=["arrays", "views"])
+def test_one_scratch_mask_serves_arrays_that_are_masked_for_a_get_alone(start_run, part):
+    missing = np.zeros((4 if part == np.s_[:] else 6, 10), bool)
+    history, run = np.zeros((3, *missing.shape)), run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        for t, least in enumerate([0, 7, 9]):
+            a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
+            b.get("in", t, out={"t": np.ma.array(history[t][part], mask=missing[part])})
+            assert missing[part].tolist() == (least > TRUTH).tolist()
 
 
 def test_a_square_tile_with_unknown_names_is_refused_and_the_advice_is_right(start_run):

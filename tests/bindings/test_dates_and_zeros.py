@@ -1,10 +1,12 @@
 """The dates of a put's arrays and of an initial file, and zeros that stand for land."""
 
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
 
-from gridlink import ConfigError, Grid, UsageError
+from gridlink import ConfigError, Grid, RunHandle, UsageError
+from gridlink.forcing import Forcing, ForcingData
 from tests.bindings.forced import DAY, forced, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.harness import gridlink_command
@@ -81,13 +83,20 @@ def test_zeros_over_land_are_refused_and_the_advice_is_right(start_run, tmp_path
         assert get(0)["x"].item() == pytest.approx(data.x.max().item())
 
 
-def test_a_run_that_is_under_way_with_such_zeros_goes_on_and_is_told(start_run, tmp_path):
-    (path,), run = saved([with_land(290, "K")], tmp_path), start_run(run_file())
+@pytest.mark.parametrize("named", [False, True], ids=["the data's grid", "the run file's"])
+def test_a_run_that_is_under_way_goes_on_once_its_zeros_are_marked(named, start_run, tmp_path):
+    (path,) = saved([with_land(290, "K")], tmp_path)
+    run = start_run(run_file(grid=f'grid = "{path}"' * named))
     with run.join("files", grid=Grid.from_file(path), cells=np.arange(720)) as link:
         link.put("out", 0, {"x": np.zeros(720)})
     run.down()
-    command = gridlink_command("stand-in", "files", path, "--until", "1d")
-    assert "That takes a new run" in run.up().start(command, rank=0).result()
+    with pytest.raises(ConfigError, match="missing_value of 0"):
+        ForcingData(RunHandle(run.up().folder), "files", Forcing([path], until=DAY))
+    with netCDF4.Dataset(path, "a") as file:
+        file["x"].missing_value = 0.0
+    run.start(gridlink_command("stand-in", "files", path, "--until", "1d"), rank=0).result()
+    with run.join("model", grid=Grid.rectilinear([0, 360], [-90, 90])) as link:
+        assert [link.get("in", t)["x"].item() for t in (0, DAY)] == pytest.approx([0, 290])
 
 
 def test_zeros_of_rain_or_of_a_difference_are_data(start_run, tmp_path):

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gridlink import ConfigError, Grid, RunHandle, UsageError
+from gridlink import ConfigError, Grid, RunHandle
 from gridlink.forcing import Forcing, ForcingData, Years
 from tests.bindings.forced import DAY, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset
@@ -33,18 +33,14 @@ def test_zeros_below_the_sea_floor_are_refused_and_the_advice_is_right(tmp_path)
     assert opened([data], tmp_path, text).at("out", 0)["x"].mask.sum() == 4
 
 
-@pytest.mark.parametrize("lands", [[280, 0], [0, 0]], ids=["new", "put before"])
-def test_a_later_job_goes_on_only_with_zeros_that_the_run_has_put(lands, start_run, tmp_path):
-    run, (path,) = start_run(run_file()), saved([sea(lands, [0, 1])], tmp_path)
+@pytest.mark.parametrize("first", [280, 0], ids=["a sound file", "put before"])
+def test_a_later_job_puts_no_zeros_whatever_the_run_has_put(first, start_run, tmp_path):
+    run, (path,) = start_run(run_file()), saved([sea([0, 0], [0, 1])], tmp_path)
     with run.join("files", grid=Grid.from_file(path), cells=np.arange(8)) as link:
-        link.put("out", 0, {"x": sea(lands, [0, 1]).x.values[0].ravel()})
+        link.put("out", 0, {"x": sea([first], [0]).x.values[0].ravel()})
     run.down()
-    data = ForcingData(RunHandle(run.up().folder), "files", Forcing([path]))
-    if lands[0]:
-        with pytest.raises(ConfigError, match="exactly 0"):
-            put(data, [1])
-    else:
-        assert put(data, [1]) == [0]
+    with pytest.raises(ConfigError, match="exactly 0"):
+        put(ForcingData(RunHandle(run.up().folder), "files", Forcing([path])), [1])
 
 
 def test_frozen_lakes_are_refused_and_the_advice_is_right(tmp_path):
@@ -126,6 +122,9 @@ def test_an_hourly_forecast_may_become_six_hourly(start_run):
     assert put_dated(start_run, "2030-01-01", [*range(6), *[6] * 6, 12]) == 13
 
 
-def test_a_three_hourly_record_is_not_held_past_the_end_of_its_day(start_run):
-    with pytest.raises(UsageError, match=r"dated 2030-01-01 21.* put is at 2030-01-02 01"):
-        put_dated(start_run, "2030-01-01", [min(hour // 3 * 3, 21) for hour in range(27)])
+@pytest.mark.parametrize(
+    "records", [[0, 6, 12, 18, 24, 48], [0, 1, 2, 4, 5]], ids=["then daily", "one is missing"]
+)
+def test_the_record_in_force_is_taken(records, start_run):
+    hours = [max(r for r in records if r <= hour) for hour in range(records[-1] + 1)]
+    assert put_dated(start_run, "2030-01-01", hours) == len(hours)

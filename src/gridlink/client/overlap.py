@@ -1,5 +1,6 @@
 """Arrays that cannot all be filled, since they share memory."""
 
+import gc
 from collections.abc import Mapping
 from typing import Any
 from weakref import WeakValueDictionary, finalize
@@ -43,12 +44,25 @@ def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> 
     if key not in _filled:
         finalize(_owner(mask), _filled.pop, key, None)
     users = _filled.setdefault(key, WeakValueDictionary())
-    if set(users) - {own} and (mask != missing).any():
+    if set(users) - {own} and (mask != missing).any() and _masks_other_values(mask, array):
         raise UsageError(
             f"{name} shares its mask with an array that an earlier get filled, whose missing cells "
             "this read would change. Give each array a mask of its own: mask=land.copy()."
         )
     users[own] = _owner(array)
+
+
+def _masks_other_values(mask: NDArray[Any], own: NDArray[Any]) -> bool:
+    """Whether any masked array that still exists joins this mask to other values.
+
+    One made for a get alone is gone, though its values live on. So is a view such as `big[1:-1]`,
+    but then `big` is not, and numpy keeps no way from the one to the other.
+    """
+    return any(
+        shares_memory(np.ma.getmask(other), mask) and not shares_memory(other, own)
+        for other in gc.get_objects()
+        if issubclass(type(other), np.ma.MaskedArray)
+    )
 
 
 def _owner(array: NDArray[Any]) -> NDArray[Any]:

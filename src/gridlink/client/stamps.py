@@ -14,8 +14,8 @@ _DAY = 86400
 _YEAR = 365 * _DAY
 _UNEVEN = 5 * _DAY
 """Records this far apart follow the calendar, so one may last longer than any before it."""
-_FORECASTS = (3600, 3 * 3600, 6 * 3600, 12 * 3600)
-"""The spacings to which a forecast may widen, up to sixfold, from a record on such an hour."""
+_WIDENING = 6
+"""Closer ones may lie this many times further apart than before, as a forecast's do."""
 
 
 class Stamps:
@@ -48,10 +48,7 @@ class Stamps:
         if not step and spacing >= _UNEVEN:
             allowed += spacing // 4
         elif not step and spacing:
-            clock = self._date(stamp)
-            seconds = 3600 * clock.hour + 60 * clock.minute + clock.second
-            wider = (each - 1 for each in _FORECASTS if each <= 6 * spacing and not seconds % each)
-            allowed = max([spacing, *wider])
+            allowed = _WIDENING * spacing - 1
         if allowed and not self._is_near(stamp, t, max(allowed, every)):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '

@@ -150,7 +150,7 @@ class ForcingData:
             exists = grids[spec.outputs[key].grid].mask.ravel()
             for one in each.values():
                 if any(record.field.is_never_zero for record in one.records):
-                    self._zeros[key].append(ZeroCheck(handle, component, key, one, exists))
+                    self._zeros[key].append(ZeroCheck(one, exists))
                     self._zeros[key][-1].sample(len(each))
         periods = {
             one: spec.outputs[key].every for key, each in series.items() for one in each.values()

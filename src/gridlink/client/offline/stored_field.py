@@ -103,7 +103,7 @@ class StoredField:
 
     def _zeros(self, record: int, count: int) -> ConfigError:
         """Frozen or fresh water may be exactly 0 too, and nothing in a file tells it from land."""
-        mask = f', or the grid mask = "{self.variable}" and mask_drop = 0' * (self.layers == 1)
+        mask = f', or in a new run the grid mask = "{self.variable}" and mask_drop = 0'
         true = (
             " If they are true values, as of frozen or fresh water, remove its standard_name from "
             "the file and the run file."
@@ -111,7 +111,7 @@ class StoredField:
         return ConfigError(
             f"{self} is exactly 0 in {count:,} unmasked cells of record {record}, which is how "
             "some models mark land. Those zeros would be taken for values. Give the variable a "
-            f"missing_value of 0{mask}.{true * (not self._is_kelvin)}"
+            f"missing_value of 0{mask * (self.layers == 1)}.{true * (not self._is_kelvin)}"
         )
 
     def _labels_in(self, file: File) -> list[Any]:

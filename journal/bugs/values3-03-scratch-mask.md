@@ -1,0 +1,16 @@
+# A scratch mask was refused
+
+`values3/03`
+
+**Found by** an independent tester (a model) of the fixes to values and files.
+
+**How it showed.** A model that wrapped plain arrays in one mask, for each get alone, was refused once the missing cells changed.
+
+**Cause.** The check between two gets took living values for a living masked array.
+
+**Fix.** Before it refuses, it looks among the process's objects for a masked array that joins the mask to other values.
+A weak reference to the `out` array would miss `big[1:-1]`, which is gone after the get while `big` lives on.
+
+**Cost.** One pass over the garbage collector's objects, only in a get that changes a mask under which other values were filled.
+
+**Test.** `test_one_scratch_mask_serves_arrays_that_are_masked_for_a_get_alone`.
