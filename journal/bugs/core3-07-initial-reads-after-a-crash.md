@@ -8,7 +8,7 @@
 
 **Cause.** The fix of `core2/03` told the holders of those reads only at a close.
 
-**Fix.** Each such get tells them, without waiting. A life may still begin at the first read that a producer answers,
+**Fix.** Each get tells them of the one before (`core4/02`). A life may still begin at the first read that a producer answers,
 and so pass the file by: nothing is lost by that, and a model with its own initial state relies on it.
 
 **Cost.** One message for each such get.

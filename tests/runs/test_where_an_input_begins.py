@@ -6,6 +6,7 @@ import pytest
 import gridlink
 from tests.harness import wait_until
 from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read
+from tests.runs.test_calls_that_are_broken_off import raising, striking
 
 MERGE = {"all": {"merge": {name: {"from": f"{name}.out"} for name in ("sea", "ice")}}}
 
@@ -57,8 +58,24 @@ def test_a_crash_keeps_the_place_among_the_initial_reads(early, made):
     for t in range(0, 10 * made, 10):
         air.get("ocean", t)
     wait_until(lambda: air.restart_time == 0 and not air._session.calls)
-    air.abort()
-    assert run.link("air").next_time("ocean") == 10 * made
+    air._end()  # As a kill, which says nothing more.
+    assert run.link("air").next_time("ocean") == 10 * (made - 1)
+
+
+@pytest.mark.parametrize("leaving", ["abort", "_end"])
+def test_an_interrupted_get_of_the_initial_file_is_unread(early, leaving):
+    run, air = early
+    air.get("ocean", 0)
+
+    def at_its_end(name, event, _):
+        return (name, event) == ("Link.get", "c_return") and air._early["ocean"].next == 20
+
+    striking(at_its_end, raising(KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        air.get("ocean", 10)
+    wait_until(lambda: air.restart_time == 0 and not air._session.calls)
+    getattr(air, leaving)()
+    assert run.link("air").next_time("ocean") == 10
 
 
 def test_a_life_that_makes_the_initial_reads_again_skips_none_after_them(early):

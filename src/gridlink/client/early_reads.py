@@ -12,6 +12,8 @@ class EarlyReads:
         self.times = range(first, coupling.first, coupling.input.every)
         self.next: int | None = None
         """This life's next read, once it has made one of these."""
+        self.told = -1
+        """What the holders were last told of that."""
 
     def next_time(self, unread: int, restart_time: int) -> int:
         """For a life that has made no later read. An earlier life's may have to be made again."""

@@ -19,7 +19,7 @@ from gridlink.client.read_cursor import ReadCursor
 from gridlink.client.source import Source
 from gridlink.client.unit_conversion import assembler_for
 from gridlink.config.coupling import Coupling
-from gridlink.errors import StepReleased, UsageError
+from gridlink.errors import StepReleased, Timeout, UsageError
 from gridlink.grids.arrays import Bools
 from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
@@ -65,6 +65,7 @@ class Input:
         self._next_frame: Frame | None = None
         self._confirmation: PendingCall[m.Okay] | None = None
         """That no other life had joined when this get began."""
+        self._awaits_confirmation = False
         self._vouching: RankSegment | None = None
         """The only segment in which the read that was fetched may be noted."""
         self.waited = 0.0
@@ -117,11 +118,15 @@ class Input:
         if (out := viewed_out(out)) is not None and self._assembler:
             self._assembler.check(time, out)
         self._ask_for_confirmation()
-        if source is not None and self._session.fatal is None:
-            until = began + (source.trust if timeout is None else min(source.trust, timeout / 2))
-            frame = self._from_source(source, time, until, deadline)
-        if frame is None:
-            frame = self._from_holders(time, deadline, out)
+        try:
+            if source is not None and self._session.fatal is None:
+                until = began + min(source.trust, inf if timeout is None else timeout / 2)
+                frame = self._from_source(source, time, until, deadline)
+            if frame is None:
+                frame = self._from_holders(time, deadline, out)
+        except Timeout:
+            self._awaits_confirmation = bool(self._confirmation and not self._confirmation.reply)
+            raise
         assert self._assembler is not None
         self._next_frame = None
         return self._assembler.hand_over(frame, out)
@@ -132,7 +137,8 @@ class Input:
         No timeout ends that wait, since the model's arrays have been written.
         """
         session, cursor, segment = self._session, self.cursor, self._vouching
-        if session.segment is not segment or (segment is not None and not cursor.note(time)):
+        is_same = session.attached and session.segment is segment
+        if not is_same or (segment is not None and not cursor.note(time)):
             session.wait(session.submit(m.Get(self._name, time), m.Okay))
             cursor.note(time)
         if self._source is not None:
@@ -148,10 +154,13 @@ class Input:
             self.wants_building = self._next_frame is None
 
     def _ask_for_confirmation(self) -> None:
-        """The answer comes while the rows do."""
-        session = self._session
-        if self._confirmation is not None:
-            session.calls.pop(self._confirmation.message.ticket, None)
+        """The answer comes while the rows do. A poll that ended too soon for it takes it later."""
+        session, last = self._session, self._confirmation
+        awaited, self._awaits_confirmation = self._awaits_confirmation, False
+        if last is not None:
+            if awaited and (last.reply or last.message.ticket in session.calls):
+                return
+            session.calls.pop(last.message.ticket, None)
         beside_near = self._source is not None and session.segment is not None
         self._confirmation = session.submit(m.ConfirmLife(), m.Okay) if beside_near else None
 
@@ -168,7 +177,7 @@ class Input:
         if segment is None and source is not self._direct:
             return None
         try:
-            if segment is None or not (self._may_note() or self._await_holders(until)):
+            if segment is None or not (self._may_note() or self._await_holders(until, deadline)):
                 call = session.submit(m.Get(self._name, time), m.Okay)
                 session.wait(call, deadline, poll=session.poll(self._name, time))
             rows = source.await_rows(time, until)
@@ -178,8 +187,9 @@ class Input:
             return None
         return self._build(source, time, rows)
 
-    def _await_holders(self, until: float) -> bool:
+    def _await_holders(self, until: float, deadline: float) -> bool:
         session, cursor = self._session, self.cursor
+        until = max(until, min(self._now() + LEAST_TIMEOUT / 2, deadline))
         while any(
             call is not None and call.message.ticket in session.calls
             for call in (cursor.carrier, self._confirmation)

@@ -220,11 +220,11 @@ class Link:
                     time = t if type(t) is int else model_time(self.run, t)
                     if time != flow.cursor.next and (reads := self._early[input]).times:
                         reads.check(time, flow.cursor.next, flow.oldest_kept)
+                        self._tell_early(input)
                         if time in reads.times:
                             frame = keep(self._initial(input, time, out))
                             self._labels.named(frame, flow.coupling.input.grid)
                             early, reads.next = reads, time + flow.coupling.input.every
-                            flow.cursor.tell_early(reads.next)
                             return frame
                     expected = time if flow.cursor.next in (None, time) else None
                     frame = keep(flow.fetch(time, began, timeout, out))
@@ -250,6 +250,12 @@ class Link:
                 if flow is not None and expected is not None:
                     flow.cursor.take_back(expected)
             raise
+
+    def _tell_early(self, input: str) -> None:
+        """Only in a later call is it sure that a get from the `initial` file has returned."""
+        if (reads := self._early[input]).next not in (None, reads.told):
+            reads.told = reads.next or 0
+            self._inputs[input].cursor.tell_early(reads.told)
 
     @contextmanager
     def _turn(self) -> Iterator[None]:
@@ -425,6 +431,8 @@ class Link:
         """Leave as a crash does, at once. Ranks that wait for this one are told of the error."""
         with self._sole_turn():
             if not self._ended:
+                for input in () if self._closed else self._inputs:
+                    self._tell_early(input)
                 if error is not None:
                     self._session.tell_both(m.Abort(parting(error)))
                 self._end()

@@ -1,0 +1,65 @@
+"""A get and its holders' answers, when those are slow or the shard moves."""
+
+from gridlink import errors
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.clock import sleep
+from tests.simulator.rank import Rank
+from tests.simulator.scenario import INPUT
+from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way
+from tests.simulator.world import World
+
+
+class Polling(Rank):
+    def _get(self, name, time):
+        self._referee.asked[*self.key, name] = time
+        while True:
+            try:
+                frame = self._call(self.link.get, name, time, 0)
+                break
+            except errors.Timeout:
+                sleep(0.3)
+        self._referee.got((*self.key, name), time, frame, self.generation)
+        self._world.happened(self, "get", time)
+
+
+def test_a_poll_takes_a_confirmation_that_was_too_slow_for_the_last():
+    def script(world):
+        world.start()
+        air = after(world, AIR, "get", 2, pause=True)
+        sleep(2)
+        with holding(world, m.LogEntry, lambda _, entry: isinstance(entry.write, m.Get)):
+            with holding(world, m.Okay, lambda end, _: end.other.process is air):
+                air.resume()
+                sleep(0.2)
+            sleep(1)
+            made = 3 in world.referee.made[*AIR, INPUT]
+        assert made
+        world.finish()
+
+    scenario = one_way(air={"produces": False, "delivery": "bundled"})
+    World(scenario, seed=0, model=Polling).play(script)
+
+
+def test_a_get_whose_rows_come_with_the_news_of_a_failover_is_on_record():
+    def script(world):
+        world.start()
+        ocean = after(world, OCEAN, "put", 2, pause=True)
+        sleep(1.5)
+        (air := world.ranks[AIR]).pause()
+        ocean.resume()
+        sleep(0.3)
+        far = world.placements()["b4"].far
+        faults.destroy_broker(world, far.name)
+        expect(lambda: (now := world.placements()["b4"]).active and far not in now.holders)
+        sleep(1)
+        air.resume()
+        expect(lambda: 3 in world.referee.made[*AIR, INPUT])
+        air.pause()
+        sleep(0.2)
+        assert world.brokers["b4"].node.replicas["b4"].state.member(*AIR).cursors[INPUT].unread > 3
+        air.resume()
+        world.finish()
+
+    scenario = one_way(air={"produces": False, "delivery": "direct"}, timeouts=(None,))
+    World(scenario, seed=0).play(script)
