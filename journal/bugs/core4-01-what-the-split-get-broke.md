@@ -18,5 +18,6 @@ passes it. A rank that is not attached logs its read with the next attachment be
 
 **Cost.** None.
 
-**Test.** `tests/simulator/test_confirmations.py`, and `test_an_interrupted_get_of_the_initial_file_is_unread` in
+**Test.** `tests/simulator/test_confirmations.py`, `tests/runs/test_calls_that_are_broken_off.py`,
+ and `test_an_interrupted_get_of_the_initial_file_is_unread` in
 `tests/runs/test_where_an_input_begins.py`.

@@ -242,6 +242,16 @@ inputs.ocean.merge = { a = { from = "ocean.out" }, b = { from = "ocean.out", res
     assert run.link("air").next_time("ocean") == 30
 
 
+def test_a_get_whose_rows_come_with_the_end_of_its_attachment_is_on_record(story):
+    run = story(pair())
+    put(run.link("ocean"), 0, 10)
+    air = run.link("air", broker="b1")
+    striking(lambda *call: call[:2] == ("Input._await_delivery", "return"), air._session._detach)
+    read(air, 0)
+    air.abort()
+    assert run.link("air", broker="b1").next_time("ocean") == 10
+
+
 def await_cursor(run, unread):
     wait_until(lambda: [r.inputs for r in run.status().ranks if r.inputs] == [{"ocean": unread}])
 

@@ -7,6 +7,7 @@ import gridlink
 from tests.harness import wait_until
 from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read
 from tests.runs.test_calls_that_are_broken_off import raising, striking
+from tests.runs.test_redecompose import resume
 
 MERGE = {"all": {"merge": {name: {"from": f"{name}.out"} for name in ("sea", "ice")}}}
 
@@ -76,6 +77,22 @@ def test_an_interrupted_get_of_the_initial_file_is_unread(early, leaving):
     wait_until(lambda: air.restart_time == 0 and not air._session.calls)
     getattr(air, leaving)()
     assert run.link("air").next_time("ocean") == 10
+
+
+def test_new_cells_keep_the_place_among_the_initial_reads(early):
+    run, air = early
+    air.get("ocean", 0), air.close()
+    run.down()
+    resume(run, redecompose=True).link("ocean")
+    assert run.link("air").next_time("ocean") == 10
+
+
+def test_a_replaced_life_reads_nothing_from_the_initial_file(early):
+    run, air = early
+    air.get("ocean", 0)
+    run.link("air")
+    with pytest.raises(gridlink.UsageError, match="has taken its place"):
+        air.get("ocean", 10)
 
 
 def test_a_life_that_makes_the_initial_reads_again_skips_none_after_them(early):

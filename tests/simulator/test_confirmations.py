@@ -1,12 +1,11 @@
-"""A get and its holders' answers, when those are slow or the shard moves."""
+"""A get and its holders' answers, when those are slow."""
 
 from gridlink import errors
 from gridlink.wire import messages as m
-from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import INPUT
-from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way
+from tests.simulator.scripting import AIR, after, holding, one_way
 from tests.simulator.world import World
 
 
@@ -39,27 +38,3 @@ def test_a_poll_takes_a_confirmation_that_was_too_slow_for_the_last():
 
     scenario = one_way(air={"produces": False, "delivery": "bundled"})
     World(scenario, seed=0, model=Polling).play(script)
-
-
-def test_a_get_whose_rows_come_with_the_news_of_a_failover_is_on_record():
-    def script(world):
-        world.start()
-        ocean = after(world, OCEAN, "put", 2, pause=True)
-        sleep(1.5)
-        (air := world.ranks[AIR]).pause()
-        ocean.resume()
-        sleep(0.3)
-        far = world.placements()["b4"].far
-        faults.destroy_broker(world, far.name)
-        expect(lambda: (now := world.placements()["b4"]).active and far not in now.holders)
-        sleep(1)
-        air.resume()
-        expect(lambda: 3 in world.referee.made[*AIR, INPUT])
-        air.pause()
-        sleep(0.2)
-        assert world.brokers["b4"].node.replicas["b4"].state.member(*AIR).cursors[INPUT].unread > 3
-        air.resume()
-        world.finish()
-
-    scenario = one_way(air={"produces": False, "delivery": "direct"}, timeouts=(None,))
-    World(scenario, seed=0).play(script)

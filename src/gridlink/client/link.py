@@ -5,6 +5,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from math import inf
 from traceback import walk_stack
 from types import TracebackType
 from typing import Any, Literal, Self, overload
@@ -222,6 +223,7 @@ class Link:
                         reads.check(time, flow.cursor.next, flow.oldest_kept)
                         self._tell_early(input)
                         if time in reads.times:
+                            self._confirm_life(began, timeout)
                             frame = keep(self._initial(input, time, out))
                             self._labels.named(frame, flow.coupling.input.grid)
                             early, reads.next = reads, time + flow.coupling.input.every
@@ -250,6 +252,10 @@ class Link:
                 if flow is not None and expected is not None:
                     flow.cursor.take_back(expected)
             raise
+
+    def _confirm_life(self, began: float, timeout: float | None) -> None:
+        deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
+        self._session.wait(self._session.submit(m.ConfirmLife(), m.Okay), deadline)
 
     def _tell_early(self, input: str) -> None:
         """Only in a later call is it sure that a get from the `initial` file has returned."""

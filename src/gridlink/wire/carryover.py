@@ -70,6 +70,8 @@ class RankPosition(Struct):
     history: int = 0
     uncompared: bool = False
     """It does not restart exactly, and will put steps anew that are no longer there to compare."""
+    early: dict[str, Time] = {}
+    """By input: the read after the last that every rank has had from the `initial` file."""
 
 
 class RankCarryover(Struct):

@@ -39,6 +39,7 @@ class Carryover:
         for name in member.cursors.keys() & position.cursors.keys():
             cursor = member.cursors[name]
             cursor.kept, cursor.unread, cursor.reach = position.cursors[name]
+            cursor.early = position.early.get(name, 0)
         for name, stream in member.streams.items():
             if kept := self._carried.streams.get(name):
                 stream.next, stream.digests = kept.next, bytearray(kept.digests)

@@ -52,6 +52,6 @@ class PendingCall(Generic[R]):
         )
         if placement and placement.awaits:
             text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."
-        reads = isinstance(message, m.Get | m.GetOldestRead | m.GetCoverage)
+        reads = isinstance(message, m.Get | m.GetOldestRead | m.GetCoverage | m.ConfirmLife)
         kind = "PeerLost" if reads else "NotSaved"
         return Failure(kind, text, *who, getattr(message, "time", None))

@@ -268,6 +268,7 @@ def _standing(members: list[RankState], checkpoint: int) -> RankPosition:
         min((member.time for member in members if member.time is not None), default=None),
         any(member.has_closed for member in members),
         any(member.recovered for member in members),
+        early={name: min(each.cursors[name].early for each in members) for name in sorted(names)},
     )
 
 

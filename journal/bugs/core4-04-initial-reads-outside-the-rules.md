@@ -1,0 +1,16 @@
+# The reads of an initial file were repeated after an edit, and by a replaced life
+
+`core4/04`, `core4/05`
+
+**Found by** the core's fixes.
+
+**How it showed.** After `--redecompose`, `next_time` offered the reads of an `initial` file again. A life that had been
+replaced still made them.
+
+**Cause.** Those reads pass no broker, and so were left out of the carryover and of the check of a life.
+
+**Fix.** The carryover has the slowest rank's place among them, and each waits for far to confirm its life.
+
+**Cost.** One round trip for each such read, which now fails like any other if the brokers are gone.
+
+**Test.** `tests/runs/test_where_an_input_begins.py`.
