@@ -124,6 +124,7 @@ CASES = [
     flaw("down", "close_at_latest", REFUSED),
     # Rule 16, and its limit
     flaw("mark", "no_mark", LOST),
+    flaw("mark", "mark_if_unreadable", LOST),
     flaw("mark", "answer_one_disk", LOST, "BAD_DISKS=1"),
     flaw("mark", "first_disk_back", LOST, "BAD_DISKS=1"),
     flaw("mark", "mark_own_write", "never refused", "BAD_DISKS=1"),

@@ -1,17 +1,18 @@
 -- A synced shard's two logs and their marks, a power cut, and the disk that the next job starts from.
 -- Writes are numbered from 1, in one epoch. Holder 0 is near, and holder 1 is far.
 
-type Flaw: enum { none, no_mark, mark_own_write, mark_on_receipt, answer_one_disk, first_disk_back };
+type Flaw: enum { none, no_mark, mark_own_write, mark_on_receipt, answer_one_disk, first_disk_back,
+                  mark_if_unreadable };
 
 const
   FLAW: none; WRITES: 3;
-  BAD_DISKS: 2;   -- at most one is unreadable, and at most one is an old copy
+  BAD_DISKS: 2;   -- at most one is unreadable or cut short, and at most one is an old copy
   MARKS_LAG: false;   -- a write may be lost although it was acknowledged, if no mark had reached it
 
 type
   Count: 0..WRITES;
   Holder: 0..1;
-  Fate: enum { sound, unreadable, old };
+  Fate: enum { sound, unreadable, short, old };
 
 var
   ordered: Count;                  -- by far
@@ -68,10 +69,13 @@ begin cut := true; end;
 
 ruleset h: Holder do
   alias spoilable: cut & !back[0] & !back[1] & fate[h] = sound & bad_disks() < BAD_DISKS do
-    rule "a log cannot be read" spoilable & fate[1 - h] != unreadable ==>
+    rule "a log cannot be read" spoilable & (fate[1 - h] = sound | fate[1 - h] = old) ==>
     begin fate[h] := unreadable; end;
 
     ruleset earlier: Count do
+      rule "a log is cut short" spoilable & (fate[1 - h] = sound | fate[1 - h] = old) & earlier < log[h] ==>
+      begin fate[h] := short; log[h] := earlier; end;
+
       rule "a disk is an old copy" spoilable & fate[1 - h] != old & earlier < log[h] ==>
       begin fate[h] := old; log[h] := earlier; mark[h] := least(mark[h], earlier); end;
     end;
@@ -79,7 +83,7 @@ ruleset h: Holder do
 
   rule "a broker enlists" cut & !back[h] ==> begin
     back[h] := true;
-    if fate[h] = unreadable then recorded := most(recorded, mark[h]); end;
+    if fate[h] = unreadable | FLAW != mark_if_unreadable then recorded := most(recorded, mark[h]); end;
   end;
 end;
 
