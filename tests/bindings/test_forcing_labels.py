@@ -91,3 +91,21 @@ def test_an_eastward_vector_does_not_make_an_unnamed_one_eastward(tmp_path):
     grid = f'grid = {{ file = "{saved([data], tmp_path)[0]}", angle = "angle" }}'
     with pytest.raises(ConfigError, match="lies along the grid's axes"):
         opened([data], tmp_path, run_file('["u", "v", "a", "b"]' + VECTORS, grid=grid))
+
+
+@pytest.mark.parametrize(
+    ("fields", "read"),
+    [
+        ('["a", "b"]', ""),
+        (
+            '["u", "v", "a", "b"]',
+            'fields = { x.expr = "-a", y.expr = "-b" }, vectors = [["x", "y"]]',
+        ),
+    ],
+    ids=["for a guest", "in expressions"],
+)
+def test_eastward_winds_are_not_turned_though_no_pair_names_them(fields, read, tmp_path):
+    data = currents(90.0, "degree", ("eastward_wind", "northward_wind"))
+    grid = f'grid = {{ file = "{saved([data], tmp_path)[0]}", angle = "angle" }}'
+    grids = opened([data], tmp_path, run_file(fields, grid=grid, read=read)).grids
+    assert [each.cells().angle for each in grids.values()] == [None]

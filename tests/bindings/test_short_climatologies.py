@@ -32,7 +32,7 @@ def test_the_months_of_two_years_stay_in_season(first, method, split, tmp_path):
 
 
 def test_they_need_a_cycle(tmp_path):
-    refused("--cycle 1y", run_file(), [two_years(2001, "time: mean")], tmp_path, until=0)
+    refused("all begin within 1y", run_file(), [two_years(2001, "time: mean")], tmp_path, until=0)
 
 
 def test_the_hours_of_two_days_stay_in_place(tmp_path):

@@ -30,3 +30,10 @@ def test_opposite_names_are_refused(names):
 
 def test_names_that_differ_in_other_ways_are_merged():
     assert merged("sea_surface_temperature", "sea_ice_surface_temperature").components["air"].inputs
+
+
+def test_a_rivers_outflow_is_the_seas_inflow():
+    outflow = "outgoing_water_volume_transport_along_river_channel"
+    assert merged(outflow, "water_volume_transport_into_sea_water_from_rivers").components["air"]
+    with pytest.raises(ConfigError, match="Change the sign"):
+        merged(outflow, outflow.replace("outgoing", "incoming"))

@@ -1,5 +1,6 @@
 """Through a map file, totals are kept or the map is refused, and no value depends on the ranks."""
 
+import netCDF4
 import numpy as np
 import pytest
 
@@ -162,3 +163,18 @@ def test_an_extensive_part_of_a_merge_agrees_with_its_fraction(tmp_path):
     values, fractions = Exchange(coupling, globe(8, 1), globe(16, 1)).read({"f": flux})["f"]
     np.testing.assert_allclose(values.filled(0), 50 * fractions, 1e-12, 1e-12)
     assert values.sum() == pytest.approx(400, 1e-12)
+
+
+@pytest.mark.parametrize("normalization", ["fracarea", "destarea"])
+@pytest.mark.parametrize("lon", [np.arange(19, 42), np.arange(-5, 366, 5)], ids=["rim", "halo"])
+def test_a_total_is_not_shared_by_the_source_areas_that_cdo_states(tmp_path, lon, normalization):
+    source, target = globe(36, 18), Grid.rectilinear(lon, np.arange(-11, 12, 2))
+    matrix = dense("conservative", source.cells(), target)
+    said = {"map_method": "Conservative remapping", "normalization": normalization, "CDO": "2.1"}
+    path = saved(tmp_path, matrix, source, target, **said)
+    with netCDF4.Dataset(path, "a") as file:
+        file["area_a"][:] = target.cells().area() @ matrix
+    values = {"f": np.full(source.size, 100.0)}
+    found = Exchange(couple(RUNOFF, weights=path), source, target, targets=dealt(target, 3))
+    true = Exchange(couple(RUNOFF), source, target)
+    np.testing.assert_allclose(found.read(values)["f"][0], true.read(values)["f"][0], 1e-12)

@@ -2,6 +2,7 @@
 
 import re
 
+from gridlink.config.expressions import operands, parse
 from gridlink.config.spec import FieldSpec, RunSpec, Vectors
 from gridlink.config.units import same_units
 
@@ -39,6 +40,8 @@ def are_opposite(one: str, other: str) -> bool:
     """Whether two standard names count their quantities in opposite directions."""
     ours, theirs = set(_words(one)), set(_words(other))
     ours, theirs = ours - theirs, theirs - ours
+    if "channel" in ours | theirs:  # What goes out along a river comes into the sea.
+        return False
     return any(ours & a and theirs & b for pair in _OPPOSITES for a, b in (pair, pair[::-1]))
 
 
@@ -57,6 +60,23 @@ def put_vectors(run: RunSpec, component: str, output: str) -> Vectors:
                 if not (x.derived or y.derived):
                     pairs.append((x.source, y.source))
     return tuple(dict.fromkeys(pairs))
+
+
+def vectors_in_expressions(run: RunSpec, component: str, output: str) -> list[tuple[str, ...]]:
+    """For each vector that an input computes, the output's fields in just one of its components."""
+    fields = run.components[component].outputs[output].fields
+    found = []
+    for read in (read for spec in run.components.values() for read in spec.inputs.values()):
+        if (read.producer, read.output) == (component, output):
+            for pair in (*read.vectors, *(read.gained_vectors or ())):
+                x, y = (read.fields[name] for name in pair)
+                if x.derived or y.derived:
+                    ours, theirs = (
+                        set(operands(parse(one.source, fields) if one.derived else one.source))
+                        for one in (x, y)
+                    )
+                    found.append(tuple(sorted(ours ^ theirs)))
+    return found
 
 
 def _words(standard_name: str) -> list[str]:

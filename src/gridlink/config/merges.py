@@ -102,7 +102,8 @@ def _refuse_unmergeable(table: Table, part: Coupling, so_far: list[Coupling]) ->
                 table.fail(
                     "fields",
                     f'"{name}" is {one.standard_name} here, but {theirs_is} in part '
-                    f'"{earlier.name}". Change the sign of one with an expr.',
+                    f'"{earlier.name}". Change the sign of one with an expr; or if both count '
+                    "the same way, remove one's standard_name.",
                 )
         if (axis_of(one), bool(one.extensive)) != (axis_of(other), bool(other.extensive)):
             table.fail(

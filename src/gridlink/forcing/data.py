@@ -19,7 +19,7 @@ from gridlink.client.offline.stored_field import (
     stated_component,
 )
 from gridlink.config.coupling import couplings
-from gridlink.config.meaning import put_vectors
+from gridlink.config.meaning import put_vectors, vectors_in_expressions
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, ComponentSpec, InputSpec, OutputSpec, RunSpec, Vectors
 from gridlink.config.units import is_rate
@@ -33,7 +33,7 @@ from gridlink.forcing.series import Between, Series, files_with, find_records, r
 from gridlink.forcing.zeros import ZeroCheck
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
-from gridlink.grids.earlier_release import as_in_0_3
+from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4
 from gridlink.grids.files.netcdf import open_file
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import scalar_grid
@@ -99,8 +99,12 @@ class ForcingData:
         def masking(grid: str) -> Masking:
             return Masking(begun.get(grid), forcing.keep_mask, grid in needed)
 
+        groups = {
+            key: [*pairs, *([] if as_in_0_4 else vectors_in_expressions(run, component, key))]
+            for key, pairs in vectors.items()
+        }
         with handle.reading_grids():
-            made, regions = _grids(spec, forcing, files, vectors, region, masking, self._added)
+            made, regions = _grids(spec, forcing, files, groups, region, masking, self._added)
         grids = dict(handle.kept_grids(component, rank, made))
         earlier = {name for name, grid in made.items() if grids[name] is not grid}
         for name in {output.grid for output in spec.outputs.values()} - {SCALARS}:
@@ -180,7 +184,7 @@ def _grids(
     spec: ComponentSpec,
     forcing: Forcing,
     files: Files,
-    vectors: Mapping[str, Vectors],
+    vectors: Mapping[str, Sequence[tuple[str, ...]]],
     narrow: Narrow,
     masking: Callable[[str], Masking],
     added: set[tuple[str, str]],
@@ -193,9 +197,10 @@ def _grids(
             paths = files[variable]
             with open_file(paths[0]) as file:
                 component = stated_component(file, variable, field_spec)
+                is_named = bool(field_spec.standard_name or file.text(variable, "standard_name"))
             partners = [other for pair in vectors[key] if name in pair for other in pair]
             vector = tuple(map(forcing.variable, partners))
-            found = Variable(variable, paths, component, vector, (key, name) in added)
+            found = Variable(variable, paths, component, vector, (key, name) in added, is_named)
             variables.setdefault(output.grid, []).append(found)
     grids, regions = {}, {}
     for name, found_on in variables.items():

@@ -57,6 +57,8 @@ class Variable:
     """The variables of any `vectors` that the run file has it in."""
     is_added: bool = False
     """By an edit. Like a model's new field, it has the mask that its grid has."""
+    is_named: bool = False
+    """Whether it has a standard name. If not, it may be a component of a guest's vector."""
 
 
 @dataclass(frozen=True)
@@ -244,7 +246,8 @@ def _angle(
         return None if along or east else given  # x is east, however the columns run.
     if along and east and declared:
         raise _mixed(along, east)
-    if east and declared:
+    is_all_eastward = not along and sum(not v.is_named for v in variables) < 2 and not as_in_0_4
+    if east and (declared or is_all_eastward):
         return None
     if along is None or east or isinstance(options.angle, str):
         return given

@@ -68,7 +68,9 @@ def weighting(
         signed = (by_cell or field_group.weighted) and mapfile.is_second_order(read.weights)
         rows = mapfile.read_rows(read.weights, source, target, undivided=signed)
         is_weighted = field_group.weighted and not field_group.extensive
-        if signed and not is_weighted and read.merge_begins is UNSET:
+        if field_group.extensive and mapfile.misstates_areas(read.weights):
+            rows, areas_file = mapfile.first_order(rows, source, target), ""
+        elif signed and not is_weighted and read.merge_begins is UNSET:
             rows, ratios = mapfile.without_signs(read.weights, rows, target)
         elif signed:  # With slopes, it could not both conserve and be fraction times value.
             rows, areas_file = mapfile.first_order(rows, source, target), ""

@@ -77,6 +77,16 @@ def is_second_order(path: str | os.PathLike[str]) -> bool:
         return bool((_weights(file) < -_SLIVER).any()) and not _why_unconserving(file)
 
 
+def misstates_areas(path: str | os.PathLike[str]) -> bool:
+    """CDO's conservative maps give a source a sum of overlaps, which may be far from its area."""
+    with open_file(path) as file:
+        return "conserv" in file.text(None, "map_method").lower() and _is_by_cdo(file)
+
+
+def _is_by_cdo(file: File) -> bool:
+    return bool(file.text(None, "CDO")) or "CDO" in file.text(None, "title")
+
+
 def without_signs(path: str | os.PathLike[str], rows: Rows, target: Cells) -> tuple[Rows, Floats]:
     """Positive weights, by which to count how much of a cell is valid, and a factor for each value.
 
@@ -285,7 +295,7 @@ def _normalization(file: File) -> str:
     if "conserv" not in method or method.startswith("locally"):
         return ""
     stated = _SPELLINGS.get(stated, stated)
-    suspect = file.text(None, "CDO") or re.search("CDO|FRACNNEI", file.text(None, "title"))
+    suspect = _is_by_cdo(file) or "FRACNNEI" in file.text(None, "title")
     return _FRACTIONS_UNKNOWN if stated == "fracarea" and suspect else stated
 
 
