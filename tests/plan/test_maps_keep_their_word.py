@@ -178,3 +178,14 @@ def test_a_total_is_not_shared_by_the_source_areas_that_cdo_states(tmp_path, lon
     found = Exchange(couple(RUNOFF, weights=path), source, target, targets=dealt(target, 3))
     true = Exchange(couple(RUNOFF), source, target)
     np.testing.assert_allclose(found.read(values)["f"][0], true.read(values)["f"][0], 1e-12)
+
+
+def test_an_extreme_through_a_second_order_map_has_a_fraction_that_is_a_share(tmp_path):
+    (path, matrix), values = second_order(tmp_path), np.arange(8.0) ** 2
+    coupling = couple(weights=path, steps=20, reduce="max")
+    for seldom in [3], [3, 4]:
+        later = np.ma.array(values, mask=np.isin(np.arange(8), seldom))
+        puts = [{"f": values}] + [{"f": later}] * 19
+        found, fractions = Exchange(coupling, globe(8, 1), globe(16, 1)).read(*puts)["f"]
+        np.testing.assert_allclose(found.filled(np.nan), matrix @ values, 1e-12)
+        assert fractions.min() > 0.049 and fractions.max() <= 1 + 1e-15

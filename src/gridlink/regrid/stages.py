@@ -7,7 +7,7 @@ so the sums that follow are the ordinary ones.
 import numpy as np
 from msgspec import Struct
 
-from gridlink.grids.arrays import Floats, sums
+from gridlink.grids.arrays import Floats, Ints, sums
 from gridlink.regrid import _slopes
 from gridlink.regrid.blocks import Planes
 from gridlink.regrid.sparse_operator import Index
@@ -76,7 +76,17 @@ class Signed(Struct, frozen=True, eq=False):
         # The kernel weighs an extreme by whether it counts at all, not by how much.
         rescaled = (scale != 0) if extremes and not self.by_cell else scale
         values = np.where(scale == 0, 0, entries.values * rescaled)
-        return Planes(values, entries.counts * scale, entries.steps)
+        counts = entries.counts
+        if extremes:
+            counts = np.where(holds[:, row], self._mean_counts(counts, row), counts)
+        return Planes(values, counts * scale, entries.steps)
+
+    def _mean_counts(self, counts: Floats, row: Ints) -> Floats:
+        """For each entry, its row's, by positive weights. The fraction is then within 0 and 1."""
+        first, shares = self.starts[:-1], np.maximum(self.weights, 0)
+        least = np.minimum.reduceat(counts, first, axis=1)[:, row]
+        more = np.array([sums(row, shares * each, len(first)) for each in counts - least])
+        return np.asarray(least + (more / sums(row, shares, len(first)))[:, row])
 
 
 class Stages(Struct, frozen=True, eq=False):
