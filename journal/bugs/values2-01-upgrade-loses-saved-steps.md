@@ -13,7 +13,7 @@ under the new name, and logs that it keeps it. A regrid worker chooses so for it
 
 Every rank of such a shard warns at its first get. Any edit, or `--redecompose`, then gives it the right weights. That had
 been so before, but the saved steps then lacked the cells of the new producer ranks. So the edit now plans the input itself
-if 0.4.0 had left a producer rank unneeded, and is refused while a read still to be made would lack one.
+and is refused while a read still to be made would lack one (see `tools4/02`).
 
 **Cost.** Both plans are decoded once. Left: the correction is not automatic, since the producer is ahead at most stops, and
 until then other shards of that consumer may have the right weights. A lagged input of a run without checkpoints always

@@ -2,6 +2,9 @@
 
 import numpy as np
 
+from gridlink.config.earlier_fields import Progress, Reads, for_a_model
+from gridlink.config.edits import edited
+from gridlink.config.runfile import parse
 from tests.apps import test_archiver_started_by_hand as by_hand
 from tests.apps import test_what_an_edit_inherits as inherits
 from tests.runs.stories import GRID
@@ -23,3 +26,24 @@ def test_it_gets_no_other_quantity_under_its_own_name(start_run):
     frame = first_read_after(start_run, ', fields.x = { expr = "x * x", units = "K2" }')
     assert "x" not in frame
     np.testing.assert_allclose(frame["x.archived"], 280)
+
+
+def test_nor_after_a_second_edit():
+    def run_file(field):
+        return parse(f"""
+            [components.ocean]
+            ranks = 1
+            outputs.out = {{ every = 1, fields.sst = "K" }}
+            [components.diag]
+            ranks = 1
+            inputs.sea = {{ from = "ocean.out", fields.x = {field} }}
+        """)
+
+    run, square = run_file('{ from = "sst" }'), run_file('{ expr = "sst * sst", units = "K2" }')
+    for archivers in {"diag"}, set():
+        at = Progress(
+            {"ocean.out": 2}, set(), {"diag.sea": Reads(0, 0, 0)}, range(0), archivers, {}
+        )
+        run = edited(run, square, at)
+    (saved,) = for_a_model(run, "diag").components["diag"].inputs["sea"].versions
+    assert list(saved.fields) == ["x.archived"]

@@ -44,6 +44,13 @@ def test_saved_steps_are_converted_as_the_brackets_say(meant, factor, unclear, a
         assert coupling.at(time).input.fields["x"].conversion.factor == pytest.approx(factor)
 
 
+@pytest.mark.parametrize("read", ["mm/day", "mm/h"])
+def test_the_archiver_keeps_its_units_but_not_a_wrong_factor(read):
+    stored = stored_by_0_4("mm 24h-1", "mm/day", 576)
+    saved = after(stored, "mm 24h-1", read, {"land"})["land.in"].at(0).input.fields["x"]
+    assert not saved.conversion or saved.conversion == Conversion("mm/day", pytest.approx(1), 0)
+
+
 @pytest.mark.parametrize(
     "old, new", [("kg/m2s", "g/(m2 s)"), ("K", "degC"), ("mol/mol", "kg/kg"), ("1", "%")]
 )

@@ -178,6 +178,14 @@ def test_an_edit_corrects_kept_weights_once_no_saved_step_would_lack_cells(run, 
     assert "0.4.0" not in caplog.text
 
 
+def test_an_edit_is_refused_also_if_the_map_has_moved(run):
+    (moved := run.path / "moved").mkdir()
+    run.down()
+    old = run.path.parent / "map.nc"
+    run.file.write_text(run.file.read_text().replace(str(old), str(old.rename(moved / old.name))))
+    assert "corrects the weights of Gridlink 0.4.0" in edit(run, "early").stderr
+
+
 def test_a_history_file_that_is_unclear_as_cf_goes_on(run):
     grid = gridlink.Grid.from_file(run.path / "iceh.nc", mask="tmask")
     assert (grid.mask == SEA).all()

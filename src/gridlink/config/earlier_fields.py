@@ -4,7 +4,9 @@ They keep their fields. But a model knows only today's run file, so whatever the
 today's names must be in today's units and shape. The archiver labels each file by itself.
 """
 
+import math
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -14,7 +16,15 @@ from msgspec.structs import replace
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.expressions import operands, parse
 from gridlink.config.levels import axis_of
-from gridlink.config.spec import Conversion, FieldSpec, InputSpec, ReadField, RunSpec, Version
+from gridlink.config.spec import (
+    Conversion,
+    FieldSpec,
+    InputSpec,
+    OutputSpec,
+    ReadField,
+    RunSpec,
+    Version,
+)
 from gridlink.config.units import clarifies, conversion, same_units
 from gridlink.config.versions import explicit_fields
 from gridlink.errors import ConfigError
@@ -145,7 +155,7 @@ def _all_versions(old: Coupling, unput: int, refused: set[str]) -> list[Version]
             if version.served.get(n, n) not in refused
         }
         vectors = tuple(pair for pair in version.vectors if fields.keys() >= {*pair})
-        return Version(min(version.until, unput), fields, vectors)
+        return Version(min(version.until, unput), fields, vectors, archived=version.archived)
 
     every = *(old.input.versions or ()), Version(unput, explicit_fields(old.input), old.vectors)
     return list(map(left, every))
@@ -183,9 +193,11 @@ def _fitted(
         )
     fitted = []
     for version, part in zip(versions, parts, strict=True):
-        fields = {name: field for name, field in version.fields.items() if name not in lost}
+        fields = {
+            n: _reconverted(f, part.output) for n, f in version.fields.items() if n not in lost
+        }
         for name in fields.keys() & part.input.fields.keys():
-            if archived and not _is_corrected(fields[name], part, name):
+            if archived and not _is_corrected(version.fields[name], part, name):
                 continue
             try:
                 fields[name] = _as_today(fields[name], part, name)
@@ -196,17 +208,28 @@ def _fitted(
                         "them. Add the new field under another name."
                     ) from None
         vectors = tuple(pair for pair in version.vectors if lost.isdisjoint(pair))
-        fitted.append(Version(version.until, fields, vectors, archived=archived or UNSET))
+        fitted.append(
+            Version(version.until, fields, vectors, archived=archived or version.archived)
+        )
     return fitted
+
+
+def _reconverted(field: ReadField, output: OutputSpec) -> ReadField:
+    """In its own units, by the factor that they now have. An earlier release misread some."""
+    if was := field.conversion:
+        with suppress(ValueError):
+            factor, _ = conversion(field.sent(output).units, was.units)
+            if not math.isclose(factor, was.factor):
+                return replace(field, conversion=replace(was, factor=factor))
+    return field
 
 
 def _is_corrected(old: ReadField, new: Coupling, name: str) -> bool:
     """Whether it goes to the same units as before, by another factor."""
     now = new.input.fields[name]
-    if old.source != now.source or not now.conversion:
-        return False
-    was = old.conversion or _UNCONVERTED
-    return clarifies(was.units, now.conversion.units) and was.factor != now.conversion.factor
+    was, to = old.conversion or _UNCONVERTED, now.conversion or _UNCONVERTED
+    same = old.source == now.source and clarifies(was.units, new.fields[name].units)
+    return same and was.factor != to.factor
 
 
 def _as_today(old: ReadField, new: Coupling, name: str) -> ReadField:

@@ -9,6 +9,7 @@ from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.redecompose.draft import prepare
+from gridlink.launch.redecompose.export import gains_are_an_edit
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.launch.resume import resumed
 from gridlink.wire.folder import RunFolder
@@ -22,7 +23,7 @@ def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
     if not (settings or edits):
         yield f"The run in {folder.path} goes on unchanged."
     yield from (f"Edit for the next job: {change}." for change in settings + edits)
-    if not edits:
+    if not (edits or (folder.store_file.exists() and gains_are_an_edit(stored, run, folder))):
         return
     refuse_at_sight(stored, run)
     if not folder.store_file.exists():

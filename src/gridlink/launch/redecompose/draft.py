@@ -23,7 +23,11 @@ from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import ComponentRecord, Placement, RunRecord
 
-_CORRECTION = "any edit corrects the weights of Gridlink 0.4.0, which"
+_CORRECTION = (
+    "any edit corrects the weights of Gridlink 0.4.0, as a gained `vectors` or `extensive` does, "
+    "and that"
+)
+_GAIN = "a gained `vectors` or `extensive` gives it new weights, and that"
 
 
 def prepare(
@@ -84,10 +88,11 @@ class _Change:
         in_place = not new_cells and len(same_cells) == len(self._known)
         self._wired = {key: staying[key] for key in view.couplings}
         self._needing_more: list[str] = []
+        unedited = couplings(before.components)
         self._corrected = {
-            key
+            key: _CORRECTION if earlier_plans.has_one(stored_run, old) else _GAIN
             for key, old in view.couplings.items()
-            if earlier_plans.lack_producers(stored_run, old)
+            if earlier_plans.lack_producers(stored_run, old, unedited[key], staying[key])
         }
         maps = {*maps, *self._corrected}
         self._readings: dict[str, Reading] = {}
@@ -114,7 +119,7 @@ class _Change:
             restart = self._gained.get(new.consumer, view.components[new.consumer].checkpoint)
             if producer := carried.get(new.producer):
                 start = restart if new.checkpoint_every else None
-                what = _CORRECTION if key in self._corrected else "this edit"
+                what = self._corrected.get(key, "this edit")
                 refusals.keep_whole_reads(stored_run, old, new, producer, start, what)
         return carried
 

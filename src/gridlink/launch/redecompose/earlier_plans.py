@@ -1,15 +1,28 @@
-"""What an edit must know of the plans of 0.4.0, since it begins every shard without its plans."""
+"""What an edit must know of the stored plans, since it begins every shard without them.
 
+Producers keep steps only for the plans in use. A plan of 0.4.0, or one from before a field gained
+`vectors` or `extensive`, may need fewer of their ranks than the one that takes its place.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
 from os.path import basename
 
-from gridlink.config.coupling import Coupling
+from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.shard_state import ShardState
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.edits import with_settings
+from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.positions import needs_of
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec, planner, tiles
+from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import Registration
-from gridlink.plan.vectors_and_totals import earlier_plan_name
+from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.vectors_and_totals import earlier_plan_name, last_plan, plan_name
+from gridlink.wire.folder import RunFolder
 
 
 def excused(stored_run: StoredRun, component: str) -> dict[str, str]:
@@ -20,34 +33,87 @@ def excused(stored_run: StoredRun, component: str) -> dict[str, str]:
         totals = each.input.budget or any(field.extensive for field in each.fields.values())
         if each.consumer == component and totals:
             weights = each.input.weights
-            if _has_one(stored_run, each) or record.excuses(each.name, weights):
+            if has_one(stored_run, each) or record.excuses(each.name, weights):
                 found[each.name] = basename(weights)
     return found
 
 
-def lack_producers(stored_run: StoredRun, coupling: Coupling) -> bool:
-    """Whether today's weights need a producer rank that has kept no steps for the input."""
-    if not _has_one(stored_run, coupling):
+def lack_producers(stored_run: StoredRun, old: Coupling, gained: Coupling, new: Coupling) -> bool:
+    """Whether the next plan may give a consumer rank a producer rank that kept no steps for it.
+
+    Saved steps keep the fields of `gained`, which is `old` with the next job's settings. But the
+    edit that makes it `new` may call an expression extensive, or be what lets it be planned. If
+    neither can be planned, nothing is ruled out.
+    """
+    both = gained.fields.keys() & new.fields.keys()
+    alike = all(bool(gained.fields[n].extensive) == bool(new.fields[n].extensive) for n in both)
+    today = [gained, new] if alike else [new]
+    name, output = plan_name(today[0]), old.input.output
+    stale = [
+        state for state in stored_run.states.values() if _is_stale(stored_run, state, old, name)
+    ]
+    if not stale:
         return False
-    needed = set[int]().union(*needs_of(stored_run, coupling).values())
-    if not (unneeded := stored_run.members(coupling.producer).keys() - needed):
+    producers = stored_run.members(old.producer)
+    if len(producers) < stored_run.view.specs[old.producer].ranks:
+        return True
+    feeds = [member.streams[output].feeds[old.key] for member in producers.values()]
+    if max(max(feed.floor, feed.whole_from) for feed in feeds) == min(f.floor for f in feeds):
         return False
-    sources, targets = (_ranks(stored_run, name) for name in (coupling.producer, coupling.consumer))
+    kept = needs_of(stored_run, old)
+    for coupling in today:
+        with suppress(ConfigError):
+            needs = _planned_needs(stored_run, coupling, stale)
+            return any(not kept[rank].issuperset(ranks) for rank, ranks in needs)
+    return True
+
+
+def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bool:
+    """Whether a gained `vectors` or `extensive` must be checked as an edit is."""
+    were, now = couplings(stored.components), couplings(with_settings(stored, run).components)
+    replanned = [
+        key
+        for key, old in were.items()
+        if plan_name(old) != plan_name(now[key]) and stored.components[old.producer].ranks > 1
+    ]
+    if not replanned:
+        return False
+    stored_run = StoredRun(folder)
+    stored_run.open_states(after_a_crash=True)
+    return any(lack_producers(stored_run, were[key], now[key], now[key]) for key in replanned)
+
+
+def _is_stale(stored_run: StoredRun, state: ShardState, old: Coupling, name: str) -> bool:
+    """Whether the shard has a plan of its own that may not be the one that it would now make."""
+    if old.consumer not in state.members or not (blob := last_plan(state.schedules, old)):
+        return False
+    if name != plan_name(old) or name not in state.schedules:
+        return True
+    return bool(codec.decode(stored_run.read(blob), ShardSchedule).fault)
+
+
+def _planned_needs(
+    stored_run: StoredRun, coupling: Coupling, shards: list[ShardState]
+) -> Iterator[tuple[int, list[int]]]:
+    """Consumer ranks, with producer ranks that they need."""
+    sources = _ranks(stored_run, stored_run.members(coupling.producer))
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
-    try:
+    index = CellIndex(coupling.output.grid, sources)
+    for state in shards:
+        targets = _ranks(stored_run, state.members[coupling.consumer])
         queries = planner.query(coupling, targets, producers)
-        cells = {name: planner.answer(coupling, query, sources) for name, query in queries.items()}
-        tables = planner.build(tiles.bundled(coupling), targets, cells, excused=[]).tables
-    except ConfigError:  # The edit may be its remedy.
-        return False
-    return any(unneeded & {*ranks} for each in tables.values() for ranks in each.needs.values())
+        cells = {name: index.answer(query) for name, query in queries.items()}
+        schedule = planner.build(tiles.bundled(coupling), targets, cells, excused=[])
+        for table in schedule.tables.values():
+            yield from table.needs.items()
 
 
-def _has_one(stored_run: StoredRun, coupling: Coupling) -> bool:
+def has_one(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """Whether 0.4.0 had planned it."""
     name = earlier_plan_name(coupling)
     return any(name in state.schedules for state in stored_run.states.values())
 
 
-def _ranks(stored_run: StoredRun, component: str) -> dict[int, Registration]:
-    members = sorted(stored_run.members(component).items())
+def _ranks(stored_run: StoredRun, ranks: dict[int, RankState]) -> dict[int, Registration]:
+    members = sorted(ranks.items())
     return {r: codec.decode(stored_run.read(m.registration), Registration) for r, m in members}

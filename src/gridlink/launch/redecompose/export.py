@@ -13,6 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gridlink.config.edits import other_edits, refuse_at_sight
+from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
@@ -36,13 +37,14 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     drop_taken(folder)
     manifest = folder.manifest()
     maps = map_digests.rewritten(run, folder)
-    if not (new_cells or maps or other_edits(manifest.run, run)):
+    asked = new_cells or maps or other_edits(manifest.run, run)
+    if not (asked or gains_are_an_edit(manifest.run, run, folder)):
         return
     from gridlink.launch.redecompose.draft import prepare
     from gridlink.launch.redecompose.stored_run import StoredRun
 
     draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
-    reshaped = not (maps or other_edits(manifest.run, _with_ranks(run, manifest.run)))
+    reshaped = asked and not (maps or other_edits(manifest.run, _with_ranks(run, manifest.run)))
     try:
         refuse_at_sight(manifest.run, run)
         if locks.running(folder):
@@ -63,6 +65,15 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     complete(folder)
     map_digests.record(run, folder)
     log.info("The run goes on with %s.", "a new decomposition" if reshaped else "its edits")
+
+
+def gains_are_an_edit(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bool:
+    """They are if their new weights may need steps that were not kept."""
+    if with_gains(stored, run) == stored or locks.running(folder):
+        return False
+    from gridlink.launch.redecompose.earlier_plans import gains_lack_producers
+
+    return gains_lack_producers(stored, run, folder)
 
 
 def drop_taken(folder: RunFolder) -> None:

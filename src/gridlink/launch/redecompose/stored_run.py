@@ -70,8 +70,11 @@ class StoredRun:
         for state in self.states.values():
             state.follow(self.view.run.rewinds, self.view.couplings)
 
-    def open_states(self) -> None:
-        """Find a copy of each shard that lacks nothing, or raise `ConfigError`."""
+    def open_states(self, after_a_crash: bool = False) -> None:
+        """Find a copy of each shard that lacks nothing, or raise `ConfigError`.
+
+        `after_a_crash`, the newest copy will do, and a shard may have none.
+        """
         listed = self._listed()
         if strange := {s for _, files in listed for s in files} - self.view.placements.keys():
             raise ConfigError(
@@ -81,13 +84,17 @@ class StoredRun:
         for shard, placement in self.view.placements.items():
             if not placement.complete:
                 continue
-            if placement.closed_at == NEVER and not placement.lost:
+            crashed = placement.closed_at == NEVER and not placement.lost
+            if crashed and not after_a_crash:
                 raise ConfigError(
                     "its last job did not end with `gridlink down`. Run `gridlink up` as it was "
                     "then, and `gridlink down`."
                 )
             logs = self._logs(listed, placement)
-            copies = [copy for copy in logs if copy[1][-1].state.stamp >= placement.closed_at]
+            if crashed and not logs:
+                continue
+            needed = (0, 0) if crashed else placement.closed_at
+            copies = [copy for copy in logs if copy[1][-1].state.stamp >= needed]
             state = next(self._sound(shard, copies), None)
             if state is None:
                 raise ConfigError(

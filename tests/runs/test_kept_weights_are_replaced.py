@@ -1,0 +1,101 @@
+"""A run of 0.4.0 keeps weights by which air/0 needs only ocean/0. The right ones need ocean/1 too.
+
+Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
+"""
+
+import re
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.grids.gridfiles import EAST, NORTH, write
+from tests.harness import Run, cli
+from tests.runs import stored
+from tests.runs.test_what_0_4_0_began_goes_on import HALVES, write_files
+
+TEXT = """
+[components.ocean]
+ranks = 2
+grid = { file = "ocean.nc", variable = "sst" }
+outputs.out = { every = 1, fields = { x = "m s-1", y = "m s-1" } }
+[components.air]
+ranks = 2
+grid = "air.nc"
+inputs.in = { from = "ocean.out", weights = "map.nc", fill = "nearest", max_behind = 8 }
+"""
+ARCHIVE = "kept_weights_0.4.0.tar.gz"
+
+
+def read(run, *ends):
+    """Gives what the first rank got."""
+    cells = np.split(np.arange(152), [104])
+    links = [run.join("air", rank, cells=own) for rank, own in enumerate(cells)]
+    got = [
+        [link.get("in", t, timeout=60)["x"].filled(0) for t in range(link.next_time("in"), end)]
+        for link, end in zip(links, ends, strict=True)
+    ]
+    for link in links:
+        link.close()
+    return got[0]
+
+
+def store(archive):
+    """The first rank has made one of three reads, and the second all."""
+    with tempfile.TemporaryDirectory() as scratch:
+        write_files(folder := Path(scratch))
+        lon, lat = np.arange(2.5, 40, 5), np.arange(-57.5, 35, 5)
+        write(folder / "air.nc", {"lon": ("lon", lon, EAST), "lat": ("lat", lat, NORTH)})
+        cli("weights", folder / "ocean.nc", folder / "air.nc", "-o", folder / "map.nc")
+        run = Run(scratch, TEXT)
+        run.dir.mkdir()
+        run.folder.token_file.write_text("stored")
+        run.up()
+        for rank, cells in enumerate(HALVES):
+            with run.join("ocean", rank, cells=cells) as link:
+                for t in range(3):
+                    link.put("out", t, dict.fromkeys("xy", np.full(324, 280.0 + t)))
+        read(run, 1, 3)
+        time.sleep(2)  # for the steps that nobody needs to be let go
+        run.down()
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "token", "../[oam]*.nc"))
+
+
+@pytest.fixture
+def run(start_run, tmp_path):
+    stored.unpack(ARCHIVE, tmp_path)
+    run = start_run(re.sub(r"\w+\.nc", lambda name: str(tmp_path / name[0]), TEXT), up=False)
+    stored.unpack(ARCHIVE, run.dir)
+    return run
+
+
+def with_a_vector(text):
+    return text.replace("every = 1,", 'every = 1, vectors = [["x", "y"]],')
+
+
+def with_a_reader(text):
+    return text + '[components.new]\nranks = 1\ninputs.in = "ocean.out"\n'
+
+
+@pytest.mark.parametrize("change", [with_a_vector, with_a_reader])
+def test_a_change_waits_until_the_saved_steps_are_read(run, change):
+    run.file.write_text(change(run.file.read_text()))
+    for command in "check", "up":
+        assert "only some ranks of air" in cli(command, run.file, "--dir", run.dir).stderr
+    np.testing.assert_allclose(read(run.up(), 3, 3), [[281] * 104, [282] * 104])
+    run.down()
+    assert (done := cli("up", run.file, "--dir", run.dir)).returncode == 0, done.stderr
+
+
+def test_a_crash_does_not_let_a_gain_through(run):
+    read(run.up(), 1, 3)
+    run.kill_broker(*run.broker_processes())
+    run.file.write_text(with_a_vector(run.file.read_text()))
+    assert "did not end with `gridlink down`" in cli("up", run.file, "--dir", run.dir).stderr
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
