@@ -8,8 +8,7 @@
 
 **Cause.** The first job masks the cells that its files never have a value in, and a run's mask cannot change.
 
-**Fix.** If the missing cells move from record to record, and no reader of the run file tells a masked cell from an
-invalid one, nothing is masked, so later values arrive. Otherwise a later job whose files have values under the mask is
+**Fix.** A later job whose files have values under the mask is
 refused before it joins. `--keep-mask` goes on without them. A record that the sample missed is refused at its put.
 
 `join` could also fall back on the first file's own mask, taking the run for one of 0.4.0. A stand-in has its own way back
@@ -18,7 +17,13 @@ to that release's grids, and now uses only that.
 Never masking was rejected: `fill` and `coverage` need land to be masked. A field that an edit adds is not refused, since `check --dir` cannot see the files
 and has accepted the edit (`user/01`). Like a model's new field it takes its grid's mask, with a warning.
 
-**Cost.** In a new run on such files, `coverage` is 1 everywhere and a guest's `fill` fills nothing, as was already so for
-long series. A later job reads its whole sample, even once it has seen cells move.
+**Tried and undone.** A first version masked nothing if the missing cells moved and no reader seemed to need a mask. That
+gave wrong values (`parts3/04`).
+
+**Left.** The script expects the second job to go on as an unbroken run would. That cannot be: in the first job's files the
+cell that the ice will reach is just like land, which must be masked, and a run's weights are fixed by its mask. Going on
+without the values would lose them, so the job is refused. `tests/known_issues/test_files_and_settings.py` shows it.
+
+**Cost.** A later job reads its whole sample, even once it has seen cells move.
 
 **Test.** `tests/bindings/test_stand_in_rejoins.py`.

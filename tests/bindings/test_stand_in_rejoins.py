@@ -23,7 +23,7 @@ def second_day(link):
     return link.get("in", DAY, timeout=60)["x"][0].tolist()
 
 
-@pytest.mark.parametrize(("first", "then"), [((1, 1), (2, 2)), ((1, 1), (1, 2)), ((1, 2), (0, 0))])
+@pytest.mark.parametrize(("first", "then"), [((1, 1), (2, 2)), ((1, 1), (1, 2))])
 def test_files_with_other_missing_cells_do_not_lock_it_out(first, then, start_run, tmp_path):
     run = start_run(run_file())
     with run.join("model", grid=grid_of(4)) as link:
@@ -42,6 +42,13 @@ def test_values_under_the_mask_are_refused_before_any_put_unless_it_is_kept(star
         assert [r.outputs for r in run.status().ranks if r.component == "files"] == [{"out": DAY}]
         job(run, tmp_path, (0, 0), "1d", "--keep-mask").result()
         assert second_day(link) == pytest.approx([None, 2, 2, 2])
+
+
+def test_land_is_masked_though_another_missing_cell_moves(start_run, tmp_path):
+    run = start_run(run_file())
+    with run.join("model", grid=grid_of(4)) as link:
+        job(run, tmp_path, (1, 2), "1d").result()
+        assert link.coverage("in")[0].tolist() == pytest.approx([0, 1, 1, 1])
 
 
 def test_a_further_file_is_not_put_under_the_mask_of_the_first(start_run, tmp_path):

@@ -3,9 +3,10 @@
 import numpy as np
 
 from gridlink import ConfigError
-from tests.bindings.forced import DAY
+from tests.bindings.forced import DAY, run_file
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_times import uniform
+from tests.bindings.test_stand_in_rejoins import job
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.plan.test_maps_keep_their_word import Exchange, couple, globe, second_order
 
@@ -15,6 +16,13 @@ def test_records_that_are_missing_at_the_start_of_a_file_are_a_gap(tmp_path):
     days = [0, 2, 4, 6, 7, 8, 9]
     data = outcome(opened, [uniform(days, days)], tmp_path, until=9 * DAY)
     promised(isinstance(data, ConfigError), "days 1, 3 and 5 are interpolated")
+
+
+@open_bug("user/02")
+def test_a_stand_in_goes_on_with_ice_that_reaches_further(start_run, tmp_path):
+    run = start_run(run_file())
+    job(run, tmp_path, (1, 2), "0").result()
+    promised(job(run, tmp_path, (0, 2), "1d").wait() == 0, "the second job is refused")
 
 
 @open_bug("values2/04")

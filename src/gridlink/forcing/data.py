@@ -94,10 +94,10 @@ class ForcingData:
         files = files_with(map(forcing.variable, names), forcing.files)
         narrow = narrow and not handle.begun_by_0_3
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
-        needed, self._added = _masks_needed(run, component), _added_fields(run, component)
+        self._added = _added_fields(run, component)
 
         def masking(grid: str) -> Masking:
-            return Masking(begun.get(grid), forcing.keep_mask, grid in needed)
+            return Masking(begun.get(grid), forcing.keep_mask)
 
         groups = {
             key: [*pairs, *([] if as_in_0_4 else vectors_in_expressions(run, component, key))]
@@ -219,17 +219,6 @@ def _grids(
     spare = next(whole, scalar_grid())  # inputs are thrown away, so any grid will do
     grids = dict.fromkeys(read, spare) | grids
     return grids | {name: scalar_grid() for name in grids.keys() & {SCALARS}}, regions
-
-
-def _masks_needed(run: RunSpec, component: str) -> set[str]:
-    """The grids of which some reader tells masked cells from invalid ones."""
-    return {
-        each.output.grid
-        for each in couplings(run.components).values()
-        for name, read in each.input.fields.items()
-        if each.producer == component
-        if each.input.weights or read.method != "conservative" or each.input.fill_of(name) != "none"
-    }
 
 
 def _added_fields(run: RunSpec, component: str) -> set[tuple[str, str]]:

@@ -69,8 +69,6 @@ class Masking:
     """The run's. Their mask cannot change."""
     may_hide: bool = False
     """Whether the files may have values in cells that it masks."""
-    is_needed: bool = True
-    """Whether some reader gets other values beside a masked cell than beside an invalid one."""
 
 
 def grid_for(
@@ -183,8 +181,7 @@ def _ever_present(
     """The cells in which any field has a value, at any time or level. Only they can be filled.
 
     Of a long series, evenly spaced records stand for all. If their missing cells move, so may
-    those of the others, and then no cell is masked. Nor is one if no reader needs that, since the
-    next job's files may have values there.
+    those of the others, and then no cell is masked.
     """
     size = math.prod(shape) if cells is None else len(cells)
     most = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
@@ -201,8 +198,7 @@ def _ever_present(
                     present |= (here := ~np.isnan(data_on(file, variable.name, across, at, cells)))
                     level = tuple(n for d, n in at.items() if not file.is_time(d))
                     moves = counts.setdefault(level, here.sum()) != here.sum()
-                    may_grow = moves and (is_sample or not masking.is_needed)
-                    if present.all() or (may_grow and masking.begun is None):
+                    if present.all() or (moves and is_sample and masking.begun is None):
                         return None
     if cells is None or not present.any():
         return present if present.any() else None
