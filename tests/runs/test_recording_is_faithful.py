@@ -137,6 +137,27 @@ def test_a_restored_backup_sets_aside_the_frames_that_followed_it(story, tape, t
         replay.get("ocean", 20)
 
 
+def test_a_restored_backup_sets_aside_the_frames_of_other_ranks_too(story, tape, tmp_path):
+    run = story(pair())
+    run.down()
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    put(run.up().link("ocean"), 0, 10, 20)
+    read(tape.record(run), 0, 10, 20)
+    run.down()
+    shutil.rmtree(run.dir)
+    (tmp_path / "backup").rename(run.dir)
+    run = edit(run, model("ocean", puts=True) + model("air", ranks=2, reads={"ocean": {}})).up()
+    halves = [tape.record(run, rank, cells=cells) for rank, cells in enumerate((SOUTH, NORTH))]
+    put(ocean := run.link("ocean"), 0)
+    ocean.put("out", 10, {"x": values(99)})
+    for air in halves:
+        air.get("ocean", 0), air.get("ocean", 10)
+    read(replay := tape.replay(), 0)
+    np.testing.assert_allclose(replay.get("ocean", 10)["x"], values(99))
+    with pytest.raises(EndOfStream):
+        replay.get("ocean", 20)
+
+
 def test_the_frames_of_another_input_are_not_taken_for_its_own(story, tape):
     reads = {"ocean": {}, "late": {"source": "ocean", "lag": 10}}
     run = story(model("ocean", puts=True) + model("air", reads=reads))

@@ -16,6 +16,7 @@ data.
 import os
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -28,7 +29,7 @@ from gridlink.client.frame import Frame
 from gridlink.client.offline.recording import BY_UMASK, damaged, read_label
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Bools, Floats, locate
+from gridlink.grids.arrays import Bools, Floats, Ints, locate
 from gridlink.grids.cells import Cells
 from gridlink.plan import codec
 from gridlink.plan.cell_query import BUDGET_RANK
@@ -101,11 +102,11 @@ class Reel:
     def store(self, t: int, record: NDArray[np.void]) -> None:
         """Return once it is on disk: the brokers may free a read as soon as the next is made."""
         content = record.tobytes()
-        if self._contradicts(t, content):
+        if self._abandoned(t, record):
             # The run has gone back with no rewind, as to a backup. What follows is not its future.
             with exclusively(self._root / ".lock"):
-                if self._contradicts(t, content):
-                    self.cut_off(t)
+                for reel in self._abandoned(t, record):
+                    reel.cut_off(t)
         number, offset = self._place(t)
         with open(os.open(self._file(number), os.O_WRONLY | os.O_CREAT, BY_UMASK), "wb") as file:
             if not file.seek(0, os.SEEK_END):  # It may be new.
@@ -148,9 +149,10 @@ class Reel:
                     file.truncate(offset)
                     os.fsync(file.fileno())
 
-    def _contradicts(self, t: int, content: bytes) -> bool:
+    def _abandoned(self, t: int, record: NDArray[np.void]) -> list["Reel"]:
+        """Those that have another history than this record's, from `t` on."""
         found = self.read(t)
-        return found is not None and found.tobytes() != content
+        return [self] if found is not None and found.tobytes() != record.tobytes() else []
 
     def _checksum(self, t: int, content: bytes) -> bytes:
         seed = xxhash.xxh3_64_intdigest(self._owner.encode(), t) if self._owner else t
@@ -176,6 +178,8 @@ class Track(Reel):
     def __init__(self, path: Path, coupling: Coupling, index: NDArray[np.int64]) -> None:
         super().__init__(path, coupling, frame_layout(coupling, index.size))
         self.index = index
+        self._overlaps: list[tuple[Track, Ints, Ints]] = []
+        """Other tracks with some of these cells, and their places here and there."""
 
     @classmethod
     def create(cls, root: Path, coupling: Coupling, share: LocalCells) -> "Track":
@@ -186,7 +190,17 @@ class Track(Reel):
         path.parent.mkdir(exist_ok=True)
         sync_folder(root)
         write_whole(path.with_suffix(".cells"), content, BY_UMASK)
-        return cls(path, coupling, index)
+        track = cls(path, coupling, index)
+        for file in path.parent.glob("*.cells"):
+            with suppress(ConfigError):  # A replay reports the damage.
+                header = _read_cells(file)
+                cells = np.frombuffer(header.index, "<i8")
+                _, ours, theirs = np.intersect1d(index, cells, return_indices=True)
+                is_other = len(ours) and file.stem != path.stem and header.grid == share.digest
+                if is_other and _agree(header.geometry, share.cells):
+                    other = cls(file.with_suffix(".frames"), coupling, cells)
+                    track._overlaps.append((other, ours, theirs))
+        return track
 
     @classmethod
     def every(cls, root: Path, coupling: Coupling) -> Iterator["Track"]:
@@ -232,6 +246,26 @@ class Track(Reel):
             for into, part in zip(PARTS, parts, strict=True):
                 stored[name][into] = part.reshape(stored[name][into].shape)
         self.store(frame.time, stored)
+
+    def _abandoned(self, t: int, record: NDArray[np.void]) -> list[Reel]:
+        """The other history may have had other ranks, or gained them after `t`."""
+        contradicted, later = super()._abandoned(t, record), []
+        for track, ours, theirs in self._overlaps:
+            goes_on = track.reaches(t + self._every)  # First, since its rank may be writing.
+            if (found := track.read(t)) is None:
+                later += [track] * goes_on
+            elif _values(found, theirs) != _values(record, ours):
+                contradicted.append(track)
+        return [*contradicted, *later] if contradicted else []
+
+
+def _values(record: NDArray[np.void], places: Ints) -> list[bytes]:
+    """The masks of some cells, and the values that those leave."""
+    found = []
+    for name in record.dtype.names or ():
+        values, mask = record[name]["values"][:, places], record[name]["mask"][:, places]
+        found += [mask.tobytes(), values[~mask].tobytes()]
+    return found
 
 
 class Sent(Reel):
