@@ -10,7 +10,7 @@ Those days were in neither folder, with only a warning.
 **Cause.** The rank that was ahead had left its cells in the old folder's drafts, and a new folder excused all its first days.
 
 **Fix.** The run's folder notes each `--out`. Ranks finish an earlier folder's drafts as they get those reads, up to the
-first read that has none. A copy of the run, or a rewind, begins new notes, so it touches no other history's folder. A read
+first read that has none. A copy of the run begins new notes, so it touches no other run's folder (see also `parts3/02` and `parts3/03`). A read
 that is new to a rank and went to no earlier folder is marked as owed. If its file cannot be finished, a component fails
 with `DataLost` and names the draft. Earlier releases made no notes, so the default folder is always looked at; a first version
 forgot that, and failed on the archive stored by 0.3.0.

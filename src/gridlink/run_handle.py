@@ -62,6 +62,18 @@ class RunHandle:
         """The run's secret."""
         return self._folder.token()
 
+    @property
+    def is_copy(self) -> bool:
+        """Whether the run began as a copy or a branch of another."""
+        identity = self._folder.manifest().identity
+        return bool(identity and identity.copy_of)
+
+    @property
+    def folder_id(self) -> str:
+        """Tells the run's folder from a copy, and from another machine's. A backup has the same."""
+        home = self._folder.manifest().home
+        return home.mark if home else ""
+
     def log_file(self, name: str) -> Path:
         """Of a broker or a component."""
         return self._folder.log_file(name)

@@ -7,8 +7,9 @@ from functools import cache, partial
 from pathlib import Path
 
 from gridlink import Grid, Link
-from gridlink.apps.archive.earlier_folders import EarlierFolder, earlier_folders
+from gridlink.apps.archive.earlier_folders import EarlierFolder, earlier_folders, is_first_of_a_copy
 from gridlink.apps.archive.input_writer import InputWriter
+from gridlink.apps.archive.lives import Lives
 from gridlink.apps.archive.sourceless import shares_written, without_sources
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.unfinished import unfinished
@@ -26,7 +27,7 @@ def archive(
 ) -> None:
     """Write every read into `out`, until the streams end or the run stops."""
     consumer.handle.hold()
-    grid_of = cache(consumer.handle.grid)
+    grid_of, lives = cache(consumer.handle.grid), Lives(consumer.handle)
     defaults: list[Grid] = []
 
     def offered(couplings: Sequence[Coupling]) -> Iterator[Grid]:
@@ -39,7 +40,9 @@ def archive(
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        new_writer[name] = partial(InputWriter, consumer.handle, target, monthly=monthly)
+        new_writer[name] = partial(
+            InputWriter, consumer.handle, target, monthly=monthly, lives=lives
+        )
         writers[name] = new_writer[name](consumer.share(grid), out)
 
     def ended(name: str, t: int) -> None:
@@ -56,12 +59,14 @@ def archive(
             with suppress(RunStopped):
                 consumer.handle.declare_archiver(consumer.name)
             _persistently(partial(note_folder, link), link, out)
+        if link.run_id:
+            _persistently(lives.begin, link, out)
         links.append(link)
         for writer in writers.values():
             _persistently(partial(writer.follow, link), link, out)
 
     def note_folder(link: Link) -> None:
-        folders[:] = earlier_folders(consumer.handle.path, link, out)
+        folders[:] = earlier_folders(consumer.handle, link, out)
 
     def released(name: str, t: int) -> None:
         writers[name].require(t)
@@ -74,7 +79,7 @@ def archive(
                 continue
             cells, is_others = consumer.share(read.grid, rank), rank != consumer.own_rank
             found.append(new_writer[read.name](cells, folder, sourceless=is_others))
-            _persistently(partial(found[-1].follow, read.link), read.link, folder)
+            _persistently(partial(found[-1].follow, read.link, folder != out), read.link, folder)
         return found
 
     def store(writer: InputWriter, read: Read) -> None:
@@ -95,7 +100,8 @@ def archive(
         is_elsewhere = [folder.finishes(read) for folder in earlier[read.name]]
         for writer in at_work[read.name]:
             store(writer, read)
-        if at_work[read.name] and not (read.repeated or any(is_elsewhere)):
+        is_owed = not (read.repeated or any(is_elsewhere) or is_first_of_a_copy(read.link, out))
+        if at_work[read.name] and is_owed:
             _persistently(partial(writers[read.name].owe, read.time), read.link, out)
 
     at_work: dict[str, list[InputWriter]] = {}

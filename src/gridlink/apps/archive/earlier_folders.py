@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from gridlink import Link
+from gridlink import Link, RunHandle
 from gridlink.apps.archive.input_writer import HIDDEN, InputWriter
 from gridlink.apps.archive.series import make_folder
 from gridlink.apps.consumer import Read
@@ -18,18 +18,31 @@ from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
 
 
-def earlier_folders(run: Path, link: Link, out: Path) -> list[Path]:
-    """Notes this one, and gives the others that have drafts. A copy or a rewind begins anew."""
-    notes = run / "archive-folders" / f"{link.component}.{link.run_id}.{len(link.rewinds)}"
+def earlier_folders(handle: RunHandle, link: Link, out: Path) -> list[Path]:
+    """Notes this one, and gives the others that have drafts. A copy or a branch begins anew."""
+    run = handle.path
+    notes = run / "archive-folders" / f"{link.component}.{link.run_id}"
+    if (handle.is_copy or link.rewinds) and not notes.exists():  # A branch begins with a rewind.
+        make_folder(out / HIDDEN)
+        write_whole(_first_of_a_copy(link, out), b"")
     own = bytes(out.resolve())
     if not (note := notes / f"{hashlib.sha256(own).hexdigest()[:16]}.path").exists():
         make_folder(notes)
         write_whole(note, own)
     others = {Path(os.fsdecode(each.read_bytes())) for each in notes.glob("*.path")}
-    if not link.rewinds:  # Releases up to 0.4.0 made no notes, and the run may have been moved.
-        others.add((run / "archive").resolve())
+    # Releases up to 0.4.0 made no notes, and the run may have been moved.
+    others.add((run / "archive").resolve())
     others.discard(out.resolve())
     return [folder for folder in sorted(others) if any(folder.glob(f"{HIDDEN}/*/steps/*.draft"))]
+
+
+def is_first_of_a_copy(link: Link, out: Path) -> bool:
+    """There, days that the original had half written are not owed: they are its to finish."""
+    return _first_of_a_copy(link, out).exists()
+
+
+def _first_of_a_copy(link: Link, out: Path) -> Path:
+    return out / HIDDEN / f"{link.component}.{link.run_id}.first"
 
 
 class EarlierFolder:

@@ -11,14 +11,16 @@ from os.path import basename
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from gridlink import Frame, Grid, Link, RunHandle
 from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
+from gridlink.apps.archive.lives import Lives
 from gridlink.apps.archive.meaning import Meaning
 from gridlink.apps.archive.months import Month, months, take_back
-from gridlink.apps.archive.series import Series, order
+from gridlink.apps.archive.series import Extents, Series, order
 from gridlink.apps.archive.sourceless import has_no_source, without_sources
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.writers import Writers
@@ -41,10 +43,11 @@ class InputWriter:
         out: Path,
         *,
         monthly: bool,
+        lives: Lives,
         sourceless: bool = False,
     ) -> None:
         """The `cells` are this rank's own, or else another's and `sourceless`."""
-        self.sourceless = sourceless
+        self.sourceless, self._lives = sourceless, lives
         run, token = handle.spec(), handle.token()
         self._handle, self._run, self.cells, self.out = handle, run, cells, out
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
@@ -53,6 +56,9 @@ class InputWriter:
         self._caught_up = self._guest
         self._blank_to = -inf
         """The last read that another rank wrote in these cells, before they gained sources."""
+        self._left_at: float = inf
+        """In an earlier folder, the first read that a rewind has abandoned since it was left."""
+        self._is_left = False
         self._whole_days = self._coupling.input.every % DAY == 0
         self._versions: dict[int | None, tuple[Layout, Callable[[Frame], Frame]]] = {}
         if monthly:
@@ -92,6 +98,8 @@ class InputWriter:
             meaning=meaning.name,
             blank=lambda form, band: self._forms.layouts[form].blank(meaning.fields, band),
             refit=self._forms.refit,
+            life=lambda: lives.own,
+            is_abandoned=lives.is_abandoned,
         )
         self._steps = new_series(out, own / "steps", cells, may_lack=self._may_lack)
         self._month_series = partial(new_series, out / "monthly", own / "months")
@@ -123,14 +131,21 @@ class InputWriter:
             series.finish()
             self._months.append((month, series))
 
-    def follow(self, link: Link) -> None:
-        """Before any read is stored: take back what the run's rewinds have abandoned."""
+    def follow(self, link: Link, is_left: bool = False) -> None:
+        """Before any read is stored: take back what the run's rewinds have abandoned.
+
+        A folder that `is_left` for another keeps that, and only its earlier drafts are finished.
+        """
         writers, self._coupling = self._writers, link.couplings[self._coupling.name]
         writers.run, writers.history = link.run_id, len(rewinds := link.rewinds)
+        self._is_left = is_left
+        if is_left and (unheeded := rewinds[writers.heeded() :]):
+            writers.history -= len(unheeded)
+            self._left_at = self._coupling.first_abandoned(min(unheeded))
         if writers.is_abandoned() or writers.is_refused(link.run_id):
             raise self._another_runs()
         self._resume()
-        if not rewinds or not self.cells:
+        if not rewinds or not self.cells or is_left:
             return
         with exclusively(self._own / "lock"):
             if unheeded := rewinds[writers.heeded() :]:
@@ -198,9 +213,10 @@ class InputWriter:
                     band,
                     self.out,
                     monthly=self._monthly,
+                    lives=self._lives,
                     sourceless=True,
                 )
-                old.follow(read.link)
+                old.follow(read.link, self._is_left)
                 for t in range(first, read.time, every):
                     with alongside(self._own / "lock"):
                         old._store(without_sources(read, band, t))
@@ -226,10 +242,20 @@ class InputWriter:
         frame = fit(read.frame)
         extents = list(layout.extents(begin, end, frame, self.cells))
         self._forms.keep(layout)
+
+        def extents_of(band: range) -> Extents:
+            at = np.s_[..., band.start - self.cells.start : band.stop - self.cells.start]
+            fields = {field: values[at] for field, values in frame.items()}
+            part = Frame(frame.time, frame.window, fields, lambda field: frame.fraction(field)[at])
+            return layout.extents(begin, end, part, band)
+
         # A power cut may bring a read again. Only with other values is it of another history.
         if (
             not (read.repeated or read.time <= self._blank_to or self._outlived_a_rewind(read))
-            and self._steps.contradicts(name, extents, layout.form, layout.length)
+            and (
+                self._steps.contradicts(name, extents, layout.form, layout.length)
+                or self._steps.contradicts_abandoned(name, extents_of, layout.form)
+            )
             and not layout.is_in(self.out / name, frame, self.cells)
         ):
             self._writers.refuse(read.link.run_id)
@@ -240,6 +266,8 @@ class InputWriter:
             if whole := month.add(begin, end, frame):
                 means = layout.extents(*whole, month.means(), month.cells)
                 series.write(self._name(begin, "%Y-%m"), means, layout.form)
+            elif end == month_around(self._run, begin)[1]:  # Its totals may be of the next month.
+                series.adopt(self._name(begin, "%Y-%m"))
             period, put = cut_period(self._run), self._coupling.window(read.time)[1]
             if period and put % period + self._coupling.input.every >= period:
                 with suppress(Timeout):
@@ -260,7 +288,7 @@ class InputWriter:
 
     def is_begun(self, t: int) -> bool:
         """Whether some rank has left the file of this read half written."""
-        return self._steps.is_begun(self.file_of(t))
+        return t < self._left_at and self._steps.is_begun(self.file_of(t))
 
     def _version(self, read: Read) -> tuple[Layout, Callable[[Frame], Frame]]:
         """A file from before an edit has the fields that its frame has."""

@@ -9,6 +9,9 @@ finish together, one sees both. It looks for its mark before it looks for the fi
 never takes a finished file for one not yet begun. And a draft's marks go before its data, so a
 mark never vouches for bytes that are gone.
 
+A mark of a history that a restored backup has abandoned does not count until this history's rank
+has written those cells too.
+
 Users move the whole archive away while it is written, and the drafts go with it. So a rank keeps
 its bytes until their draft is finished, and writes them again if its token has gone from among the
 drafts. Within a draft it works through a descriptor, so that data and marks are of one folder.
@@ -29,6 +32,7 @@ from gridlink.util.exclusive import unused
 
 log = logging.getLogger(__name__)
 _MARK = re.compile(r"(\d+)-(\d+)(?:\.(\w+))?\.(?:re)?written")
+_SIGNATURE = re.compile(r"by\.(\d+)-(\d+)\.(.+)")
 _MOST_TRIES = 100
 
 Extents = Iterable[tuple[int, bytes]]
@@ -53,15 +57,18 @@ class Series:
         blank: Callable[[str, range], Extents] = lambda *_: (),
         refit: Refit = _no_refit,
         may_lack: Callable[[str], bool] = lambda _: True,
+        life: Callable[[], str] = lambda: "",
+        is_abandoned: Callable[[str], bool] = lambda _: False,
     ) -> None:
         """This rank writes `cells` of a grid of `size`. Both folders are on one file system.
 
         `before_making` may raise, if folders that have gone must not be made anew. `blank` gives
         the bytes that strike out what a band of cells was given under another `meaning`. A file
-        that some rank has passed over is an error, unless the series `may_lack` it.
+        that some rank has passed over is an error, unless the series `may_lack` it. Marks are
+        signed with the name of the rank's `life`.
         """
         self._meaning, self._blank, self._refit, self._may_lack = meaning, blank, refit, may_lack
-        self._before_making = before_making
+        self._before_making, self._life, self._is_abandoned = before_making, life, is_abandoned
         self._folder = folder
         self._drafts = drafts
         self._cells = cells
@@ -99,8 +106,30 @@ class Series:
             return _differs(self._folder / name, [each for each in extents if each[0]], shift)
         return False
 
+    def contradicts_abandoned(self, name: str, of: Callable[[range], Extents], form: str) -> bool:
+        """Whether an abandoned history, on any ranks, left other values in some of these cells."""
+        draft, own = self._draft(name), self._cells
+        with suppress(FileNotFoundError), _opened(draft) as place:
+            for band in self._abandoned_marks(place):
+                if shared := range(max(band.start, own.start), min(band.stop, own.stop)):
+                    theirs = self._fitted(list(of(shared)), form, _form_of(place) or form)
+                    if _differs(draft / "data", [each for each in theirs if each[0]], 0):
+                        return True
+        return False
+
     def is_begun(self, name: str) -> bool:
-        return self._draft(name).exists()
+        """In this history."""
+        with suppress(FileNotFoundError), _opened(self._draft(name)) as place:
+            return not self._abandoned(place) or bool(self._bands(place))
+        return False
+
+    def adopt(self, name: str) -> None:
+        """Vouch for what an abandoned history wrote in these cells: it has proved the same."""
+        with suppress(FileNotFoundError), _opened(self._draft(name)) as place:
+            if _covers(self._abandoned_marks(place), self._cells):
+                self._mark(place, "written")
+                os.fsync(place)
+        self.finish()
 
     def owe(self, name: str) -> None:
         """Tell the other ranks that this draft is the only place that has some of its cells."""
@@ -166,9 +195,9 @@ class Series:
         return self._drafts / f"{name}.draft"
 
     def _contribute(self, name: str, extents: Extents, kind: str) -> None:
-        draft, mark = self._draft(name), ".".join(filter(None, (self._band, self._meaning, kind)))
+        draft = self._draft(name)
         with suppress(FileNotFoundError):  # Another rank has finished with the draft.
-            if not any(draft.glob(f"{self._band}.*")) and not (self._folder / name).exists():
+            if not self._has_written(draft) and not (self._folder / name).exists():
                 make_folder(draft)
                 with _opened(draft) as place:
                     own = self._forms[name]
@@ -179,9 +208,35 @@ class Series:
                             log.warning("%s: fields that changed their meaning have gaps", name)
                             self._write_data(place, self._fitted(struck, own, form))
                     self._write_data(place, extents)
-                    os.fsync(place)
-                    os.close(os.open(mark, os.O_WRONLY | os.O_CREAT, 0o666, dir_fd=place))
+                    self._mark(place, kind)
             sync_folder(draft)
+
+    def _has_written(self, draft: Path) -> bool:
+        with suppress(FileNotFoundError), _opened(draft) as place:
+            return any(draft.glob(f"{self._band}.*")) and self._cells not in self._abandoned(place)
+        return False
+
+    def _mark(self, place: int, kind: str) -> None:
+        if life := self._life():
+            _touch(place, f"by.{self._band}.{life}")
+        os.fsync(place)
+        _touch(place, ".".join(filter(None, (self._band, self._meaning, kind))))
+
+    def _bands(self, place: int) -> list[range]:
+        """Those that this history has written. Marks are listed first, as they are made last."""
+        marks, abandoned = _marks(place), self._abandoned(place)
+        return [band for band, _ in marks if band not in abandoned]
+
+    def _abandoned(self, place: int) -> set[range]:
+        """The bands that only another history has signed. Up to 0.4.0 none was signed."""
+        found = filter(None, map(_SIGNATURE.fullmatch, os.listdir(place)))
+        signed = [(range(int(by[1]), int(by[2])), self._is_abandoned(by[3])) for by in found]
+        return {band for band, _ in signed} - {band for band, gone in signed if not gone}
+
+    def _abandoned_marks(self, place: int) -> list[range]:
+        """Under this rank's meaning."""
+        abandoned = self._abandoned(place)
+        return [b for b, meaning in _marks(place) if b in abandoned and meaning == self._meaning]
 
     def _fitted(self, extents: Extents, own: str, form: str) -> Extents:
         return extents if own == form else self._refit(extents, own, form)
@@ -239,11 +294,21 @@ class Series:
         return False
 
     def _is_whole(self, place: int) -> bool:
-        covered = 0
-        for start, stop in sorted((band.start, band.stop) for band, _ in _marks(place)):
-            if start <= covered:
-                covered = max(covered, stop)
-        return covered == self._size
+        whole = range(self._size)
+        is_marked = _covers((band for band, _ in _marks(place)), whole)
+        return is_marked and _covers(self._bands(place), whole)
+
+
+def _covers(bands: Iterable[range], cells: range) -> bool:
+    covered = cells.start
+    for start, stop in sorted((band.start, band.stop) for band in bands):
+        if start <= covered:
+            covered = max(covered, stop)
+    return covered >= cells.stop
+
+
+def _touch(place: int, name: str) -> None:
+    os.close(os.open(name, os.O_WRONLY | os.O_CREAT, 0o666, dir_fd=place))
 
 
 def _marks(place: int) -> list[tuple[range, str]]:
@@ -265,7 +330,7 @@ def _settle_form(place: int, own: str) -> str:
         if name.endswith(".form") and name != f"{own}.form":
             with suppress(FileNotFoundError):
                 os.unlink(name, dir_fd=place)
-    os.close(os.open(f"{own}.form", os.O_WRONLY | os.O_CREAT, 0o666, dir_fd=place))
+    _touch(place, f"{own}.form")
     return own
 
 

@@ -1,0 +1,87 @@
+"""Days are half written when the run is restored from a backup, copied, branched or rewound."""
+
+import shutil
+
+import pytest
+
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_histories import NO_LAND, means, put_daily, rewind
+from tests.apps.test_archive_jobs import copy_of
+from tests.apps.test_what_an_edit_inherits import TWO_RANKS
+from tests.harness import cli, results
+from tests.runs.test_edits import edit
+
+
+def job(run, days, out, ranks=(0, 1), value=0):
+    """The ranks run in turn, and one that is left out is behind. Gives their statuses."""
+    with run.up().join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, days, value)
+    statuses = [start_archiver(run, "--out", out, rank=rank).wait() for rank in ranks]
+    run.down()
+    return statuses
+
+
+def even_job(run, days, out, value=0):
+    ranks = [start_archiver(run, "--out", out, rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, days, value)
+    results(ranks)
+    run.down()
+    return run
+
+
+def restored(start_run, tmp_path):
+    """Rank 0 alone had written days 2 to 4, after the backup."""
+    run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    assert job(run, range(2, 5), tmp_path / "a", [0]) == [0]
+    shutil.rmtree(run.dir)
+    (tmp_path / "backup").rename(run.dir)
+    return run
+
+
+@pytest.mark.parametrize(("out", "statuses"), [("a", [0, 1]), ("b", [0, 0])])
+def test_no_file_is_finished_with_another_historys_values(start_run, tmp_path, out, statuses):
+    run = restored(start_run, tmp_path)
+    assert job(run, range(2, 6), tmp_path / out, [1, 0], value=100) == statuses
+    assert means(tmp_path / "a") == [0, 1]
+    if out == "b":
+        assert means(tmp_path / "b")[-4:] == [102, 103, 104, 105]
+
+
+@pytest.mark.parametrize("ranks", [[0, 1], [1, 0]])
+def test_the_same_values_finish_them(start_run, tmp_path, ranks):
+    assert job(restored(start_run, tmp_path), range(2, 6), tmp_path / "a", ranks) == [0, 0]
+    assert means(tmp_path / "a") == list(range(6))
+
+
+@pytest.mark.parametrize(("value", "status", "days"), [(0, 0, 6), (100, 1, 2)])
+def test_other_ranks_compare_them_too(start_run, tmp_path, value, status, days):
+    run = edit(restored(start_run, tmp_path), TWO_RANKS.replace("ranks = 2", "ranks = 1"))
+    assert job(run, range(2, 6), tmp_path / "a", [0], value) == [status]
+    assert means(tmp_path / "a") == list(range(days))
+
+
+@pytest.mark.parametrize("how", ["copy", "branch"])
+def test_a_copy_with_its_own_folder_leaves_them_to_its_original(start_run, tmp_path, how):
+    run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
+    job(run, range(2, 5), tmp_path / "a", [0])
+    if how == "copy":
+        other, first = copy_of(start_run, run, TWO_RANKS), 5
+    else:
+        other, first = start_run(TWO_RANKS, up=False), 4
+        assert cli("branch", other.dir, "--dir", run.dir).returncode == 0
+    even_job(other.up(), range(first, 7), tmp_path / "b", value=100)
+    assert means(tmp_path / "b")[-2:] == [105, 106]
+    assert means(tmp_path / "a") == [0, 1]
+    assert job(run, [5], tmp_path / "a") == [0, 0]
+    assert means(tmp_path / "a") == list(range(6))
+
+
+def test_after_a_rewind_only_those_before_the_cut_are_finished(start_run, tmp_path):
+    run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
+    job(run, range(2, 6), tmp_path / "a", [0])
+    rewind(run, "4d")
+    assert job(run, range(4, 7), tmp_path / "b", [1, 0], value=100) == [0, 0]
+    assert means(tmp_path / "a") == [0, 1, 2, 3]
+    assert means(tmp_path / "b")[-3:] == [104, 105, 106]
