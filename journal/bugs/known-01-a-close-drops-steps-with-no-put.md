@@ -10,9 +10,14 @@ lowered `max_behind`, an interrupted get, or SIGTERM during a merged get.
 **Cause.** `FlowControl` took any saved put past the rank's limit to have ended its subscription.
 
 **Fix.** Only a put that it has let through for a closed rank does. That needs no record: after a failover the steps are
-kept until the next such put. One part of `known/01` has no fix. A signal can come after credit has gone out, so an
-interrupted get may let one more put through.
+kept until the next such put. Credit now also waits for the word by which a get says that it has returned, and an
+interrupted get takes its read back by the log (`core3/02`). A rank with no segment has no such word, and a failover
+loses it, so there one more put may still go through.
 
-**Cost.** None.
+**What failed.** That part was first taken to have no fix, since a signal can come after the cursor has gone. But
+credit need not follow the cursor.
 
-**Test.** `tests/runs/test_closes_under_a_supervisor.py`, `test_only_a_put_after_the_close_ends_a_subscription`.
+**Cost.** If the cursor overtakes the return, near looks again after 2, 8 and 32 ms, and then at each tick.
+
+**Test.** `tests/runs/test_closes_under_a_supervisor.py`, `test_only_a_put_after_the_close_ends_a_subscription`, and
+`test_a_get_that_is_interrupted_at_its_end_lets_no_held_put_through`.

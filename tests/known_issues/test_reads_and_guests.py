@@ -32,9 +32,9 @@ def test_a_second_guest_of_one_name_replaces_all_ranks_of_the_first_or_none(stor
 
 
 @open_bug("known/01")
-def test_a_get_that_is_interrupted_lets_no_held_put_through(story):
+def test_an_interrupted_get_with_no_segment_lets_no_held_put_through(story):
     run = story(pair(max_behind=2))
-    ocean, air = run.link("ocean"), run.link("air")
+    ocean, air = run.link("ocean"), run.link("air", broker="elsewhere")
     exchange(ocean, air, 0)
     put(ocean, 10, 20)
     held = Pending(put, ocean, 30).still_waits()

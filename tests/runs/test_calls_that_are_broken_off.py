@@ -6,6 +6,7 @@ import resource
 import signal
 import socket
 import sys
+from concurrent.futures import wait
 from functools import partial
 
 import numpy as np
@@ -250,6 +251,26 @@ def test_a_get_whose_rows_come_with_the_end_of_its_attachment_is_on_record(story
     read(air, 0)
     air.abort()
     assert run.link("air", broker="b1").next_time("ocean") == 10
+
+
+def test_a_get_that_is_interrupted_at_its_end_lets_no_held_put_through(story):
+    run = story(pair(max_behind=2))
+    ocean, air = run.link("ocean"), run.link("air", broker="b1")
+    exchange(ocean, air, 0)
+    put(ocean, 10, 20)
+    held = Pending(put, ocean, 30).still_waits()
+
+    def interrupt():
+        wait([held], 1)
+        raise KeyboardInterrupt
+
+    striking(after_the_read_is_noted, interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        air.get("ocean", 10)
+    assert air.next_time("ocean") == 10
+    held.still_waits()
+    read(air, 10)
+    held.result()
 
 
 def await_cursor(run, unread):

@@ -57,10 +57,7 @@ class MergedCursor:
     @property
     def receipt(self) -> tuple[Any, int, int]:
         """The last part's stands for the get. The others may repeat their reads if it must."""
-        *others, last = (part.cursor.receipt for part in self._parts.values())
-        for words, at, unread in others:
-            words[at] = unread
-        return last
+        return [*self._parts.values()][-1].cursor.receipt
 
     def send(self) -> None:
         for part in self._parts.values():
@@ -150,7 +147,8 @@ class MergedInput:
                 part.fetch(time, began, timeout, None)
                 if part is not self._last:
                     part.commit(time)
-                    cursor.held[name] = time
+                    words, at, unread = part.cursor.receipt
+                    words[at], cursor.held[name] = unread, time
         if self._merger is None:
             assemblers = [part.assembler for part in self.parts.values()]
             self._merger = Merger(self.coupling, self._share, assemblers)

@@ -39,6 +39,8 @@ class CursorReporter:
         self._reports = 0
         self.final = False
         """Whether what `unread` last gave will stand until a rank sends a message."""
+        self.some_returning = False
+        """Whether it left out a read whose get had yet to return."""
 
     @property
     def members(self) -> dict[int, RankState]:
@@ -100,12 +102,16 @@ class CursorReporter:
         self.watched.clear()
         self._ended.clear()
 
-    def _died_in(self, rank: int) -> int | None:
+    def _unreturned(self, rank: int) -> int | None:
         """The read of a get that has told of it, and has not returned."""
         _, segment = self.watched.get(rank, (None, None))
-        if segment and segment is self._ended.get(rank) and segment.is_unreturned(self.word):
+        if segment and segment.is_unreturned(self.word):
             return segment.noted(self.word) - self._coupling.input.every
         return None
+
+    def _died_in(self, rank: int) -> int | None:
+        ended = rank in self._ended and self._ended[rank] is self.watched[rank][1]
+        return self._unreturned(rank) if ended else None
 
     def unread(self) -> dict[int, int]:
         """For each rank, the first read for which its producers wait.
@@ -115,7 +121,7 @@ class CursorReporter:
         put held for it could starve those calls.
         """
         coupling, word, unread = self._coupling, self.word, {}
-        self.final = True
+        self.final, self.some_returning = True, False
         for rank, member in self.members.items():
             cursor = member.cursors[coupling.name]
             known = cursor.unread
@@ -125,6 +131,8 @@ class CursorReporter:
                 made = known < cursor.last_start() < m.ANY and self._is_held_past(rank, known)
             if made:
                 known += cursor.every  # No more, or credit would outrun the cursor and its release.
+            if (returning := self._unreturned(rank)) is not None:  # It may yet be interrupted.
+                known, self.final, self.some_returning = min(known, returning), False, True
             if cursor.reach == m.ANY and member.time is not None:
                 resumed = member.time if member.first_get is None else member.first_get
                 known = max(known, coupling.round_up(resumed))

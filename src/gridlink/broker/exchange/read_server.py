@@ -34,6 +34,8 @@ WINDOW = 6
 """The most reads that are pulled ahead. They may fill an eighth of the memory budget, or be two."""
 _LARGE = 12 << 20
 """A read of so many source bytes is reported by itself, to have its pieces released the sooner."""
+_FIRST_GLANCE, _LAST_GLANCE = 0.0005, 0.03
+"""A cursor may come before its get has returned. It looks again soon, and later with each tick."""
 
 
 class ReadServer:
@@ -66,6 +68,7 @@ class ReadServer:
         self._last_seen: dict[int, int] = {}
         self._settled = False
         """All is reported, and no rank can make another read without a message."""
+        self._glance = _FIRST_GLANCE
         self._timer = epoch.timer(self._advance)
 
     def review(self) -> None:
@@ -104,7 +107,7 @@ class ReadServer:
 
     def passed(self, rank: int, unread: int) -> None:
         """Both holders have this cursor. The rank may now make the next read without a message."""
-        self._position[rank], self._settled = unread, False
+        self._position[rank], self._settled, self._glance = unread, False, _FIRST_GLANCE
         if unread >= self._due:
             laggards = self._laggards
             if rank in laggards:
@@ -213,6 +216,9 @@ class ReadServer:
         cursors, members, position = self.cursors, self.cursors.members, self._position
         unread = cursors.unread()
         cursors.report(unread)
+        if cursors.some_returning and self._glance < _LAST_GLANCE:
+            self._glance *= 4
+            self._timer.set(self._glance)
         for rank, (time, segment) in cursors.watched.items():
             if position.get(rank) == time:
                 position[rank] = max(time, segment.noted(cursors.word))
