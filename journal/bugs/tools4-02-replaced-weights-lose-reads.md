@@ -24,7 +24,8 @@ saved steps conservative weights, which may need more ranks than `nearest` did. 
 A gain makes it read the stored shards. A gain whose proof fails needs a `down` first.
 
 **Left.** `gridlink broker` sees only its own machine's shards, so it takes a gain unchecked. The reads that lack a rank
-then raise `StepReleased`, and are never served in part. Keeping the old plan in the broker is no way out, since a vector
+then raise `StepReleased`, or `next_time` is past them. They are never served in part.
+Keeping the old plan in the broker is no way out, since a vector
 has other field groups. Refusing every gain there would leave no way on for a run that needs one.
 
 **Test.** `tests/runs/test_kept_weights_are_replaced.py`, on a folder that 0.4.0 wrote; `test_gain_needs_other_producer_ranks.py`;

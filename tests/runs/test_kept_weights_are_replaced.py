@@ -1,6 +1,6 @@
 """A run of 0.4.0 keeps weights by which air/0 needs only ocean/0. The right ones need ocean/1 too.
 
-Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
+Never write the archives anew to make this pass. They are what `store` wrote under 0.4.0.
 """
 
 import re
@@ -27,7 +27,6 @@ ranks = 2
 grid = "air.nc"
 inputs.in = { from = "ocean.out", weights = "map.nc", fill = "nearest", max_behind = 8 }
 """
-ARCHIVE = "kept_weights_0.4.0.tar.gz"
 
 
 def read(run, *ends):
@@ -43,8 +42,12 @@ def read(run, *ends):
     return got[0]
 
 
-def store(archive):
-    """The first rank has made one of three reads, and the second all."""
+def store(archive, reads=None, taken=False):
+    """The first rank has made one of three reads, and the second all.
+
+    With `reads`, the first has made so many, and then an edit was made that no rank has joined.
+    If it is `taken`, the ocean has.
+    """
     with tempfile.TemporaryDirectory() as scratch:
         write_files(folder := Path(scratch))
         lon, lat = np.arange(2.5, 40, 5), np.arange(-57.5, 35, 5)
@@ -58,18 +61,28 @@ def store(archive):
             with run.join("ocean", rank, cells=cells) as link:
                 for t in range(3):
                     link.put("out", t, dict.fromkeys("xy", np.full(324, 280.0 + t)))
-        read(run, 1, 3)
+        read(run, int(reads or 1), 3)
         time.sleep(2)  # for the steps that nobody needs to be let go
         run.down()
-        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "token", "../[oam]*.nc"))
+        if reads:
+            run.file.write_text(with_a_reader(TEXT))
+            assert cli("up", run.file, "--dir", run.dir).returncode == 0
+            for rank, cells in enumerate(HALVES if taken else ()):
+                run.join("ocean", rank, cells=cells).close()
+            run.down()
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "token", "inheritance", "../[oam]*.nc"))
+
+
+def unpacked(archive, start_run, tmp_path):
+    stored.unpack(archive, tmp_path)
+    run = start_run(re.sub(r"\w+\.nc", lambda name: str(tmp_path / name[0]), TEXT), up=False)
+    stored.unpack(archive, run.dir)
+    return run
 
 
 @pytest.fixture
 def run(start_run, tmp_path):
-    stored.unpack(ARCHIVE, tmp_path)
-    run = start_run(re.sub(r"\w+\.nc", lambda name: str(tmp_path / name[0]), TEXT), up=False)
-    stored.unpack(ARCHIVE, run.dir)
-    return run
+    return unpacked("kept_weights_0.4.0.tar.gz", start_run, tmp_path)
 
 
 def with_a_vector(text):
@@ -97,5 +110,14 @@ def test_a_crash_does_not_let_a_gain_through(run):
     assert "did not end with `gridlink down`" in cli("up", run.file, "--dir", run.dir).stderr
 
 
+@pytest.mark.parametrize("reads", [1, 3])
+def test_an_edit_by_0_4_0_is_taken_only_if_no_read_lacks_cells(start_run, tmp_path, reads):
+    run = unpacked(f"edited_after_{reads}_of_3_reads_0.4.0.tar.gz", start_run, tmp_path)
+    run.file.write_text(with_a_reader(run.file.read_text()))
+    for command in "check", "up":
+        done = cli(command, run.file, "--dir", run.dir)
+        assert "one more job with 0.4.0" in done.stderr if reads < 3 else done.returncode == 0
+
+
 if __name__ == "__main__":
-    store(sys.argv[1])
+    store(*sys.argv[1:])

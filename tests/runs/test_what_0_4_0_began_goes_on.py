@@ -141,6 +141,15 @@ def test_edges_past_a_turn_go_on(run):
     assert "land.in goes on as Gridlink 0.4.0 began it" in logged(run)
 
 
+def test_edges_past_a_turn_go_on_after_a_gain(run):
+    run.down()
+    text = run.file.read_text()
+    run.file.write_text(text.replace('"W m-2"', '{ units = "W m-2", extensive = true }'))
+    assert (done := cli("up", run.file, "--dir", run.dir)).returncode == 0, done.stderr
+    with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
+        assert link.get("in", 1, timeout=60)["x"].sum() == pytest.approx(32, rel=1e-3)
+
+
 def edit(run, reader):
     run.down()
     with run.file.open("a") as file:

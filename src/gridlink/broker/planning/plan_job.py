@@ -5,7 +5,7 @@ one starts it again. Its result is logged like any write, and the first one stan
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -67,7 +67,8 @@ class PlanJob:
         self._failed = failed
         self._earlier = epoch.state.schedules.get(request.earlier_name)
         record = epoch.view.components[coupling.consumer]
-        is_excused = self._earlier or record.excuses(coupling.name, coupling.input.weights)
+        was_planned = was_planned_earlier(epoch.state.schedules, coupling)
+        is_excused = was_planned or record.excuses(coupling.name, coupling.input.weights)
         self._excused: list[str] | None = [] if is_excused else None
         self._tiles: list[tiles.Tile] = []
         self._planned: list[ShardSchedule] = []
@@ -206,6 +207,12 @@ class PlanJob:
 
     def _work(self, job: Callable[[], T], done: Callable[[T], None]) -> None:
         self._registry.work(self._coupling.consumer, job, done, self._failed)
+
+
+def was_planned_earlier(names: Iterable[str], coupling: Coupling) -> bool:
+    """Whether one of these plans is 0.4.0's for the input, whatever its fields meant then."""
+    revision = plan_name(coupling).removeprefix(earlier_plan_name(coupling))
+    return any(name.partition("/")[0] == coupling.key and revision not in name for name in names)
 
 
 def _needs(schedule: ShardSchedule) -> set[tuple[int, int]]:

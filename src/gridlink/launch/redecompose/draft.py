@@ -166,5 +166,5 @@ class _Change:
             timeless=old.timeless,
             archives=old.archives and is_archiver(self._stored_run, self.run, name),
             history=view.run.history,
-            excused=earlier_plans.excused(self._stored_run, name) if known else {},
+            excused=earlier_plans.excused(self._stored_run, self.run, name) if known else {},
         )

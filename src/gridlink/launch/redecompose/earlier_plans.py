@@ -4,10 +4,12 @@ Producers keep steps only for the plans in use. A plan of 0.4.0, or one from bef
 `vectors` or `extensive`, may need fewer of their ranks than the one that takes its place.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from os.path import basename
 
+from gridlink.broker.planning.plan_job import was_planned_earlier
+from gridlink.broker.planning.registry import Ranks
 from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.config.coupling import Coupling, couplings
@@ -21,15 +23,15 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.vectors_and_totals import earlier_plan_name, last_plan, plan_name
+from gridlink.plan.vectors_and_totals import last_plan, plan_name
 from gridlink.wire.folder import RunFolder
 
 
-def excused(stored_run: StoredRun, component: str) -> dict[str, str]:
+def excused(stored_run: StoredRun, run: RunSpec, component: str) -> dict[str, str]:
     """For `ComponentRecord.excused`. An edit that is undone finds its input still there."""
     record = stored_run.view.components[component]
     found = dict(record.excused or {})
-    for each in stored_run.view.couplings.values():
+    for each in couplings(with_settings(stored_run.view.spec, run).components).values():
         totals = each.input.budget or any(field.extensive for field in each.fields.values())
         if each.consumer == component and totals:
             weights = each.input.weights
@@ -60,10 +62,11 @@ def lack_producers(stored_run: StoredRun, old: Coupling, gained: Coupling, new: 
     feeds = [member.streams[output].feeds[old.key] for member in producers.values()]
     if max(max(feed.floor, feed.whole_from) for feed in feeds) == min(f.floor for f in feeds):
         return False
-    kept = needs_of(stored_run, old)
+    kept, sources = needs_of(stored_run, old), registrations(stored_run, producers)
     for coupling in today:
         with suppress(ConfigError):
-            needs = _planned_needs(stored_run, coupling, stale)
+            targets = (registrations(stored_run, state.members[old.consumer]) for state in stale)
+            needs = planned_needs(stored_run, coupling, sources, targets)
             return any(not kept[rank].issuperset(ranks) for rank, ranks in needs)
     return True
 
@@ -92,15 +95,13 @@ def _is_stale(stored_run: StoredRun, state: ShardState, old: Coupling, name: str
     return bool(codec.decode(stored_run.read(blob), ShardSchedule).fault)
 
 
-def _planned_needs(
-    stored_run: StoredRun, coupling: Coupling, shards: list[ShardState]
+def planned_needs(
+    stored_run: StoredRun, coupling: Coupling, sources: Ranks, shards: Iterable[Ranks]
 ) -> Iterator[tuple[int, list[int]]]:
     """Consumer ranks, with producer ranks that they need."""
-    sources = _ranks(stored_run, stored_run.members(coupling.producer))
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
     index = CellIndex(coupling.output.grid, sources)
-    for state in shards:
-        targets = _ranks(stored_run, state.members[coupling.consumer])
+    for targets in shards:
         queries = planner.query(coupling, targets, producers)
         cells = {name: index.answer(query) for name, query in queries.items()}
         schedule = planner.build(tiles.bundled(coupling), targets, cells, excused=[])
@@ -110,10 +111,11 @@ def _planned_needs(
 
 def has_one(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Whether 0.4.0 had planned it."""
-    name = earlier_plan_name(coupling)
-    return any(name in state.schedules for state in stored_run.states.values())
+    return any(
+        was_planned_earlier(state.schedules, coupling) for state in stored_run.states.values()
+    )
 
 
-def _ranks(stored_run: StoredRun, ranks: dict[int, RankState]) -> dict[int, Registration]:
+def registrations(stored_run: StoredRun, ranks: dict[int, RankState]) -> Ranks:
     members = sorted(ranks.items())
     return {r: codec.decode(stored_run.read(m.registration), Registration) for r, m in members}

@@ -36,6 +36,10 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     mend_manifest(folder)
     drop_taken(folder)
     manifest = folder.manifest()
+    if folder.inheritance_dir.exists():
+        from gridlink.launch.redecompose.earlier_carryovers import refuse_lacking_cells
+
+        refuse_lacking_cells(run, folder)
     maps = map_digests.rewritten(run, folder)
     asked = new_cells or maps or other_edits(manifest.run, run)
     if not (asked or gains_are_an_edit(manifest.run, run, folder)):
