@@ -41,6 +41,24 @@ def test_a_component_that_ends_with_its_node_has_not_finished(start_run, submit)
     assert all(sorted(set(reads(run, "viewer", rank))) == EVERY_STEP for rank in range(4))
 
 
+def test_a_node_whose_broker_was_drained_is_not_lost(start_run, submit):  # noqa: F811
+    run = start_run(ONE_WAY.replace("ranks = 4", "ranks = 4\ncheckpoint_every = 4"), up=False)
+    (run.path / "crash-viewer-0-2").touch()
+    (run.path / "hold-viewer-6").touch()
+    steer = (
+        held(run, 1)
+        + """
+        gridlink drain b1 --dir run
+        rm viewer.*.held hold-viewer-1
+        until grep -q "Restarting it" slurm-1.out; do sleep 0.1; done
+        timeout 15 sh -c 'until grep -q "lost a node" slurm-1.out; do sleep 0.1; done'
+        rm hold-viewer-6
+    """
+    )
+    submit(run, steer=steer).result()
+    assert "All components finished" in (run.path / "slurm-1.out").read_text()
+
+
 @pytest.mark.parametrize("nodes", [2, 3])
 def test_a_crash_while_a_node_is_missing_leaves_the_run_to_the_next_job(
     start_run,

@@ -42,6 +42,8 @@ class BrokerStatus(Struct, kw_only=True):
     """What is far slower on its machine than on others. It is given no other machine's copies."""
     was_slow: Slowness = ""
     """What last was, in this job."""
+    drained: bool = False
+    """It is down because `gridlink drain` sent it away. Its machine's ranks may go on."""
     awaited: bool = False
     """It is down, and may have the only sound copy of a shard, which waits for it."""
     unfinished: bool = False

@@ -96,6 +96,7 @@ def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:
         pid=card.pid,
         data_dir=card.data_dir,
         state="down" if broker is None else "draining" if record.draining else "up",
+        drained=broker is None and record.draining and not record.given_up,
         host=card.host,
         machine=card.machine,
         address=card.address,

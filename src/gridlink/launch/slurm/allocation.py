@@ -248,6 +248,7 @@ class Allocation(Launcher):
             brokers = admin.status(self.folder, via=self._via).brokers
             homes = {f"b{index}": home for index, home in self._homes.items()}
             up = {homes.get(broker.name) for broker in brokers if broker.state != "down"}
+            up |= {homes.get(broker.name) for broker in brokers if broker.drained}
             down = (node for node in homes.values() if node not in up and node not in self._lost)
             since, now = self._down_since, time.monotonic()
             self._down_since = {node: since.get(node, now) for node in down}
