@@ -78,3 +78,15 @@ def test_a_field_that_an_edit_adds_takes_the_mask_and_says_so(start_run, tmp_pat
     run.start([*command, "0"]).result()
     run.down()
     assert "They are not put" in edit(run, text('["x", "y"]')).up().start([*command, "1d"]).result()
+
+
+def test_a_field_is_not_taken_for_added_because_its_reader_was_renamed(start_run, tmp_path):
+    run = start_run(run_file())
+    with run.join("model", grid=grid_of(4)) as link:
+        job(run, tmp_path, (1, 1), "0").result()
+        link.get("in", 0, timeout=60)
+    run.down()
+    run = edit(run, run_file().replace("inputs.in", "inputs.other")).up()
+    refused = job(run, tmp_path, (0, 0), "1d")
+    assert refused.wait() == 1
+    assert "--keep-mask" in refused.output

@@ -251,6 +251,24 @@ def test_a_replay_on_more_ranks_knows_which_have_sources(story, tape, keys):
     assert [link.has_sources("ocean") for link in links] == [False, True]
 
 
+def test_a_replay_has_the_sources_that_ranks_gained_by_an_edit(story, tape):
+    run = story(pair(air={"ranks": 2}))
+    put(ocean := run.link("ocean", grid=NORTHERN_SEA), 0)
+    links = [tape.record(run, rank, cells=cells) for rank, cells in enumerate((SOUTH, NORTH))]
+    for link in links:
+        link.get("ocean", 0, timeout=PATIENCE)
+    for link in (ocean, *links):
+        link.close()
+    run.down()
+    run, rows = edit(run, pair(air={"ranks": 4}, fill="nearest")).up(), INDEX.reshape(4, 6)
+    put(run.link("ocean", grid=NORTHERN_SEA), 10)
+    for link in [tape.record(run, rank, cells=cells) for rank, cells in enumerate(rows)]:
+        link.get("ocean", 10, timeout=PATIENCE)
+        assert link.has_sources("ocean")
+    (replay := tape.replay(cells=rows[0])).get("ocean", 0)
+    assert replay.has_sources("ocean")
+
+
 def test_a_grid_of_which_each_rank_knows_its_own_cells_must_be_the_same(story, tape):
     def own(west):
         lon = west + 60.0 * np.arange(6)[:, None] + [0, 60, 60, 0]

@@ -222,7 +222,10 @@ def _grids(
 
 
 def _added_fields(run: RunSpec, component: str) -> set[tuple[str, str]]:
-    """By output, those that are read only since an edit."""
+    """By output, those that are read only since an edit.
+
+    Each grid began with some field. If no first reader is left to say which, any may be one.
+    """
 
     def sources(read: InputSpec) -> set[tuple[str, str]]:
         texts = (f"{each.source} {each.weight_by}" for each in read.fields.values())
@@ -230,7 +233,10 @@ def _added_fields(run: RunSpec, component: str) -> set[tuple[str, str]]:
 
     reads = [c.input for c in couplings(run.components).values() if c.producer == component]
     now = set[tuple[str, str]]().union(*map(sources, reads))
-    return now.difference(*(sources(r.original or r) for r in reads if not r.first_read))
+    first = {each for r in reads if not r.first_read for each in sources(r.original or r)}
+    grids = {key: output.grid for key, output in run.components[component].outputs.items()}
+    known = {grids.get(output) for output, _ in first}
+    return {(output, name) for output, name in now - first if grids[output] in known}
 
 
 def _records(

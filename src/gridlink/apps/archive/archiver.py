@@ -7,7 +7,13 @@ from functools import cache, partial
 from pathlib import Path
 
 from gridlink import Grid, Link
-from gridlink.apps.archive.earlier_folders import EarlierFolder, earlier_folders, is_first_of_a_copy
+from gridlink.apps.archive.earlier_folders import (
+    EarlierFolder,
+    earlier_folders,
+    has_drafts,
+    is_first_of_a_copy,
+    note_folder,
+)
 from gridlink.apps.archive.input_writer import InputWriter
 from gridlink.apps.archive.lives import Lives
 from gridlink.apps.archive.sourceless import shares_written, without_sources
@@ -58,15 +64,13 @@ def archive(
         if link.run_id and consumer.inputs is None:
             with suppress(RunStopped):
                 consumer.handle.declare_archiver(consumer.name)
-            _persistently(partial(note_folder, link), link, out)
         if link.run_id:
             _persistently(lives.begin, link, out)
+        if link.run_id and (consumer.inputs is None or lives.own):
+            _persistently(partial(note_folder, consumer.handle, link, out), link, out)
         links.append(link)
         for writer in writers.values():
             _persistently(partial(writer.follow, link), link, out)
-
-    def note_folder(link: Link) -> None:
-        folders[:] = earlier_folders(consumer.handle, link, out)
 
     def released(name: str, t: int) -> None:
         writers[name].require(t)
@@ -94,8 +98,14 @@ def archive(
         if read.name not in at_work:
             shares = shares_written(consumer.handle, read, consumer.spec.ranks)
             at_work[read.name] = writers_of(read, shares, out)
+            folders = []
+            if shares and read.link.run_id and consumer.inputs is None:
+                folders = earlier_folders(consumer.handle, read.link, read.name, out)
+                inherit = partial(writers[read.name].inherit_blanks, folders, read.link.rewinds)
+                _persistently(inherit, read.link, out)
             earlier[read.name] = [
-                EarlierFolder(partial(writers_of, read, shares, each), store) for each in folders
+                EarlierFolder(partial(writers_of, read, shares, each), store)
+                for each in filter(has_drafts, folders)
             ]
         is_elsewhere = [folder.finishes(read) for folder in earlier[read.name]]
         for writer in at_work[read.name]:
@@ -107,7 +117,6 @@ def archive(
     at_work: dict[str, list[InputWriter]] = {}
     """For each input that has been read. This rank's own cells come first."""
     earlier: dict[str, list[EarlierFolder]] = {}
-    folders: list[Path] = []
     links: list[Link] = []
     with (
         consumer.handle.as_archiver(),

@@ -18,22 +18,50 @@ from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
 
 
-def earlier_folders(handle: RunHandle, link: Link, out: Path) -> list[Path]:
-    """Notes this one, and gives the others that have drafts. A copy or a branch begins anew."""
-    run = handle.path
-    notes = run / "archive-folders" / f"{link.component}.{link.run_id}"
+def note_folder(handle: RunHandle, link: Link, out: Path) -> None:
+    """A copy or a branch begins its own notes. A folder in the run's moves with it."""
+    notes, run, own = _notes(handle, link, link.component), handle.path.resolve(), out.resolve()
     if (handle.is_copy or link.rewinds) and not notes.exists():  # A branch begins with a rewind.
         make_folder(out / HIDDEN)
         write_whole(_first_of_a_copy(link, out), b"")
-    own = bytes(out.resolve())
-    if not (note := notes / f"{hashlib.sha256(own).hexdigest()[:16]}.path").exists():
+    name = bytes(own.relative_to(run) if own.is_relative_to(run) else own)
+    if not (note := notes / f"{hashlib.sha256(name).hexdigest()[:16]}.path").exists():
         make_folder(notes)
-        write_whole(note, own)
-    others = {Path(os.fsdecode(each.read_bytes())) for each in notes.glob("*.path")}
-    # Releases up to 0.4.0 made no notes, and the run may have been moved.
-    others.add((run / "archive").resolve())
-    others.discard(out.resolve())
-    return [folder for folder in sorted(others) if any(folder.glob(f"{HIDDEN}/*/steps/*.draft"))]
+        write_whole(note, name)
+
+
+def earlier_folders(handle: RunHandle, link: Link, name: str, out: Path) -> list[Path]:
+    """Of one input. Work in progress does not say whose it is, so none may be another reader's."""
+
+    def noted(component: str) -> set[Path]:
+        notes = _notes(handle, link, component).glob("*.path")
+        return {(handle.path / os.fsdecode(each.read_bytes())).resolve() for each in notes}
+
+    def kind(component: str) -> set[tuple[object, ...]]:
+        """Of the input with this name, or of a merge's parts."""
+        return {
+            (read.producer, read.output, read.every, read.reduce, read.lag)
+            for key, read in components[component].inputs.items()
+            if key.partition(".")[0] == name
+        }
+
+    components = link.run.components
+    rivals = [c for c in components if c != link.component and kind(c) == kind(link.component)]
+    folders = noted(link.component)
+    if not rivals:  # Releases up to 0.4.0 made no notes, and a copy has its original's archive.
+        everyone = _notes(handle, link, "*")
+        names = (notes.stem for notes in everyone.parent.glob(everyone.name))
+        guests = (noted(other) for other in names if other not in components)
+        folders |= {(handle.path / "archive").resolve()}.difference(*guests)
+    return sorted(folders.difference({out.resolve()}, *map(noted, rivals)))
+
+
+def has_drafts(folder: Path) -> bool:
+    return any(folder.glob(f"{HIDDEN}/*/steps/*.draft"))
+
+
+def _notes(handle: RunHandle, link: Link, component: str) -> Path:
+    return handle.path / "archive-folders" / f"{component}.{link.run_id}"
 
 
 def is_first_of_a_copy(link: Link, out: Path) -> bool:

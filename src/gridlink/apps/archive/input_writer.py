@@ -3,7 +3,7 @@
 import hashlib
 import logging
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -77,7 +77,8 @@ class InputWriter:
         self._layout_of = partial(Layout, run, cells=cells, plain=shown if begun else None)
         self._layout = self._layout_of(target)
         own = self._work_folder(content)
-        self._writers = Writers(out / HIDDEN / f"{name}.writers", content, cells, read.every)
+        self._content = content
+        self._writers = self._writers_in(out)
         # No file comes into sight before the work folder exists, so look for files first.
         pattern = re.compile(rf"{re.escape(name)}_-?\d{{4,}}-\d\d(-\d\d(T\d{{6}})?)?\.nc")
         strangers = self._writers.strangers()
@@ -105,6 +106,10 @@ class InputWriter:
         self._month_series = partial(new_series, out / "monthly", own / "months")
         self._own, self._pattern, self._meaning, self._monthly = own, pattern, meaning, monthly
 
+    def _writers_in(self, folder: Path) -> Writers:
+        entries = folder / HIDDEN / f"{self._coupling.name}.writers"
+        return Writers(entries, self._content, self.cells, self._coupling.input.every)
+
     def _may_lack(self, name: str) -> bool:
         """Ranks begin at different reads in a guest, and in a folder that is new to the run.
 
@@ -117,8 +122,22 @@ class InputWriter:
 
     def owe(self, t: int) -> None:
         """No other folder has this read, so its file may not be left out as one of the first."""
-        if not self._guest and not self._had_files:
+        if not self._guest and not self._had_files and t > self._blank_to:
             self._steps.owe(self.file_of(t))
+
+    def inherit_blanks(self, folders: Sequence[Path], rewinds: Sequence[int]) -> None:
+        """If another rank wrote these cells last, in an earlier folder, go on from where it was."""
+        if self._writers.last_begun() is not None:
+            return
+        found = []
+        for writers in map(self._writers_in, folders):
+            left = map(self._coupling.first_abandoned, rewinds[writers.heeded() :])
+            limit = min(left, default=inf) - self._coupling.input.every
+            for band, last, was_blank in writers.bands():
+                found.append((min(last, limit), was_blank and band == self.cells))
+        last, was_blank = max(found, default=(-inf, False))
+        if was_blank:
+            self._writers.enter_blank(int(last))
 
     def _resume(self) -> None:
         self._steps.finish()

@@ -36,6 +36,9 @@ class Playback:
             self._sources.append((track, np.flatnonzero(found), order[place[found]]))
             recorded |= found
             sourceless[found] |= track.sourceless()[order[place[found]]]
+        for track, _, _ in self._sources:  # Other splits may be from before an edit of `fill`.
+            if np.array_equal(track.index, self._index):
+                sourceless = self._absent | track.sourceless()
         self.has_sources = not sourceless.all()
         if not recorded.all():
             raise ConfigError(
