@@ -34,22 +34,18 @@ def test_it_fails_and_names_a_day_if_the_old_folder_has_gone(start_run, tmp_path
 def test_another_archivers_drafts_are_left_to_it(start_run, tmp_path):
     run = start_run(f"{TWO_RANKS}\n[components.mirror]\nranks = 1\n{ROOMY}")
     mirror = gridlink_command("archive", "--component", "mirror", "--out", tmp_path / "mirror")
-
-    def job(days, ranks, with_mirror):
-        started = [start_archiver(run, rank=rank) for rank in ranks]
-        started += [run.start(mirror, 0)] if with_mirror else []
-        with run.join("ocean", grid=NO_LAND) as ocean:
-            put_daily(ocean, days)
-        results(started)
-        run.down()
-        run.up()
-
-    job([0], [0, 1], True)
-    job([1, 2, 3], [0], True)
-    job([4], [0], False)
-    job([5], [], True)
-    job([6], [0, 1], True)
-    assert means(run.dir / "archive") == means(tmp_path / "mirror") == list(range(7))
+    ranks = [run.start(mirror, 0), *(start_archiver(run, rank=rank) for rank in range(2))]
+    with run.join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, range(2))
+    results(ranks)
+    run.down()
+    with run.up().join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, range(2, 5))
+    start_archiver(run, rank=0).result()
+    run.start(mirror, 0).result()
+    assert means(run.dir / "archive") == [0, 1]
+    start_archiver(run, rank=1).result()
+    assert means(run.dir / "archive") == means(tmp_path / "mirror") == list(range(5))
 
 
 def test_a_rank_that_gains_sources_writes_the_days_that_it_had_left_to_another(start_run, tmp_path):
