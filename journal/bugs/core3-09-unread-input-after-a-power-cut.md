@@ -15,6 +15,9 @@ still follows the rank's puts: a model may have to put its lost steps again befo
 holding its producers meanwhile could deadlock the recovery. So a rank that never gets at all is still not counted as
 behind.
 
+**What failed.** That first went by the life's very first get. A tester's model read its month's field again before
+its hourly inputs, and got a false `Deadlock` (`core5/01`). It now goes by the latest of the inputs' first gets.
+
 **Cost.** One optional field in a shard's state.
 
 **Test.** `tests/runs/test_replays_after_a_power_cut.py`,

@@ -92,6 +92,16 @@ def test_an_input_that_is_not_read_after_a_power_cut_holds_its_producer(story):
     held.result()
 
 
+def test_a_model_may_resume_its_inputs_at_different_times(story):
+    reads = {"slow": {"source": "ocean", "every": 1000}, "ocean": {}, "also": {"source": "ocean"}}
+    run = story(model("ocean", puts=True) + model("air", reads=reads), brokers=4)
+    exchange(run.link("ocean", broker="b1"), run.link("air", broker="b2"), 0)
+    ocean, air = cut_the_power(run, 0), run.link("air", broker="b2")
+    replay = Pending(put, ocean, *range(0, 210, 10))
+    read(air, 0, input="slow"), read(air, 200), read(air, 200, input="also")
+    replay.result()
+
+
 def test_an_exact_replay_goes_on_quietly(begun):
     run, _ = begun
     ocean, air = cut_the_power(run, 40), run.link("air")

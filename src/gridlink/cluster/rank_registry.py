@@ -15,7 +15,7 @@ from typing import Any
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from gridlink.cluster.membership import Membership
+from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.room import Room, worst_by_shard
 from gridlink.cluster.write_batcher import WriteBatcher
@@ -75,6 +75,8 @@ class RankRegistry:
         self._view, self._records, self._brokers, self._publish = view, records, brokers, publish
         self._ranks: dict[str, Ranks] = records.load("ranks/", Ranks)
         self._departed: dict[str, None] = {}
+        self._recalled: dict[tuple[str, int], int] = {}
+        """The tick of the first restart that a rank's own supervisor has yet to answer."""
         self._checked: dict[str, dict[str, int]] = records.load("checked/", dict[str, int])
         """For each producer, the `max_behind` of its readers for which the disks had room."""
         self._roomy: set[str] = set()
@@ -256,6 +258,8 @@ class RankRegistry:
             ranks = self.ranks(component)
             self._note_lives(component, replaced=range(len(ranks.lives)))
             ranks.lives, ranks.marks = [life + 1 for life in ranks.lives], {}
+            for rank in range(len(ranks.lives)):
+                self._recalled.setdefault((component, rank), self._brokers.ticks)
             self._records.write(f"ranks/{component}", ranks)
             self._change(component, restarts=count + 1)
         return m.GetRestartCountsReply(restart.ticket, view.restarts())
@@ -271,6 +275,8 @@ class RankRegistry:
                     continue
                 ranks.heard[word.supervisor] = word.number
                 ranks.heard = dict([*ranks.heard.items()][-_SUPERVISORS:])
+            for rank in named:
+                self._recalled.pop((component, rank), None)
             if isinstance(word, m.Relaunch):
                 self._note_lives(component, replaced=named, job=component in job)
             else:
@@ -312,9 +318,15 @@ class RankRegistry:
         return bool(replaced) and life <= replaced[rank]
 
     def is_restarting(self, component: str, rank: int, life: int) -> bool:
-        """Whether a later life is on its way. None is, while the supervisor's machine is lost."""
-        home = self._brokers.known.get(shard := self.ranks(component).shards[rank])
-        lost = home and home.card.share and not (home.draining or self._brokers.named(shard))
+        """Whether a later life is on its way. None is, while the supervisor's machine is lost.
+
+        One whose broker was drained shows that it lives by answering its component's restart.
+        """
+        brokers = self._brokers
+        home = brokers.known.get(shard := self.ranks(component).shards[rank])
+        silence = (brokers.ticks - self._recalled.get((component, rank), brokers.ticks)) * TICK
+        answers = home and home.draining and silence < self._view.spec.lost
+        lost = home and home.card.share and not (answers or brokers.named(shard))
         return not lost and self.is_replaced(component, rank, life)
 
     def replaceable(self, shard: str) -> bool:

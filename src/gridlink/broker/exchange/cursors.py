@@ -117,8 +117,8 @@ class CursorReporter:
         """For each rank, the first read for which its producers wait.
 
         A cursor that a power cut set back moves only with the input's next get. Until then it is
-        taken to be at the life's first get of any input, and before that at its latest put. Or a
-        put held for it could starve those calls.
+        taken to be where the life has begun its other inputs, and before that at its latest put.
+        Or a put held for it could starve those calls.
         """
         coupling, word, unread = self._coupling, self.word, {}
         self.final, self.some_returning = True, False
@@ -134,7 +134,7 @@ class CursorReporter:
             if (returning := self._unreturned(rank)) is not None:  # It may yet be interrupted.
                 known, self.final, self.some_returning = min(known, returning), False, True
             if cursor.reach == m.ANY and member.time is not None:
-                resumed = member.time if member.first_get is None else member.first_get
+                resumed = max(member.first_gets.values(), default=member.time)
                 known = max(known, coupling.round_up(resumed))
             if not (made and rank in self.watched) or cursor.reach == m.ANY:
                 self.final = False

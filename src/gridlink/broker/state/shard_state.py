@@ -78,8 +78,7 @@ class ShardState(Struct):
                     outcome = "replaces"
             elif isinstance(write, m.Get):
                 member.time = write.time
-                if member.first_get is None:
-                    member.first_get = write.time
+                member.first_gets.setdefault(write.input, write.time)
                 member.cursors[write.input].ask(write.time)
             elif isinstance(write, m.ReadDone) and write.takes_back:
                 member.cursors[write.input].take_back(write.unread)
@@ -120,7 +119,7 @@ class ShardState(Struct):
             self.members.setdefault(entry.component, {})[entry.rank] = member
             self._connect(entry.component, member, {})
         if member.life != entry.attachment[0]:
-            member.marks, member.first_get = (), None
+            member.marks, member.first_gets = (), {}
         member.life, member.generation, member.closed = entry.attachment[0], self.generation, False
         member.host, member.pid, member.address = join.host, join.pid, join.address
 
@@ -273,7 +272,7 @@ class ShardState(Struct):
         for _, _, member in self.everyone():
             member.recovered |= not exact
             if not has_reads:
-                member.first_get = None
+                member.first_gets = {}
                 for cursor in member.cursors.values():
                     cursor.reach = m.ANY
             if member.generation < fence:
