@@ -1,6 +1,6 @@
 # After a power cut, only one holder's digests were read
 
-`core3/01`, `core3/08`
+`core3/01`, `core3/08`, `core5/03`
 
 **Found by** the core.
 
@@ -13,6 +13,8 @@ or for being beside the ranks, and may have no digests.
 **Fix.** The other holder sends its digests with its request for the shard, and the source merges them in before it
 answers.
 A source that cannot read its own goes by those alone. If there are none, the epoch fails and is tried again.
+That still missed a holder that the new pair left out for the ranks' own broker (`core5/03`). So a shard now goes back on
+its last two holders, and only then moves home.
 
 **Cost.** One message of about 20 bytes for each step that is remembered, after a power cut.
 

@@ -78,6 +78,19 @@ def test_either_holder_s_digests_are_enough(begun, mishap):
         put_other_values(ocean, 50)
 
 
+@pytest.mark.parametrize("emptied", [0, 1], ids=["near", "far"])
+def test_so_they_are_if_the_shard_had_left_its_ranks_broker(begun, emptied):
+    run, ocean = begun
+    run.kill_broker("b1")
+    wait_until(lambda: "b1" not in run.holders("ocean"))
+    put(ocean, 50)
+    disk = run.folder.data_dir(run.holders("ocean")[emptied])
+    ocean = cut_the_power(run, 50, lambda: shutil.rmtree(disk))
+    put(ocean, *range(ocean.restart_time, 50, 10))
+    with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
+        put_other_values(ocean, 50)
+
+
 def test_an_input_that_is_not_read_after_a_power_cut_holds_its_producer(story):
     air = model("air", puts=True, reads={"ocean": {}, "ice": {}})
     run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)

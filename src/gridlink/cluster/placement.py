@@ -55,6 +55,12 @@ class Placer:
             return replace(self._without_holders(old), lost=sources)
         if not sources and (waiting := self.suspend(old)):
             return waiting
+        if (
+            start == "rollback"
+        ):  # Only the last holders have the digests of the steps that are lost.
+            for pair in product(sources, self._returned(old)):
+                if self._suit(*pair):
+                    return self._next(old, *pair, start)
         for source in sources:
             if partner := self._partner(old, source):
                 if working and not self._gains(old, source, partner):
@@ -289,7 +295,7 @@ class Placer:
         if sources and (old.synced or cold):
             return "disk" if old.synced else "rollback", sources
         if dispensable:
-            return "rollback", self._any_two(old)
+            return "rollback", self._best_first(old, self._returned(old)) or self._any_two(old)
         if not back:  # One that is only slow to return may still have its copy.
             return "disk", []
         names = " and ".join(holder.name for holder in old.complete)
@@ -314,6 +320,11 @@ class Placer:
             for name, record in self._view.components.items()
             if placement.shard in record.shards and record.checkpoint > record.inherited
         )
+
+    def _returned(self, old: Placement) -> list[Holder]:
+        """The fit brokers that have the names of its complete holders."""
+        named = (self._brokers.named(holder.name) for holder in old.complete)
+        return [each.holder for each in named if each and self._brokers.fit(each.holder)]
 
     def _any_two(self, old: Placement) -> list[Holder]:
         """For a shard with no data. Ranking all brokers for each of a thousand takes seconds."""
