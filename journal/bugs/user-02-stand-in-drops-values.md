@@ -20,6 +20,22 @@ and has accepted the edit (`user/01`). Like a model's new field it takes its gri
 **Tried and undone.** A first version masked nothing if the missing cells moved and no reader seemed to need a mask. That
 gave wrong values (`parts3/04`).
 
+**A narrower rule, tried and not kept.** A new run masked nothing only if every field on the grid came and went in a quarter or
+more of the cells where it ever had a value, and no reader had `fill` (a merge's too), `weights` or a method other than
+`conservative`. With it the scripts of `user/01`, `user/02` and `parts3/04` all held. But a sea temperature that is missing under
+clouds, or under a small sea's winter ice, comes and goes just as much, and its other missing cells are land. On a file with one
+cell of land, and two of seven sea cells missing in one record:
+
+| Over land | Today | With the rule |
+| --- | --- | --- |
+| `coverage`, by which a model finds its land | 0 | 1 |
+| An input with `fill = "nearest"` that a later edit adds | 280 K | Missing |
+
+Nothing was said in either case, and the run's mask could not be mended afterwards. No threshold helps, since clouds may hide any
+share of the sea, and the run file cannot say who will call `coverage` or be added. A refusal is better than these wrong
+values. `test_land_is_masked_though_clouds_hide_much_of_the_sea` fails with the rule. A real cure needs a mask that can grow
+between jobs.
+
 **Left.** The script expects the second job to go on as an unbroken run would. That cannot be: in the first job's files the
 cell that the ice will reach is just like land, which must be masked, and a run's weights are fixed by its mask. Going on
 without the values would lose them, so the job is refused. `tests/known_issues/test_files_and_settings.py` shows it.

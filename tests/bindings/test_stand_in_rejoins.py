@@ -51,6 +51,13 @@ def test_land_is_masked_though_another_missing_cell_moves(start_run, tmp_path):
         assert link.coverage("in")[0].tolist() == pytest.approx([0, 1, 1, 1])
 
 
+def test_land_is_masked_though_clouds_hide_much_of_the_sea(start_run, tmp_path):
+    run = start_run(run_file())
+    with run.join("model", grid=grid_of(4)) as link:
+        job(run, tmp_path, (1, 4), "1d").result()
+        assert link.coverage("in")[0].tolist() == pytest.approx([0, 1, 1, 1])
+
+
 def test_a_further_file_is_not_put_under_the_mask_of_the_first(start_run, tmp_path):
     first, second = np.ones((2, 2, 4)), np.ones((2, 2, 4))
     first[:, 0, 0] = np.nan
