@@ -8,7 +8,7 @@
 
 **Cause.** CDO keeps its input's `cell_methods`. Records were taken for means only if folding had changed their bounds.
 
-**Fix.** They are also means if the history names one of CDO's climatologies, or if each is dated at the end of bounds
+**Fix** (narrowed for `values5/02`). They are also means if the history names one of CDO's climatologies, or if each is dated at the end of bounds
 that do not reach the next record's. Snapshots that share the bounds of their file's means have no such gaps.
 
 **Cost.** None to speak of.

@@ -101,8 +101,17 @@ def test_an_eastward_vector_does_not_make_an_unnamed_one_eastward(tmp_path):
             '["u", "v", "a", "b"]',
             'fields = { x.expr = "-a", y.expr = "-b" }, vectors = [["x", "y"]]',
         ),
+        (
+            '["u", "v", "a", "b"]',
+            'fields = { x.expr = "u * sqrt(a*a + b*b) * a", y.expr = "u * sqrt(a*a + b*b) * b" }, '
+            'vectors = [["x", "y"]]',
+        ),
+        (
+            '["u", "v", "a", "b"]',
+            'fields = { x.expr = "u * (a - b)", y.expr = "u * (a + b)" }, vectors = [["x", "y"]]',
+        ),
     ],
-    ids=["for a guest", "in expressions"],
+    ids=["for a guest", "in expressions", "in a stress", "in a rotation"],
 )
 def test_eastward_winds_are_not_turned_though_no_pair_names_them(fields, read, tmp_path):
     data = currents(90.0, "degree", ("eastward_wind", "northward_wind"))

@@ -66,3 +66,29 @@ def test_seasons_of_snapshots_are_refused_in_a_file_each(tmp_path):
     data = yseasmean([58, 150, 242, 333], "time: point")
     files = [data.isel(time=[n]) for n in range(4)]
     refused("--stamped", run_file(), files, tmp_path, cycle=Years(1), until=0)
+
+
+@pytest.mark.parametrize("cycle", [0, Years(1)])
+@pytest.mark.parametrize("method", ["", "time: point"])
+@pytest.mark.parametrize(
+    ("step", "history"),
+    [
+        (2, "cdo selday,1/31/2 all.nc x.nc"),
+        (1, "cdo ymonsub all.nc -ymonmean all.nc x.nc"),
+        (1, "cdo -sub all.nc -ydaymean all.nc x.nc"),
+        (1, "ncdiff all.nc ymonmean.nc x.nc"),
+    ],
+)
+def test_snapshots_stay_at_the_ends_of_their_bounds(step, history, method, cycle, tmp_path):
+    ends = np.arange(1, 365, step)
+    data = uniform(ends, ends, np.column_stack([ends - 1, ends]), method, since="2001-01-01")
+    data = data.assign_attrs(history=history)
+    data = opened([data], tmp_path, run_file(start="2001-01-02"), cycle=cycle, max_gap=3 * DAY)
+    assert put(data, [0, 2, 4]) == [1, 3, 5]
+
+
+def test_a_series_of_two_years_is_no_climatology_whatever_its_history(tmp_path):
+    ends = np.arange(730)
+    data = uniform(ends, ends, np.column_stack([ends - 1, ends]), "time: point")
+    data = opened([data.assign_attrs(history="cdo merge x.nc ymonmean.nc y.nc")], tmp_path)
+    assert put(data, [0, 2, 4]) == [0, 2, 4]

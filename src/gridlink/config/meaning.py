@@ -1,6 +1,8 @@
 """Whether data is what the run file says it is, by its units and its CF standard name."""
 
 import re
+from collections import Counter
+from collections.abc import Callable
 
 from gridlink.config.expressions import operands, parse
 from gridlink.config.spec import FieldSpec, RunSpec, Vectors
@@ -62,8 +64,14 @@ def put_vectors(run: RunSpec, component: str, output: str) -> Vectors:
     return tuple(dict.fromkeys(pairs))
 
 
-def vectors_in_expressions(run: RunSpec, component: str, output: str) -> list[tuple[str, ...]]:
-    """For each vector that an input computes, the output's fields in just one of its components."""
+def vectors_in_expressions(
+    run: RunSpec, component: str, output: str, is_component: Callable[[str], bool]
+) -> list[tuple[str, ...]]:
+    """For each vector that an input computes, the output's fields that give it its direction.
+
+    One component uses them more often than the other, unlike a density or the parts of a speed.
+    Where there are none, as in a rotation, they are those that say that they are components.
+    """
     fields = run.components[component].outputs[output].fields
     found = []
     for read in (read for spec in run.components.values() for read in spec.inputs.values()):
@@ -72,10 +80,11 @@ def vectors_in_expressions(run: RunSpec, component: str, output: str) -> list[tu
                 x, y = (read.fields[name] for name in pair)
                 if x.derived or y.derived:
                     ours, theirs = (
-                        set(operands(parse(one.source, fields) if one.derived else one.source))
+                        Counter(operands(parse(one.source, fields) if one.derived else one.source))
                         for one in (x, y)
                     )
-                    found.append(tuple(sorted(ours ^ theirs)))
+                    uneven = [name for name in ours | theirs if ours[name] != theirs[name]]
+                    found.append(tuple(sorted(uneven or filter(is_component, ours))))
     return found
 
 

@@ -54,7 +54,9 @@ _RESPELT = {
     r"\bWm(?=\W*-2)": "W m",
     r"\s*(\*\*|\^)\s*": "^",
     r"\s*[*·]\s*|\s*\.\s*(?=[^\W\d]|\()": " ",
-    r"((?:[^\W\d]|\))(?:\^?-[1-9])?)\.(?=\d)": r"\1 ",  # `mm.6h-1` has no 0.6
+    r"([^\W\d]|[)%°])\.(?=\d)": r"\1 ",  # `mm.6h-1` has no 0.6
+    # Nor has `m^2.6h`, but `m^1.5s-1` may have a power of 1.5.
+    r"((?:\^[-+]?|(?:[^\W\d]|\))-)[1-9]\d*)\.(?![27]?5\D)(?=\d+[^\W\d])": r"\1 ",
     r"^(?=/|per\s)": "1 ",
     r"\s+": " ",
 }
@@ -68,7 +70,10 @@ _PARTS = {r"(?i)\bpp[mbtq]v": {"volume", "moles"}, r"(?i)\bpp[mbtq][mw]": {"mass
 """Ratios in one word. In a gas, those of volume and of moles are equal."""
 _PERIOD = r"(?:s|sec(?:ond)?s?|min(?:ute)?s?|h|hrs?|hours?|d|days?|months?|yr|years?|a)"
 _NAME = r"(?:[^\W\d]|[%°])++"
-_FACTOR = rf"(?:{_NAME}|\d++(?:\.\d+)?+(?:e[-+]?\d+)?+|\([^()]*\))(?!\^?-\d)(?:\^?\d+)?+"
+_NUMBER = r"\d++(?:\.\d+)?+"
+_BROKEN_POWER = re.compile(rf"({_NAME}|\([^()]*\)|{_NUMBER}(?=\^))\^?(?:(-)|\+)?(\d+\.\d+)")
+"""As in `m^0.5` or `m2.3h`, whose dot may be a product. The library has only whole powers."""
+_FACTOR = rf"(?:{_NAME}|{_NUMBER}(?:e[-+]?\d+)?+|\([^()]*\))(?!\^?-\d)(?:\^?{_NUMBER})?+"
 _COUNT = r"(?:\d*\.)?\d+"
 _SPEED = rf"(?<= )(?:[ck]?m|(?:centi)?met[er]+s?)/{_PERIOD}\b"
 _GROUPED = {
@@ -127,6 +132,8 @@ def conversion(given: str, wanted: str) -> tuple[float, float]:
     if _is_logarithm(ours) or _is_logarithm(theirs):
         raise ValueError("a logarithm is not converted")
     line = _line(ours, theirs)
+    if line is None and (power := _broken_power(given, wanted)):
+        raise ValueError(f"{shown(power)} must be in both; if its dot is a product, write a space")
     if line is None or line[0] <= 0:
         reciprocal = ours.is_convertible(theirs) and line is None
         raise ValueError("they are reciprocals" if reciprocal else "they measure different things")
@@ -135,7 +142,8 @@ def conversion(given: str, wanted: str) -> tuple[float, float]:
     doubted = _line(_unit(given, doubting=True), _unit(wanted, doubting=True))
     if doubted is None or not math.isclose(doubted[0], line[0]):
         words = (_respelt(word) for text in (given, wanted) for word in _words(text))
-        word = next(word for word in words if _UNSURE.fullmatch(word) or not _is_known(word))
+        unsure = (word for word in words if _UNSURE.fullmatch(word) or not _is_known(word))
+        word = next(unsure, None) or _broken_power(given, wanted)
         raise ValueError(f"{shown(word)} has no one size")
     if _reads_two_ways(given, wanted, line[0]):
         raise ValueError('it is unclear what divides, without brackets as in "kg/(m2 s)"')
@@ -169,6 +177,12 @@ def is_rate(units: str) -> bool:
     """Whether the units are written as so much for each second, day or other period."""
     below = rf"(?:/|\bper )\s*(?:\([^()]*?)?\b{_PERIOD}\b|(?<![A-Za-z]){_PERIOD}\^?-\d"
     return re.search(below, _tidy(units)) is not None
+
+
+def _broken_power(*units: str) -> str:
+    """The first that only one of the two has, if any."""
+    ours, theirs = ({m[0] for m in _BROKEN_POWER.finditer(_tidy(text))} for text in units)
+    return min(ours ^ theirs, default="")
 
 
 def _reads_two_ways(given: str, wanted: str, factor: float) -> bool:
@@ -211,18 +225,25 @@ def _rounded(number: float) -> float:
 def _unit(units: str, doubting: bool = False) -> Any:
     """None if the library cannot read it. With `doubting`, unsure words have other sizes."""
 
+    def arbitrary(word: str) -> float:
+        return 1.1 + zlib.crc32(f"{word}{doubting}".encode()) / 2**32
+
+    def hide(power: re.Match[str]) -> str:
+        base, minus, exponent = power.groups()
+        return f"({arbitrary(_respelt(base) + exponent) ** (-1 if minus else 1)})"
+
     def replace(match: re.Match[str]) -> str:
         if match["word"] in (None, "per"):
             return match[0]
         word, gap = _respelt(match[0]), " " * match.string[: match.start()][-1:].isdigit()
-        size = 1.1 + zlib.crc32(f"{word}{doubting}".encode()) / 2**32
+        size = arbitrary(word)
         if not _is_known(word):
             return f"{gap}({size})"
         scale = f"{size} " if doubting and _UNSURE.fullmatch(word) else ""
         return f"{gap}({scale}{'1e-3' if word == 'psu' else word})"
 
-    text = _rewritten(_tidy(units), _GROUPED)
-    if re.search(r"@|\b(since|after|from|ref?)\b", text):
+    text = _BROKEN_POWER.sub(hide, _rewritten(_tidy(units), _GROUPED))
+    if re.search(r"@|\b(since|after|from|ref?)\b|[)^][-+]?\d+\.\d", text):
         return None
     unit = _read(_WORD.sub(replace, text) or "1")
     if unit is not None and unit.is_convertible("K") and "@" not in unit.definition:

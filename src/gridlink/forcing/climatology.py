@@ -21,7 +21,12 @@ from gridlink.grids.arrays import Ints
 from gridlink.grids.files.netcdf import File
 
 _SHORTEST_YEAR = 360 * DAY
-_CDO_CLIMATOLOGY = re.compile(r"\b(y(seas|mon|day|hour)|dhour)(mean|avg|min|max|std|var|pctl)")
+_CDO_GROUPS = "(?:y(?:seas|mon|day|hour)|dhour)"
+_CDO_OPERATOR = re.compile(
+    rf"\b(?P<groups>{_CDO_GROUPS})(?:mean|avg|min|max|std|var|pctl)"
+    rf"|\b(?:{_CDO_GROUPS}?(?:add|sub|mul|div)|ncbo|ncdiff)\s"
+)
+"""One that makes a climatology, or that may apply one to a series. A history has the last first."""
 
 
 def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years, files: int) -> TimeAxis:
@@ -67,17 +72,30 @@ def _in_one_cycle(
     if axis.is_climatology:
         return replace(axis, bounds=bounds, method=axis.method or "mean")
     # CDO leaves a climatology the cell_methods of what went into it.
-    is_changed = not np.array_equal(bounds, given)
-    is_mean = axis.method in ("", "point") and (is_changed or _is_of_one_cycle(file, axis, bounds))
+    is_mean = axis.method in ("", "point") and (
+        not np.array_equal(bounds, given)
+        or _is_one_cycle_by_history(file, axis)
+        or (bool(cycle) and _span_their_snapshots(axis, bounds))
+    )
     return replace(axis, bounds=bounds, method="mean" if is_mean else axis.method)
 
 
-def _is_of_one_cycle(file: File, axis: TimeAxis, bounds: Ints) -> bool:
-    """CDO's bounds then need no folding. Of snapshots, they run from the first to the last."""
-    are_apart = len(bounds) > 1 and (bounds[1:, 0] > bounds[:-1, 1]).all()
-    if are_apart and (axis.stamps == bounds[:, 1]).all():
-        return True
-    return bool(_CDO_CLIMATOLOGY.search(file.text(None, "history")))
+def _is_one_cycle_by_history(file: File, axis: TimeAxis) -> bool:
+    """CDO's bounds then need no folding."""
+    last = _CDO_OPERATOR.search(file.text(None, "history"))
+    if last is None or not last["groups"]:
+        return False
+    return bool(np.ptp(axis.stamps) < (DAY if last["groups"] == "dhour" else 366 * DAY))
+
+
+def _span_their_snapshots(axis: TimeAxis, bounds: Ints) -> bool:
+    """CDO's bounds run from the first snapshot of a mean to its last, where it is dated.
+
+    A thinned series has gaps too, but each is about as long as a record's bounds, or longer.
+    """
+    gaps = bounds[1:, 0] - bounds[:-1, 1]
+    are_close = len(gaps) and gaps.min() > 0 and 2 * gaps.max() <= np.diff(bounds).min()
+    return bool(are_close and (axis.stamps == bounds[:, 1]).all())
 
 
 def _in_its_leap_year(axis: TimeAxis, units: str) -> TimeAxis:

@@ -99,10 +99,14 @@ class ForcingData:
         def masking(grid: str) -> Masking:
             return Masking(begun.get(grid), forcing.keep_mask)
 
-        groups = {
-            key: [*pairs, *([] if as_in_0_4 else vectors_in_expressions(run, component, key))]
-            for key, pairs in vectors.items()
-        }
+        def is_component(key: str, name: str) -> bool:
+            variable = forcing.variable(name)
+            with open_file(files[variable][0]) as file:
+                return bool(stated_component(file, variable, spec.outputs[key].fields[name]))
+
+        groups: dict[str, list[tuple[str, ...]]] = {key: [*pairs] for key, pairs in vectors.items()}
+        for key in () if as_in_0_4 else groups:
+            groups[key] += vectors_in_expressions(run, component, key, partial(is_component, key))
         with handle.reading_grids():
             made, regions = _grids(spec, forcing, files, groups, region, masking, self._added)
         grids = dict(handle.kept_grids(component, rank, made))
