@@ -16,7 +16,12 @@ a rank that was between attachments passed for one with no segment, whose read n
 `initial` file is told only by the input's next get, a close or an abort, so a kill repeats the last one and never
 passes it. A rank that is not attached logs its read with the next attachment before the get returns.
 
-**Cost.** None.
+**What failed.** A late confirmation first counted however old it was, so a replaced rank that was cut off could finish
+its poll (`core5/04`). It now counts for 0.7 s, less than a silent machine's shard takes to move. The test is
+`test_nor_does_it_if_it_is_cut_off`. A delivery that came between two polls still needs none (`late-delivery`). Asking for one
+was tried, and starved a poll whose every answer comes late.
+
+**Cost.** A poll whose far holder always takes over 0.1 s to answer must be repeated within 0.7 s.
 
 **Test.** `tests/simulator/test_confirmations.py`, `tests/runs/test_calls_that_are_broken_off.py`,
  and `test_an_interrupted_get_of_the_initial_file_is_unread` in

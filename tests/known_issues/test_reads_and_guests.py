@@ -86,6 +86,21 @@ def test_a_rank_that_only_puts_after_a_power_cut_holds_its_producer(story):
     promised(not done, "19 reads are unread, and max_behind is 4")
 
 
+@open_bug("late-delivery")
+def test_a_replaced_rank_that_is_cut_off_does_not_finish_its_poll(story, monkeypatch):
+    run = story(pair(), brokers=4)
+    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="elsewhere")
+    with old._lock, monkeypatch.context() as cut_off:
+        for _ in range(3):
+            outcome(old.get, "ocean", 0, timeout=0.3)
+        put(ocean, 0)
+        wait_until(lambda: old._poller.wait(0) >= 0 and old._session.polls["ocean"].late)
+        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
+        read(run.link("air", broker="b1"), 0)
+        got = outcome(old.get, "ocean", 0, timeout=1)
+    promised(isinstance(got, gridlink.GridlinkError), "both lives have read 0")
+
+
 @open_bug("known/12")
 def test_a_step_whose_digest_no_disk_has_taken_is_compared_with_its_replay(story):
     run = story(pair({"checkpoint_every": 20}, max_behind=20), brokers=4)

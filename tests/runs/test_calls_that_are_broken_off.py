@@ -273,6 +273,39 @@ def test_a_get_that_is_interrupted_at_its_end_lets_no_held_put_through(story):
     held.result()
 
 
+def stops_at_the_end_of_a_get():
+    link = gridlink.join("air", rank=0, grid=GRID)
+    read(link, 0)
+    striking(after_the_read_is_noted, lambda: os.kill(os.getpid(), signal.SIGSTOP))
+    link.get("ocean", 10)
+
+
+@pytest.mark.parametrize("broker", ["b1", "elsewhere"])
+def test_a_life_that_is_replaced_at_the_end_of_a_get_holds_no_producer(story, broker):
+    run = story(pair(max_behind=1))
+    putting = Pending(put, run.link("ocean"), *range(0, 60, 10))
+    old = run.spawn(stops_at_the_end_of_a_get, broker="b1")
+    wait_until(lambda: psutil.Process(old.pid).status() == psutil.STATUS_STOPPED)
+    air = run.link("air", broker=broker)
+    Pending(read, air, *range(air.next_time("ocean"), 60, 10)).result(), putting.result()
+
+
+def test_two_threads_gets_may_return_out_of_order(story):
+    run = story(pair(max_behind=2))
+    ocean, air = run.link("ocean"), run.link("air", broker="b1")
+    exchange(ocean, air, 0)
+    put(ocean, 10, 20)
+
+    def has_let_go(name, event, function):
+        return (name, event) == ("Link.get", "c_return") and function.__name__ == "__exit__"
+
+    striking(has_let_go, lambda: Pending(read, air, 20).result())
+    read(air, 10)
+    air.abort()
+    wait_until(lambda: [r.state for r in run.status().ranks if r.component == "air"] == ["lost"])
+    assert run.link("air", broker="b1").next_time("ocean") == 30
+
+
 def await_cursor(run, unread):
     wait_until(lambda: [r.inputs for r in run.status().ranks if r.inputs] == [{"ocean": unread}])
 

@@ -69,7 +69,8 @@ def crash(story, bad, spoil, old=True, mark=mark):
     put(ocean, 0, 10)
     holders = list(run.holders("ocean"))
     bad, (other,) = holders.pop(bad), holders
-    copy = {file: file.read_bytes() for file in stored(run, other) if old}
+    files = *stored(run, other), *run.folder.data_dir(other).glob("*.acked")
+    copy = {file: file.read_bytes() for file in files if old}
     put(ocean, 20, 30)
     before = stamp(run, other)
     put(ocean, 40, 50)

@@ -240,7 +240,8 @@ class Link:
                 self._progress.rouse()
             elif self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
-            words[at] = unread  # No call follows. A rank that dies before this has not read.
+            if words[at] < unread:  # Another thread's later get may have returned first.
+                words[at] = unread  # No call follows. A rank that dies before this has not read.
             return frame
         except BaseException as error:
             if True in queued:

@@ -23,7 +23,7 @@ class ReadCursor:
         """This life's next read, once it has made one."""
         self.carrier: PendingCall[Any] | None = None
         """The call of this attachment that tells the holders of `next`."""
-        self.receipt: tuple[Any, int, int] = {}, 0, 0
+        self.receipt: tuple[Any, int, int] = [0], 0, 0
         """The words, the place and the value by which the last note's get says that it returns."""
         self._taken_back: int | None = None
         session.on_attach.append(self._attached)

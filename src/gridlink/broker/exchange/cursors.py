@@ -67,9 +67,11 @@ class CursorReporter:
 
     def heard(self, session: RankSession, unread: int) -> None:
         self._heard[session.rank] = session.attachment[0]
+        self._ended.pop(session.rank, None)
         if session.segment is not None:
-            self._ended.pop(session.rank, None)
             self.watched[session.rank] = unread, session.segment
+        elif self._unreturned(session.rank) is not None:  # The cursor now says where it is.
+            del self.watched[session.rank]
 
     def take_notes(self) -> None:
         """For when the words are closed. A note counts as a write, so that this copy is the newer.
@@ -131,7 +133,9 @@ class CursorReporter:
                 made = known < cursor.last_start() < m.ANY and self._is_held_past(rank, known)
             if made:
                 known += cursor.every  # No more, or credit would outrun the cursor and its release.
-            if (returning := self._unreturned(rank)) is not None:  # It may yet be interrupted.
+            # The get may yet be interrupted. But a successor goes on past a frozen life's.
+            present = self._heard.get(rank) == member.life
+            if (returning := (self._unreturned if present else self._died_in)(rank)) is not None:
                 known, self.final, self.some_returning = min(known, returning), False, True
             if cursor.reach == m.ANY and member.time is not None:
                 resumed = max(member.first_gets.values(), default=member.time)
