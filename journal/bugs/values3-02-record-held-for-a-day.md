@@ -15,3 +15,5 @@ that the first or the second fix took.
 as those of a series with a record missing, so the test of `clients/13` had to move from 04:00 to 08:00.
 
 **Test.** `test_the_record_in_force_is_taken`.
+
+**Tightened** to four times the last spacing. See `values5-06-stale-record-for-days.md`.

@@ -120,8 +120,8 @@ def test_masks_survive_in_lazy_and_nested_fields(start_run):
 
 
 def test_a_date_that_has_moved_may_not_stay_behind(start_run):
-    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 08"):
-        put_dated(start_run, "2030-01-01", [0, 1] + [2] * 7)
+    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 06"):
+        put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2, 2, 2])
 
 
 def test_a_record_may_be_held_through_a_longer_month(start_run):

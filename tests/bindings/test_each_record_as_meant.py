@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gridlink import ConfigError, Grid, RunHandle
+from gridlink import ConfigError, Grid, RunHandle, UsageError
 from gridlink.forcing import Forcing, ForcingData, Years
 from tests.bindings.forced import DAY, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset
@@ -118,8 +118,9 @@ def test_a_leap_year_may_move_a_climatologys_february(stamped, years, split, tmp
     assert put(data, MONTHS[:12]) == list(range(12))
 
 
-def test_an_hourly_forecast_may_become_six_hourly(start_run):
-    assert put_dated(start_run, "2030-01-01", [*range(6), *[6] * 6, 12]) == 13
+def test_an_hourly_record_is_not_held_for_four_hours(start_run):
+    with pytest.raises(UsageError, match=r"put is at 2030-01-01 10:00.*drop_vars"):
+        put_dated(start_run, "2030-01-01", [*range(6), *[6] * 6, 12])
 
 
 @pytest.mark.parametrize(
@@ -128,3 +129,8 @@ def test_an_hourly_forecast_may_become_six_hourly(start_run):
 def test_the_record_in_force_is_taken(records, start_run):
     hours = [max(r for r in records if r <= hour) for hour in range(records[-1] + 1)]
     assert put_dated(start_run, "2030-01-01", hours) == len(hours)
+
+
+def test_how_long_a_record_is_held_goes_by_the_last_spacing(start_run):
+    with pytest.raises(UsageError, match="but this put is at 2030-01-01 15:00"):
+        put_dated(start_run, "2030-01-01", [*[0] * 6, 6, 7, *[8] * 20])

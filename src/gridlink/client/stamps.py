@@ -14,8 +14,8 @@ _DAY = 86400
 _YEAR = 365 * _DAY
 _UNEVEN = 5 * _DAY
 """Records this far apart follow the calendar, so one may last longer than any before it."""
-_WIDENING = 6
-"""Closer ones may lie this many times further apart than before, as a forecast's do."""
+_WIDENING = 4
+"""Closer ones may lie this many times further apart than the last two, as a forecast's do."""
 
 
 class Stamps:
@@ -31,6 +31,8 @@ class Stamps:
         self._last: dict[tuple[str, str], int] = {}
         self._spacings: dict[tuple[str, str], int] = {}
         """The longest time between two records, leaving out a climatology's jump to its start."""
+        self._steps: dict[tuple[str, str], int] = {}
+        """Likewise the latest."""
 
     def check(self, output: str, name: str, array: "xarray.DataArray", t: int, every: int) -> None:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
@@ -48,7 +50,7 @@ class Stamps:
         if not step and spacing >= _UNEVEN:
             allowed += spacing // 4
         elif not step and spacing:
-            allowed = _WIDENING * spacing - 1
+            allowed = max(spacing, _WIDENING * self._steps[key] - 1)
         if allowed and not self._is_near(stamp, t, max(allowed, every)):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '
@@ -58,6 +60,7 @@ class Stamps:
         self._last[key] = stamp
         if step and (step < _YEAR // 2 or not spacing):
             self._spacings[key] = max(step, spacing) if spacing < _YEAR // 2 else step
+            self._steps[key] = step
 
     def _is_near(self, stamp: int, t: int, allowed: int) -> bool:
         if abs(stamp - t) < _YEAR // 2:

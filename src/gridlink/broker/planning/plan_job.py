@@ -31,6 +31,10 @@ _KEPT = (
     "producer ranks whose saved steps may be gone. To get them, end a job at a checkpoint or with "
     "all that was put read, and start the next with --redecompose."
 )
+_SHARED_ANEW = (
+    "no longer shares out totals by the source areas in CDO's map, as Gridlink 0.4.0 did, so what "
+    'falls on masked targets is now lost. To keep it, use strays = "nearest" and no map.'
+)
 
 
 class PlanRequest(NamedTuple):
@@ -180,6 +184,8 @@ class PlanJob:
         if self._excused:
             fault = "goes on as Gridlink 0.4.0 began it, but a new run would be refused"
             schedule = self._faulty(schedule, f"{fault}: {self._excused[0]}")
+        elif self._excused is not None and _has_totals_through_cdo(self._coupling):
+            schedule = self._faulty(schedule, _SHARED_ANEW)
         return Body.of(codec.encode(schedule, compact=many))
 
     def _built(self, schedule: Body) -> None:
@@ -213,6 +219,14 @@ def was_planned_earlier(names: Iterable[str], coupling: Coupling) -> bool:
     """Whether one of these plans is 0.4.0's for the input, whatever its fields meant then."""
     revision = plan_name(coupling).removeprefix(earlier_plan_name(coupling))
     return any(name.partition("/")[0] == coupling.key and revision not in name for name in names)
+
+
+def _has_totals_through_cdo(coupling: Coupling) -> bool:
+    if not (coupling.input.weights and any(each.extensive for each in coupling.fields.values())):
+        return False
+    from gridlink.regrid import mapfile
+
+    return mapfile.misstates_areas(coupling.input.weights)
 
 
 def _needs(schedule: ShardSchedule) -> set[tuple[int, int]]:
