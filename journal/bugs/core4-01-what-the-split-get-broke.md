@@ -16,12 +16,12 @@ a rank that was between attachments passed for one with no segment, whose read n
 `initial` file is told only by the input's next get, a close or an abort, so a kill repeats the last one and never
 passes it. A rank that is not attached logs its read with the next attachment before the get returns.
 
-**What failed.** A late confirmation first counted however old it was, so a replaced rank that was cut off could finish
-its poll (`core5/04`). It now counts for 0.7 s, less than a silent machine's shard takes to move. The test is
-`test_nor_does_it_if_it_is_cut_off`. A delivery that came between two polls still needs none (`late-delivery`). Asking for one
-was tried, and starved a poll whose every answer comes late.
+**What failed.** A replaced rank that is cut off can finish its poll on an old confirmation (`core5/04`), or on a delivery
+that came between two polls (`late-delivery`). Both stay open. Letting a confirmation count for only 0.7 s starved polls a
+second apart whose far holder was 0.15 s late (`last4/01`), and was undone. Asking for one beside a late delivery starved a
+poll whose every answer comes late. To such a rank, a slow holder and a lost one look alike within its timeout.
 
-**Cost.** A poll whose far holder always takes over 0.1 s to answer must be repeated within 0.7 s.
+**Cost.** None.
 
 **Test.** `tests/simulator/test_confirmations.py`, `tests/runs/test_calls_that_are_broken_off.py`,
  and `test_an_interrupted_get_of_the_initial_file_is_unread` in

@@ -87,26 +87,6 @@ def test_a_life_that_was_replaced_does_not_use_an_answer_that_came_between_polls
             air.get("ocean", 0)
 
 
-def test_nor_does_it_if_it_is_cut_off(story, monkeypatch):
-    run = story(pair(delivery="bundled"), brokers=4)
-    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
-    put(ocean, 0), read(old, 0)
-    flow, session = old._inputs["ocean"], old._session
-    with old._lock, monkeypatch.context() as cut_off:
-        for _ in range(3):
-            with pytest.raises(gridlink.Timeout):
-                old.get("ocean", 10, timeout=0.3)
-        put(ocean, 10)
-        wait_until(lambda: not old._poller.wait(0) and session.polls["ocean"].late)
-        session.polls["ocean"].late = None
-        flow._awaits_confirmation = True  # As if that had come too late for the last poll.
-        run.pause_broker("b3")
-        read(run.link("air", broker="b1"), 10)
-        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
-        with pytest.raises(gridlink.Timeout):
-            old.get("ocean", 10, timeout=1)
-
-
 def test_a_poll_is_not_held_by_a_late_rank_that_it_does_not_need(story):
     run = story(pair({"ranks": 2}, {"ranks": 2}, delivery="bundled"))
     oceans = [run.link("ocean", k, "b0", cells=c) for k, c in enumerate([SOUTH, NORTH])]

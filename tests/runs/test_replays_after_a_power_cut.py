@@ -91,27 +91,13 @@ def test_so_they_are_if_the_shard_had_left_its_ranks_broker(begun, emptied):
         put_other_values(ocean, 50)
 
 
-def test_an_input_that_is_not_read_after_a_power_cut_holds_its_producer(story):
-    air = model("air", puts=True, reads={"ocean": {}, "ice": {}})
-    run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)
-    exchange(run.link("ocean", broker="b1"), run.link("air", broker="b2"), 0)
-    ocean = cut_the_power(run, 0)
-    ice, air = run.link("ice"), run.link("air", broker="b2")
-    for t in range(0, 100, 10):
-        put(ice, t), read(air, t, input="ice"), put(air, t)
-    put(ocean, 0, 10, 20, 30)
-    held = Pending(put, ocean, 40).still_waits()
-    read(air, 0)
-    held.result()
-
-
 def test_a_model_may_resume_its_inputs_at_different_times(story):
-    reads = {"slow": {"source": "ocean", "every": 1000}, "ocean": {}, "also": {"source": "ocean"}}
+    reads = {"slow": {"source": "ocean", "every": 150}, "ocean": {}, "also": {"source": "ocean"}}
     run = story(model("ocean", puts=True) + model("air", reads=reads), brokers=4)
     exchange(run.link("ocean", broker="b1"), run.link("air", broker="b2"), 0)
     ocean, air = cut_the_power(run, 0), run.link("air", broker="b2")
     replay = Pending(put, ocean, *range(0, 210, 10))
-    read(air, 0, input="slow"), read(air, 200), read(air, 200, input="also")
+    read(air, 0, 150, input="slow"), read(air, 200), read(air, 200, input="also")
     replay.result()
 
 

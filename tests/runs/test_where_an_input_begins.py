@@ -95,6 +95,12 @@ def test_a_replaced_life_reads_nothing_from_the_initial_file(early):
         air.get("ocean", 10)
 
 
+def test_a_poll_of_the_initial_file_needs_no_answer_from_its_holders(early):
+    run, air = early
+    run.pause_broker(run.holders("air")[1])
+    assert air.get("ocean", 0, timeout=0)["x"][0, 0] == 250
+
+
 def test_a_life_that_makes_the_initial_reads_again_skips_none_after_them(early):
     run, air = early
     for t in (0, 10, 20):

@@ -17,7 +17,7 @@ class Polling(Rank):
                 frame = self._call(self.link.get, name, time, 0)
                 break
             except errors.Timeout:
-                sleep(0.3)
+                sleep(1.5)
         self._referee.got((*self.key, name), time, frame, self.generation)
         self._world.happened(self, "get", time)
 
@@ -31,7 +31,7 @@ def test_a_poll_takes_a_confirmation_that_was_too_slow_for_the_last():
             with holding(world, m.Okay, lambda end, _: end.other.process is air):
                 air.resume()
                 sleep(0.2)
-            sleep(1)
+            sleep(2)
             made = 3 in world.referee.made[*AIR, INPUT]
         assert made
         world.finish()

@@ -33,8 +33,6 @@ log = logging.getLogger(__name__)
 
 LEAST_TIMEOUT = 0.1
 """Time to ask the holders, without which polling with no timeout would never find a read."""
-_CONFIRMATION_LASTS = 0.7
-"""For a later poll. It takes longer than this for a silent machine's shard to move."""
 
 
 class Input:
@@ -67,7 +65,7 @@ class Input:
         self._next_frame: Frame | None = None
         self._confirmation: PendingCall[m.Okay] | None = None
         """That no other life had joined when this get began."""
-        self._awaits_confirmation, self._asked_at = False, 0.0
+        self._awaits_confirmation = False
         self._vouching: RankSegment | None = None
         """The only segment in which the read that was fetched may be noted."""
         self.waited = 0.0
@@ -160,13 +158,11 @@ class Input:
         session, last = self._session, self._confirmation
         awaited, self._awaits_confirmation = self._awaits_confirmation, False
         if last is not None:
-            is_fresh = self._now() - self._asked_at < _CONFIRMATION_LASTS
-            if awaited and is_fresh and (last.reply or last.message.ticket in session.calls):
+            if awaited and (last.reply or last.message.ticket in session.calls):
                 return
             session.calls.pop(last.message.ticket, None)
         beside_near = self._source is not None and session.segment is not None
         self._confirmation = session.submit(m.ConfirmLife(), m.Okay) if beside_near else None
-        self._asked_at = self._now()
 
     def _is_confirmed(self) -> bool:
         return bool(self._confirmation and self._confirmation.reply)

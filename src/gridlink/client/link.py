@@ -255,8 +255,13 @@ class Link:
             raise
 
     def _confirm_life(self, began: float, timeout: float | None) -> None:
+        """The file is at hand, so a poll does not fail for want of the answer."""
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
-        self._session.wait(self._session.submit(m.ConfirmLife(), m.Okay), deadline)
+        try:
+            self._session.wait(self._session.submit(m.ConfirmLife(), m.Okay), deadline)
+        except Timeout as error:
+            if is_foreign(error):
+                raise
 
     def _tell_early(self, input: str) -> None:
         """Only in a later call is it sure that a get from the `initial` file has returned."""

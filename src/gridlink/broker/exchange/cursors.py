@@ -119,8 +119,7 @@ class CursorReporter:
         """For each rank, the first read for which its producers wait.
 
         A cursor that a power cut set back moves only with the input's next get. Until then it is
-        taken to be where the life has begun its other inputs, and before that at its latest put.
-        Or a put held for it could starve those calls.
+        taken to be where the rank's other calls are, or a put held for it could starve them.
         """
         coupling, word, unread = self._coupling, self.word, {}
         self.final, self.some_returning = True, False
@@ -138,8 +137,7 @@ class CursorReporter:
             if (returning := (self._unreturned if present else self._died_in)(rank)) is not None:
                 known, self.final, self.some_returning = min(known, returning), False, True
             if cursor.reach == m.ANY and member.time is not None:
-                resumed = max(member.first_gets.values(), default=member.time)
-                known = max(known, coupling.round_up(resumed))
+                known = max(known, coupling.round_up(member.time))
             if not (made and rank in self.watched) or cursor.reach == m.ANY:
                 self.final = False
             unread[rank] = known

@@ -133,8 +133,6 @@ class RankState(Struct):
     """Its last calls may have been forgotten."""
     checkpoint: int = 0
     time: int | None = None
-    first_gets: dict[str, int] = {}
-    """By input, the time of this life's."""
     marks: tuple[int, ...] = ()
     """The checkpoints that this life has taken, and does not know to be complete."""
     unwinding: bool = False

@@ -78,7 +78,6 @@ class ShardState(Struct):
                     outcome = "replaces"
             elif isinstance(write, m.Get):
                 member.time = write.time
-                member.first_gets.setdefault(write.input, write.time)
                 member.cursors[write.input].ask(write.time)
             elif isinstance(write, m.ReadDone) and write.takes_back:
                 member.cursors[write.input].take_back(write.unread)
@@ -119,7 +118,7 @@ class ShardState(Struct):
             self.members.setdefault(entry.component, {})[entry.rank] = member
             self._connect(entry.component, member, {})
         if member.life != entry.attachment[0]:
-            member.marks, member.first_gets = (), {}
+            member.marks = ()
         member.life, member.generation, member.closed = entry.attachment[0], self.generation, False
         member.host, member.pid, member.address = join.host, join.pid, join.address
 
@@ -272,7 +271,6 @@ class ShardState(Struct):
         for _, _, member in self.everyone():
             member.recovered |= not exact
             if not has_reads:
-                member.first_gets = {}
                 for cursor in member.cursors.values():
                     cursor.reach = m.ANY
             if member.generation < fence:
