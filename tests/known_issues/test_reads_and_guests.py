@@ -101,6 +101,49 @@ def test_a_replaced_rank_that_is_cut_off_does_not_finish_its_poll(story, monkeyp
     promised(isinstance(got, gridlink.GridlinkError), "both lives have read 0")
 
 
+@open_bug("core5/04")
+def test_nor_does_it_on_an_old_confirmation(story, monkeypatch):
+    run = story(pair(delivery="bundled"), brokers=4)
+    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
+    put(ocean, 0), read(old, 0)
+    flow, session = old._inputs["ocean"], old._session
+    with old._lock, monkeypatch.context() as cut_off:
+        for _ in range(3):
+            outcome(old.get, "ocean", 10, timeout=0.3)
+        put(ocean, 10)
+        wait_until(lambda: old._poller.wait(0) >= 0 and session.polls["ocean"].late)
+        session.polls["ocean"].late = None
+        flow._awaits_confirmation = True  # As if that had come too late for the last poll.
+        run.pause_broker("b3")
+        read(run.link("air", broker="b1"), 10)
+        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
+        got = outcome(old.get, "ocean", 10, timeout=1)
+    promised(isinstance(got, gridlink.GridlinkError), "both lives have read 10")
+
+
+@open_bug("values5/07")
+def test_a_get_in_which_a_rank_is_frozen_and_replaced_is_unread(story):
+    run = story(pair(max_behind=8))
+    put(run.link("ocean"), 0, 10, 20, 30, 40)
+    air = run.spawn(stops_at_the_end_of_a_get, broker="b1")
+    wait_until(lambda: psutil.Process(air.pid).status() == psutil.STATUS_STOPPED)
+    offered = run.link("air", broker="b1").next_time("ocean")
+    promised(offered <= 30, f"the get of 30 never returned, and next_time is {offered}")
+
+
+@open_bug("last4/03")
+def test_a_get_of_another_input_after_a_power_cut_lifts_no_limit(story):
+    air = model("air", reads={"ocean": {}, "ice": {}})
+    run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    exchange(ocean, air, 0)
+    cut_power(run, [ocean, air])
+    ocean, ice, air = run.up().link("ocean", broker="b1"), run.link("ice"), run.link("air")
+    outcome(air.get, "ice", 200, timeout=1), ice.close()
+    done, _ = wait([Pending(put, ocean, *range(0, 200, 10))], 5)
+    promised(not done, "20 reads are unread, and max_behind is 4")
+
+
 @open_bug("known/12")
 def test_a_step_whose_digest_no_disk_has_taken_is_compared_with_its_replay(story):
     run = story(pair({"checkpoint_every": 20}, max_behind=20), brokers=4)
