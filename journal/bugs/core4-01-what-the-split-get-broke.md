@@ -16,10 +16,8 @@ a rank that was between attachments passed for one with no segment, whose read n
 `initial` file is told only by the input's next get, a close or an abort, so a kill repeats the last one and never
 passes it. A rank that is not attached logs its read with the next attachment before the get returns.
 
-**What failed.** A replaced rank that is cut off can finish its poll on an old confirmation (`core5/04`), or on a delivery
-that came between two polls (`late-delivery`). Both stay open. Letting a confirmation count for only 0.7 s starved polls a
-second apart whose far holder was 0.15 s late (`last4/01`), and was undone. Asking for one beside a late delivery starved a
-poll whose every answer comes late. To such a rank, a slow holder and a lost one look alike within its timeout.
+**What failed.** Taking a late confirmation let [a replaced rank finish its poll](a-replaced-rank-finished-its-poll.md),
+whose fix has replaced that part.
 
 **Cost.** None.
 

@@ -86,41 +86,6 @@ def test_a_rank_that_only_puts_after_a_power_cut_holds_its_producer(story):
     promised(not done, "19 reads are unread, and max_behind is 4")
 
 
-@open_bug("late-delivery")
-def test_a_replaced_rank_that_is_cut_off_does_not_finish_its_poll(story, monkeypatch):
-    run = story(pair(), brokers=4)
-    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="elsewhere")
-    with old._lock, monkeypatch.context() as cut_off:
-        for _ in range(3):
-            outcome(old.get, "ocean", 0, timeout=0.3)
-        put(ocean, 0)
-        wait_until(lambda: old._poller.wait(0) >= 0 and old._session.polls["ocean"].late)
-        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
-        read(run.link("air", broker="b1"), 0)
-        got = outcome(old.get, "ocean", 0, timeout=1)
-    promised(isinstance(got, gridlink.GridlinkError), "both lives have read 0")
-
-
-@open_bug("core5/04")
-def test_nor_does_it_on_an_old_confirmation(story, monkeypatch):
-    run = story(pair(delivery="bundled"), brokers=4)
-    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
-    put(ocean, 0), read(old, 0)
-    flow, session = old._inputs["ocean"], old._session
-    with old._lock, monkeypatch.context() as cut_off:
-        for _ in range(3):
-            outcome(old.get, "ocean", 10, timeout=0.3)
-        put(ocean, 10)
-        wait_until(lambda: old._poller.wait(0) >= 0 and session.polls["ocean"].late)
-        session.polls["ocean"].late = None
-        flow._awaits_confirmation = True  # As if that had come too late for the last poll.
-        run.pause_broker("b3")
-        read(run.link("air", broker="b1"), 10)
-        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
-        got = outcome(old.get, "ocean", 10, timeout=1)
-    promised(isinstance(got, gridlink.GridlinkError), "both lives have read 10")
-
-
 @open_bug("values5/07")
 def test_a_get_in_which_a_rank_is_frozen_and_replaced_is_unread(story):
     run = story(pair(max_behind=8))

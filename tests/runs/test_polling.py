@@ -87,6 +87,18 @@ def test_a_life_that_was_replaced_does_not_use_an_answer_that_came_between_polls
             air.get("ocean", 0)
 
 
+def test_nor_does_one_that_is_cut_off(story, monkeypatch):
+    run = story(pair(), brokers=4)
+    ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="elsewhere")
+    with old._lock, monkeypatch.context() as cut_off:
+        assert not any(poll(old, 0, timeout=0.3) for _ in range(3))
+        put(ocean, 0)
+        wait_until(lambda: old._poller.wait(0) >= 0 and old._session.polls["ocean"].late)
+        cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
+        read(run.link("air", broker="b1"), 0)
+        assert not poll(old, 0, timeout=1) and not poll(old, 0)
+
+
 def test_a_poll_is_not_held_by_a_late_rank_that_it_does_not_need(story):
     run = story(pair({"ranks": 2}, {"ranks": 2}, delivery="bundled"))
     oceans = [run.link("ocean", k, "b0", cells=c) for k, c in enumerate([SOUTH, NORTH])]
@@ -140,7 +152,9 @@ def test_a_frame_that_takes_longer_than_a_poll_is_sent_once_and_kept(story, monk
     answer = session._answer
 
     def slowly(connection, reply, body):
-        """Each answer is handed over only when its get has timed out."""
+        """Each answer of the near holder is handed over only when its get has timed out."""
+        if connection is session._holders[1]:
+            return answer(connection, reply, body)
         held.append((connection, reply, body))
         while held and held[0][1].ticket not in session.calls:
             bodies.extend([held[0][2]] if type(held[0][1]).__name__ == "Delivery" else [])

@@ -11,6 +11,7 @@ from gridlink.broker.replication.state_transfer import Joiner
 from gridlink.broker.state.rank_state import Cursor
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.client.bundled import BoardSource
+from gridlink.client.confirmation import Confirmation
 from gridlink.client.input import Input
 from gridlink.client.net.session import Session
 from gridlink.client.output import Output
@@ -110,10 +111,10 @@ def get_ignores_its_word(real, *arguments):
     return True
 
 
-@around(Input, "_may_note")
-def get_does_not_wait_for_the_last_cursor(real, flow):
+def get_does_not_wait_for_the_last_cursor(monkeypatch):
     """Nor for far's confirmation, which comes behind that cursor."""
-    return flow._session.segment is not None
+    monkeypatch.setattr(ReadCursor, "is_saved", lambda cursor: cursor._session.segment is not None)
+    monkeypatch.setattr(Confirmation, "wait", lambda *_: None)
 
 
 @around(Cursor, "passed")

@@ -463,7 +463,7 @@ def a_rank_attaches_anew_while_it_waits_for_a_packet_and_dies_after_that_get(wor
     ocean = after(world, OCEAN, "put", 5, pause=True)
     air = after(world, AIR, "put", 6)
     flow = air.link._inputs[INPUT]
-    expect(lambda: air._getting == (INPUT, 6) and flow._may_note())
+    expect(lambda: air._getting == (INPUT, 6) and flow.cursor.is_saved())
     with holding(world, m.ReadDone, _from(air)):
         faults.reset(world, next(end for end in air.ends if end.local))
         sleep(0.01)

@@ -9,17 +9,17 @@ import numpy as np
 from gridlink.client import ahead
 from gridlink.client.assembler import FrameAssembler, Layout
 from gridlink.client.bundled import BoardSource
+from gridlink.client.confirmation import Confirmation
 from gridlink.client.direct import DirectSource
 from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame import Frame, Out
-from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.poll import Delivered, Poll
 from gridlink.client.net.session import Session
 from gridlink.client.read_cursor import ReadCursor
 from gridlink.client.source import Source
 from gridlink.client.unit_conversion import assembler_for
 from gridlink.config.coupling import Coupling
-from gridlink.errors import StepReleased, Timeout, UsageError
+from gridlink.errors import StepReleased, UsageError
 from gridlink.grids.arrays import Bools
 from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
@@ -63,9 +63,9 @@ class Input:
         self._layout: Layout = "bundles"
         self._builds_ahead = self.wants_building = False
         self._next_frame: Frame | None = None
-        self._confirmation: PendingCall[m.Okay] | None = None
-        """That no other life had joined when this get began."""
-        self._awaits_confirmation = False
+        self._confirmation = Confirmation(session)
+        self._unconfirmed: tuple[int, Frame] | None = None
+        """An attachment, and the frame of a get that timed out on it for want of only that."""
         self._vouching: RankSegment | None = None
         """The only segment in which the read that was fetched may be noted."""
         self.waited = 0.0
@@ -111,24 +111,28 @@ class Input:
 
     def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
         """All of a get that takes time. The read is still unread, until `commit`."""
-        cursor, source, frame = self.cursor, self._source, None
+        session, source, frame = self._session, self._source, None
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
-        if time != cursor.next:
+        if time != self.cursor.next:
             self._check_order(time, deadline)
         if (out := viewed_out(out)) is not None and self._assembler:
             self._assembler.check(time, out)
-        self._ask_for_confirmation()
+        self._confirmation.ask()
+        if self._unconfirmed is not None:
+            (attachment, built), self._unconfirmed = self._unconfirmed, None
+            frame = built if (attachment, built.time) == (session.attachment, time) else None
+        if frame is None and source is not None and session.fatal is None:
+            until = began + min(source.trust, inf if timeout is None else timeout / 2)
+            frame = self._from_source(source, time, until, deadline)
+        if frame is None:
+            frame = self._from_holders(time, deadline, out)
+        self._unconfirmed, built_at = (session.attachment, frame), self._now()
         try:
-            if source is not None and self._session.fatal is None:
-                until = began + min(source.trust, inf if timeout is None else timeout / 2)
-                frame = self._from_source(source, time, until, deadline)
-            if frame is None:
-                frame = self._from_holders(time, deadline, out)
-        except Timeout:
-            self._awaits_confirmation = not self._is_confirmed()
-            raise
+            self._confirmation.wait(began, deadline, session.poll(self._name, time))
+        finally:
+            self.waited += self._now() - built_at
         assert self._assembler is not None
-        self._next_frame = None
+        self._next_frame = self._unconfirmed = None
         return self._assembler.hand_over(frame, out)
 
     def commit(self, time: int) -> None:
@@ -153,24 +157,6 @@ class Input:
             self._next_frame = ahead.build(assembler, self._layout, source, time)
             self.wants_building = self._next_frame is None
 
-    def _ask_for_confirmation(self) -> None:
-        """The answer comes while the rows do. A poll that ended too soon for it takes it later."""
-        session, last = self._session, self._confirmation
-        awaited, self._awaits_confirmation = self._awaits_confirmation, False
-        if last is not None:
-            if awaited and (last.reply or last.message.ticket in session.calls):
-                return
-            session.calls.pop(last.message.ticket, None)
-        beside_near = self._source is not None and session.segment is not None
-        self._confirmation = session.submit(m.ConfirmLife(), m.Okay) if beside_near else None
-
-    def _is_confirmed(self) -> bool:
-        return bool(self._confirmation and self._confirmation.reply)
-
-    def _may_note(self) -> bool:
-        """Whether the read may be made with no word from the near holder."""
-        return self._is_confirmed() and self.cursor.is_saved()
-
     def _from_source(
         self, source: Source, time: int, until: float, deadline: float
     ) -> Frame | None:
@@ -180,7 +166,7 @@ class Input:
         if segment is None and source is not self._direct:
             return None
         try:
-            if segment is None or not (self._may_note() or self._await_holders(until, deadline)):
+            if segment is None or not self._await_cursor(until, deadline):
                 call = session.submit(m.Get(self._name, time), m.Okay)
                 session.wait(call, deadline, poll=session.poll(self._name, time))
             rows = source.await_rows(time, until)
@@ -190,17 +176,17 @@ class Input:
             return None
         return self._build(source, time, rows)
 
-    def _await_holders(self, until: float, deadline: float) -> bool:
+    def _await_cursor(self, until: float, deadline: float) -> bool:
+        """Whether the read may be made with no word from the near holder."""
         session, cursor = self._session, self.cursor
+        if cursor.is_saved():
+            return True
         until = max(until, min(self._now() + LEAST_TIMEOUT / 2, deadline))
-        while any(
-            call is not None and call.message.ticket in session.calls
-            for call in (cursor.carrier, self._confirmation)
-        ):
+        while cursor.carrier is not None and cursor.carrier.message.ticket in session.calls:
             if (left := until - self._now()) <= 0 or session.fatal:
                 break
             session.poller.wait(left)
-        return self._may_note()
+        return cursor.is_saved()
 
     def _build(self, source: Source, time: int, rows: list[Buffer]) -> Frame | None:
         """None if the rows have changed under it, or the rank's attachment is over.
@@ -224,7 +210,7 @@ class Input:
     def _from_holders(self, time: int, deadline: float, out: Out | None) -> Frame:
         """The holders may point back to the source."""
         direct = self._direct
-        arrived = (lambda: direct.has(time) and self._may_note()) if direct else None
+        arrived = (lambda: direct.has(time) and self.cursor.is_saved()) if direct else None
         delivery = self._fetch(time, deadline, out, arrived, board=True)
         if delivery is None and (source := self._source) is not None:
             rows = source.await_rows(time, 0)

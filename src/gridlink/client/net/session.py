@@ -160,10 +160,12 @@ class Session:
         deadline: float = inf,
         patience: float | None = None,
         poll: Poll | None = None,
+        keeps: bool = False,
     ) -> None:
         """As `wait`, but it also ends when the condition holds.
 
-        After a `Timeout`, the next wait of the same poll goes on counting.
+        After a `Timeout`, the next wait of the same poll goes on counting. A call that it `keeps`
+        may still be answered after an error.
         """
         poller = self.poller
         now = poller.now()
@@ -196,7 +198,8 @@ class Session:
                 poll.given_up.append(call.message.ticket)
             elif poll:
                 poll.tick_at, poll.why = None, ""
-            self.drop(call)
+            if not keeps:
+                self.drop(call)
             raise
         if poll:
             poll.heard = True
