@@ -6,8 +6,6 @@ from gridlink.broker.state.blob import Blob, MemoryBudget
 from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.broker.state.shard_state import ShardState, freeze
 from tests.known_issues.verdict import open_bug, promised
-from tests.simulator import variety
-from tests.simulator.clock import Breach
 
 
 @open_bug("storage/05")
@@ -21,12 +19,3 @@ def test_a_large_shard_is_encoded_before_its_broker_is_suspected():
     freeze(state)
     seconds = time.thread_time() - began
     promised(seconds < 1, f"it took {seconds:.1f} s")
-
-
-@open_bug("early-after-moves")
-def test_a_get_that_has_followed_its_shard_through_moves_waits_for_all_of_lost():
-    try:
-        variety.simulate(201986, harsh=True)
-    except Breach as breach:
-        promised("PeerLost" not in str(breach), str(breach))
-        raise

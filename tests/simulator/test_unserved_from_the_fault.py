@@ -3,7 +3,7 @@
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
-from tests.simulator.scripting import AIR, OCEAN, after, holding, one_way, play
+from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way, play
 
 
 def test_a_shard_that_has_served_between_two_looks_begins_its_wait_anew():
@@ -24,3 +24,28 @@ def test_a_shard_that_has_served_between_two_looks_begins_its_wait_anew():
     scenario = one_way(run={"lost": 6.0}, brokers=7, hiccups=0, steps=40, pace=0.1)
     scenario.homes |= {OCEAN: "b3", AIR: "b1"}
     play(scenario, story)
+
+
+def test_so_does_a_call_whose_new_holders_have_answered_a_moment_before():
+    def story(world):
+        errors = []
+        world.watchers.append(
+            lambda rank, call, _: (
+                (rank.key, call) == (AIR, "PeerLost") and errors.append(world.clock.now)
+            )
+        )
+        ocean = after(world, OCEAN, "put", 3, pause=True)
+        sleep(1)
+        session = world.ranks[AIR].link._session
+        with holding(world, m.Ready):
+            faults.crash_broker(world, world.placements()["b4"].far.name, 0.1)
+            sleep(2.5)
+        expect(lambda: session.attached)
+        fault = world.clock.now
+        for holder in world.placements()["b4"].holders:
+            faults.pause(world, world.brokers[holder.name], 9)
+        sleep(9)
+        ocean.resume()
+        assert 6 <= errors[0] - fault < 8
+
+    play(one_way(run={"lost": 6.0}, brokers=7, hiccups=0), story)

@@ -53,7 +53,7 @@ class Session:
         """An exception from outside, as a signal raises, has broken a call off at any point."""
         self.placement: Placement | None = None
         self.attachment = self._epoch = 0
-        self.attached = False
+        self.attached, self._attached_at = False, -inf
         self.segment: RankSegment | None = None
         self.inbox: SharedMemory | None = None
         """Both are there only while the rank is attached to a near holder on its own machine."""
@@ -188,7 +188,7 @@ class Session:
                     if poll:
                         taken, poll.heard = taken or poll.heard, False
                     unserved = 0 if taken and not self._uneasy else unserved + 1
-                    if (unserved - _NOTICE_TICKS) * TICK > (patience or self.patience):
+                    if self._is_forsaken(call, unserved * TICK, patience or self.patience):
                         who, folder = (self.component, self.rank), self._locator.folder.path
                         raise call.unserved(unserved * TICK, who, self.placement, folder).error()
         except GridlinkError as error:
@@ -203,6 +203,13 @@ class Session:
             raise
         if poll:
             poll.heard = True
+
+    def _is_forsaken(self, call: PendingCall[Any], unserved: float, patience: float) -> bool:
+        """Holders that took the rank in have answered. But a shard may move without end."""
+        if isinstance(call.message, m.Call):
+            since_attached = self.poller.now() - self._attached_at
+            unserved = min(unserved, max(since_attached, unserved - patience / 2))
+        return unserved - _NOTICE_TICKS * TICK > patience
 
     def tend(self, ping: bool = False, waited: float = 0.0) -> None:
         """Mend what is broken. To be called now and then."""
@@ -307,6 +314,7 @@ class Session:
         for former in self._former:
             former.close()
         self.attached, self._former, self._uneasy = True, holders, 0
+        self._attached_at = self.poller.now()
         # A broker at its limit of open files is never given the segment, and sends no inbox.
         self.inbox = holders[0].inbox
         self.segment = holders[0].segment if self.inbox is not None else None
