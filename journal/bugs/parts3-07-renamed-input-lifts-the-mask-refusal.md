@@ -8,9 +8,12 @@
 
 **Cause.** A field passed for added by an edit if no input of the first job still read it.
 
-**Fix.** If no such input is left for any output of a grid, none of its fields passes for added.
+**Fix.** No field is excused any more, so nothing need tell an added one from the others. After an edit the mask widens, or the job
+is refused (`user/02`). Values are dropped only with `--keep-mask`.
 
-**Left.** If another output of that grid still has a first reader, the run file cannot tell the field from a new one, and there
-is only the warning.
+A first fix took no field for added if its grid had no first reader left. With two outputs on the grid it still only warned.
 
-**Test.** `tests/bindings/test_stand_in_rejoins.py`.
+**Cost.** An added field that has values over land unmasks it for its grid's other fields, as in a new run, and so changes their
+`coverage`. If a reader fills, the job is refused, though `check --dir`, which sees no files, has accepted the edit.
+
+**Test.** `test_no_value_is_dropped_because_one_of_two_readers_was_renamed` in `tests/bindings/test_stand_in_rejoins.py`.

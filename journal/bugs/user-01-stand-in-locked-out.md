@@ -10,10 +10,8 @@
 **Cause.** The mask and the region were chosen anew in each job.
 
 **Fix.** If its join is refused, it joins with the cells and mask that the run has stored, from the carryover or the
-brokers. A run's mask cannot change, so values in cells that the first job masked are not put, and a warning names those
-cells. A chain of jobs then differs there from an unbroken run. Masking nothing whenever missing cells move would avoid
-that, but land would no longer be filled, which is documented.
+brokers. For values under that mask, see `user/02`.
 
-**Cost.** Such a job reads the files' masks twice. The values in those cells.
+**Cost.** Such a job reads the files' masks twice.
 
 **Test.** tests/bindings/test_stand_in_rejoins.py, for the mask; the region and the carryover only by the bugs' scripts.

@@ -14,8 +14,7 @@ refused before it joins. `--keep-mask` goes on without them. A record that the s
 `join` could also fall back on the first file's own mask, taking the run for one of 0.4.0. A stand-in has its own way back
 to that release's grids, and now uses only that.
 
-Never masking was rejected: `fill` and `coverage` need land to be masked. A field that an edit adds is not refused, since `check --dir` cannot see the files
-and has accepted the edit (`user/01`). Like a model's new field it takes its grid's mask, with a warning.
+Never masking was rejected: `fill` and `coverage` need land to be masked.
 
 **Tried and undone.** A first version masked nothing if the missing cells moved and no reader seemed to need a mask. That
 gave wrong values (`parts3/04`).
@@ -36,10 +35,21 @@ share of the sea, and the run file cannot say who will call `coverage` or be add
 values. `test_land_is_masked_though_clouds_hide_much_of_the_sea` fails with the rule. A real cure needs a mask that can grow
 between jobs.
 
-**Left.** The script expects the second job to go on as an unbroken run would. That cannot be: in the first job's files the
-cell that the ice will reach is just like land, which must be masked, and a run's weights are fixed by its mask. Going on
-without the values would lose them, so the job is refused. `tests/known_issues/test_files_and_settings.py` shows it.
+**The cure.** A job that begins with a carryover plans anew, and `cut_piece` already makes the rows that no old rank had
+invalid. That is just what an unbroken run would have saved for those cells. So in such a job the stand-in joins with the stored
+mask widened by its files' values, and tells `_check_grid` which digest the grid has with the stored mask. The refusal of any other
+job now advises `--redecompose`, which loses nothing. Two cases stay refused: a reader that has joined with the stand-in's very
+grid, whose own mask would hide the values, and an added field that would unmask land which a reader fills.
 
-**Cost.** A later job reads its whole sample, even once it has seen cells move.
+Also weighed: taking the first mask from all the records, which was done already, since the script's second file is not given to
+the first job; and carrying over whenever a stand-in's `command` changes. A pattern such as `ice_*.nc` changes no command, and
+a new command would gain an edit's conditions, such as a shared folder and a clean stop.
+
+On the way: files with no value at all, such as a summer without ice, were taken to have values everywhere, and refused.
+
+**Left.** The script gives no `--redecompose`, so its job is still refused. Reads that were made before the mask widened had
+`fill` and `coverage` by the old one; nothing could have known better.
+
+**Cost.** A later job reads its whole sample, even once it has seen cells move. After an edit it opens its files a third time.
 
 **Test.** `tests/bindings/test_stand_in_rejoins.py`.

@@ -8,7 +8,14 @@ from pathlib import Path
 from typing import Any
 
 from gridlink.client import admin
-from gridlink.client.earlier_grids import kept_grids, stored_cells, stored_grids
+from gridlink.client.carryover import widening
+from gridlink.client.earlier_grids import (
+    carried_spec,
+    joined_cells,
+    kept_grids,
+    stored_cells,
+    stored_grids,
+)
 from gridlink.client.join import as_archiver
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
@@ -140,6 +147,21 @@ class RunHandle:
     def stored_cells(self, component: str) -> dict[str, Cells]:
         """By grid, the cells that it has joined with. Empty until all its ranks have."""
         return stored_cells(self._folder, component)
+
+    def joined_cells(self, component: str) -> dict[str, Cells]:
+        """As `stored_cells`, but empty until all its ranks have joined since the last edit."""
+        return joined_cells(self._folder, component)
+
+    def carried_spec(self, component: str) -> ComponentSpec | None:
+        """What it was before, in a job to which an edit or `--redecompose` carried its steps."""
+        return carried_spec(self._folder, component)
+
+    def widening(self, digests: Mapping[str, str]) -> AbstractContextManager[None]:
+        """Within this, such a job's `join` takes grids that mask fewer cells than the stored ones.
+
+        `digests` has, by name, those that they would have with the stored masks.
+        """
+        return widening(digests)
 
     def covers(self, timeout: float = 10) -> dict[tuple[str, str], Bools]:
         """By component and grid, a coarse longitude-latitude map of where its cells lie.

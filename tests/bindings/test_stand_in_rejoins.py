@@ -1,4 +1,6 @@
-"""A stand-in's later jobs keep the mask of its first, whatever files they are given."""
+"""A stand-in's later jobs drop no value under the run's mask: it widens, or they are refused."""
+
+from functools import partial
 
 import numpy as np
 import pytest
@@ -69,31 +71,135 @@ def test_a_further_file_is_not_put_under_the_mask_of_the_first(start_run, tmp_pa
     assert "--keep-mask" in refused.output
 
 
-def test_a_field_that_an_edit_adds_takes_the_mask_and_says_so(start_run, tmp_path):
-    def text(fields):
-        return f"""
-            components.files = {{ ranks = 1, outputs.out = {{ every = "1d", fields = {fields} }} }}
-            components.model = {{ ranks = 1, inputs.in = "files.out" }}
-        """
+def up_anew(run):
+    run.down()
+    run.start(gridlink_command("up", run.file, "--dir", run.folder.path, "--redecompose")).result()
 
-    values = np.ones((2, 2, 4))
-    data = dataset(values, days=[0, 1])
+
+def spreading_ice(tmp_path):
+    """Two files of four days. There is land in the west, and ice on a further row in the second."""
+    values = np.random.default_rng(0).uniform(250, 270, (8, 2, 4))
+    values[:, :, 0], values[:4, 0], values[6, 0, 1] = np.nan, np.nan, np.nan
+    return saved([dataset(values[d : d + 4], days=range(d, d + 4)) for d in (0, 4)], tmp_path)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_chain_whose_ice_spreads_reads_what_an_unbroken_run_does(ranks, start_run, tmp_path):
+    text = f"""
+        [components.files]
+        ranks = {ranks}
+        checkpoint_every = "2d"
+        outputs.out = {{ every = "1d", fields = ["x"] }}
+        [components.model]
+        ranks = 1
+        [components.model.inputs]
+        mean = {{ from = "files.out", every = "2d", reduce = "mean", max_behind = 9 }}
+        slope = {{ from = "files.out", method = "conservative2", max_behind = 9 }}
+        late = {{ from = "files.out", method = "bilinear", fill = "nearest", max_behind = 9 }}
+    """
+    paths = spreading_ice(tmp_path)
+
+    def put(run, *files):
+        command = gridlink_command("stand-in", "files", *files)
+        for each in [run.start(command, rank) for rank in range(ranks)]:
+            each.result()
+
+    def reads(run):
+        with run.join("model", grid=grid_of(3)) as link:
+            days = {"mean": (2, 4, 6), "slope": range(8), "late": range(8)}
+            frames = (link.get(name, d * DAY, timeout=60) for name in days for d in days[name])
+            return [(each["x"].tolist(), each.fraction("x").tolist()) for each in frames]
+
+    put(unbroken := start_run(text), *paths)
+    put(chain := start_run(text), paths[0])
+    up_anew(chain)
+    put(chain, *paths, "--until", "5d")
+    put(chain, *paths)
+    assert reads(chain) == reads(unbroken)
+
+
+def test_a_mask_that_has_widened_stays_so_with_files_that_have_less(start_run, tmp_path):
+    run = start_run(run_file())
+    job(run, tmp_path, (2, 2), "0").result()
+    assert "--redecompose" in refusal(job(run, tmp_path, (2, 0), "0"))
+    up_anew(run)
+    job(run, tmp_path, (2, 1), "0").result()
+    assert "--redecompose" in refusal(job(run, tmp_path, (2, 0), "0"))
+    job(run, tmp_path, (2, 3), "0").result()
+    run.down()
+    job(run.up(), tmp_path, (2, 1), "1d").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        assert second_day(link) == pytest.approx([None, 2, 2, 2])
+
+
+def refusal(process):
+    assert process.wait() == 1
+    return process.output
+
+
+def test_files_with_no_value_at_all_have_none_under_the_mask(start_run, tmp_path):
+    run = start_run(run_file())
+    job(run, tmp_path, (1, 1), "0").result()
+    paths = saved([dataset(np.full((2, 2, 4), np.nan), days=[0, 1])], tmp_path)
+    run.start(gridlink_command("stand-in", "files", *paths)).result()
+    assert [r.outputs for r in run.status().ranks if r.component == "files"] == [{"out": 2 * DAY}]
+
+
+def sea_and_air(tmp_path):
+    """A command that lacks only its last time. Of `x` and `y`, only `x` is missing in one cell."""
+    data = dataset(np.ones((2, 2, 4)), days=[0, 1])
     data["y"], data["x"] = data["x"].copy(), data["x"].copy()
     data["x"][:, 0, 0] = np.nan
-    command = gridlink_command("stand-in", "files", *saved([data], tmp_path), "--until")
-    run = start_run(text('["x"]'))
+    return gridlink_command("stand-in", "files", *saved([data], tmp_path), "--until")
+
+
+def first_cell(run, name):
+    with run.join("model", grid=grid_of(4)) as link:
+        frames = [link.get(name, t, timeout=60) for t in range(link.next_time(name), 2 * DAY, DAY)]
+        return {field: values[0].tolist()[0] for field, values in frames[-1].items()}
+
+
+def test_a_field_that_an_edit_adds_has_its_values_under_the_old_mask(start_run, tmp_path):
+    command, run = sea_and_air(tmp_path), start_run(run_file('["x"]'))
     run.start([*command, "0"]).result()
     run.down()
-    assert "They are not put" in edit(run, text('["x", "y"]')).up().start([*command, "1d"]).result()
+    edit(run, run_file('["x", "y"]')).up().start([*command, "1d"]).result()
+    assert first_cell(run, "in") == pytest.approx({"x": None, "y": 1})
 
 
-def test_a_field_is_not_taken_for_added_because_its_reader_was_renamed(start_run, tmp_path):
-    run = start_run(run_file())
-    with run.join("model", grid=grid_of(4)) as link:
-        job(run, tmp_path, (1, 1), "0").result()
-        link.get("in", 0, timeout=60)
+@pytest.mark.parametrize(("name", "field"), [("in", "x"), ("air", "y")])
+def test_an_added_field_does_not_end_the_filling_of_another(name, field, start_run, tmp_path):
+    text = partial(run_file, read='fill = "nearest"')
+    command, run = sea_and_air(tmp_path), start_run(text('["x"]'))
+    run.start([*command, "0"]).result()
     run.down()
-    run = edit(run, run_file().replace("inputs.in", "inputs.other")).up()
-    refused = job(run, tmp_path, (0, 0), "1d")
-    assert refused.wait() == 1
-    assert "--keep-mask" in refused.output
+    assert "of its own" in refusal(edit(run, text('["x", "y"]')).up().start([*command, "1d"]))
+    run.down()
+    own = text('["x"]', grid='outputs.air = { every = "1d", fields = ["y"], grid = "air" }')
+    edit(run, f'{own}inputs.air = "files.air"').up().start([*command, "1d"]).result()
+    assert first_cell(run, name) == pytest.approx({field: 1})
+
+
+def test_the_mask_stays_for_an_archiver_that_has_taken_it(start_run, tmp_path):
+    run = start_run(run_file())
+    job(run, tmp_path, (1, 1), "0").result()
+    run.start(archiver := gridlink_command("archive", "--component", "model")).result()
+    up_anew(run)
+    assert "that very grid" in refusal(job(run, tmp_path, (1, 0), "1d"))
+    job(run, tmp_path, (1, 0), "1d", "--keep-mask").result()
+    run.start(archiver).result()
+    assert len(list(run.folder.path.glob("archive/*.nc"))) == 2
+
+
+def test_no_value_is_dropped_because_one_of_two_readers_was_renamed(start_run, tmp_path):
+    text = """
+        components.files.ranks = 1
+        components.files.outputs.one = { every = "1d", fields = ["x"] }
+        components.files.outputs.two = { every = "1d", fields = ["y"] }
+        components.model = { ranks = 1, inputs = { one = "files.one", two = "files.two" } }
+    """
+    command, run = sea_and_air(tmp_path), start_run(text)
+    run.start([*command, "0", "--variable", "y=x"]).result()
+    run.down()
+    edit(run, text.replace('two = "', 'new = "')).up().start([*command, "1d"]).result()
+    assert first_cell(run, "new") == pytest.approx({"y": 1})

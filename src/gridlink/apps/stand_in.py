@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from gridlink import ConfigError, EndOfStream, GridlinkError, Link, RunHandle, join
+from gridlink.apps.wider_masks import as_stored_or_wider
 from gridlink.forcing import Forcing, ForcingData
 
 log = logging.getLogger(__name__)
@@ -47,8 +48,9 @@ def _join(handle: RunHandle, component: str, forcing: Forcing) -> tuple[Link, Fo
         begun = handle.stored_cells(component)
         if not (begun or data.narrowed):
             raise
-    data = ForcingData(handle, component, forcing, narrow=False, begun=begun)
-    return _joined(handle, component, data), data
+    data, narrower = as_stored_or_wider(handle, component, forcing, begun)
+    with handle.widening(narrower):
+        return _joined(handle, component, data), data
 
 
 def _as_in_0_4(handle: RunHandle, component: str, forcing: Forcing) -> ForcingData | None:

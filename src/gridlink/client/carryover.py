@@ -1,6 +1,8 @@
 """Cuts a rank's carryover from those of the ranks that had its cells in the last decomposition."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -33,6 +35,20 @@ from gridlink.wire.carryover import (
 
 _Sources = list[tuple[KeptStream, Cut]]
 _SHORT = len(UNCHECKED)
+_widened: ContextVar[Mapping[str, str]] = ContextVar("widened")
+
+
+@contextmanager
+def widening(digests: Mapping[str, str]) -> Iterator[None]:
+    """The grids with these names had these digests, and differ only in masking fewer cells.
+
+    Those cells are invalid in the steps that were kept.
+    """
+    token = _widened.set(digests)
+    try:
+        yield
+    finally:
+        _widened.reset(token)
 
 
 class _OldRank(NamedTuple):
@@ -153,7 +169,7 @@ def _check_grid(
         f"{grid_label(grid)} or its mask differs from the one that the run had before its "
         "decomposition changed. Join with the same one, or start the run in a new folder."
     )
-    if share.digest != carried.digests[grid]:
+    if _widened.get({}).get(grid, share.digest) != carried.digests[grid]:
         raise changed
     cells = share.cells
     owners = carried.owners_of(grid)[cells.index]

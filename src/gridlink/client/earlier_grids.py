@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 from gridlink.client import admin
+from gridlink.config.spec import ComponentSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
@@ -43,14 +44,29 @@ def stored_grids(folder: RunFolder, component: str) -> dict[str, set[str]]:
 
 def stored_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
     """By grid, the cells with which the component's ranks have joined. Empty until all have."""
-    if ((place := folder.inheritance_dir / component) / COMPONENT_FILE).exists():
-        olds = (load(path, RankCarryover) for path in place.iterdir() if path.name.isdigit())
-        ranks = [codec.decode(old.registration, Registration) for old in olds]
-    else:
-        view = admin.browse(folder, max(20, folder.manifest().run.lost))
-        ranks = admin.registrations(folder, view, component)
+    if not ((place := folder.inheritance_dir / component) / COMPONENT_FILE).exists():
+        return joined_cells(folder, component)
+    olds = (load(path, RankCarryover) for path in place.iterdir() if path.name.isdigit())
+    return _cells_of([codec.decode(old.registration, Registration) for old in olds])
+
+
+def joined_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
+    """Likewise, but only of joins since the last edit."""
+    view = admin.browse(folder, max(20, folder.manifest().run.lost))
+    return _cells_of(admin.registrations(folder, view, component))
+
+
+def _cells_of(ranks: list[Registration]) -> dict[str, Cells]:
     names = ranks[0].grids if ranks else ()
     return {name: as_owned([rank.grids[name] for rank in ranks]) for name in names}
+
+
+def carried_spec(folder: RunFolder, component: str) -> ComponentSpec | None:
+    """What the component was before the last edit, while its ranks join with its carryover."""
+    if not (carried := folder.inheritance_dir / component / COMPONENT_FILE).exists():
+        return None
+    before = load(carried, ComponentCarryover).components or folder.manifest().run.components
+    return before.get(component)
 
 
 def changed_since_0_4(grids: Grids) -> bool:

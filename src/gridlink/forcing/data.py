@@ -1,6 +1,5 @@
 """A component's grids and fields, from the files that stand in for its model."""
 
-import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -18,10 +17,9 @@ from gridlink.client.offline.stored_field import (
     check_vector,
     stated_component,
 )
-from gridlink.config.coupling import couplings
 from gridlink.config.meaning import put_vectors, vectors_in_expressions
 from gridlink.config.quantities import duration_text
-from gridlink.config.spec import SCALARS, ComponentSpec, InputSpec, OutputSpec, RunSpec, Vectors
+from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Vectors
 from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
@@ -68,7 +66,8 @@ class ForcingData:
 
     Join with its `grids` and `cells`. With `narrow`, they hold only the region that the run reads,
     if that is a small part of a large grid; `narrowed` then says so. With `begun`, the run's
-    `stored_cells`, they keep the region and the mask that earlier files gave them.
+    `stored_cells`, they keep the region and the mask that earlier files gave them. Values under
+    that mask are refused, unless it may `widen`.
     """
 
     def __init__(
@@ -78,6 +77,7 @@ class ForcingData:
         forcing: Forcing,
         narrow: bool = True,
         begun: Mapping[str, Cells] = {},
+        widen: bool = False,
     ) -> None:
         run = handle.spec()
         producers = [name for name, spec in run.components.items() if spec.outputs]
@@ -94,10 +94,11 @@ class ForcingData:
         files = files_with(map(forcing.variable, names), forcing.files)
         narrow = narrow and not handle.begun_by_0_3
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
-        self._added = _added_fields(run, component)
 
         def masking(grid: str) -> Masking:
-            return Masking(begun.get(grid), forcing.keep_mask)
+            if forcing.keep_mask:
+                return Masking(begun.get(grid), "drop")
+            return Masking(begun.get(grid), "unmask" if widen else "refuse")
 
         def is_component(key: str, name: str) -> bool:
             variable = forcing.variable(name)
@@ -108,7 +109,7 @@ class ForcingData:
         for key in () if as_in_0_4 else groups:
             groups[key] += vectors_in_expressions(run, component, key, partial(is_component, key))
         with handle.reading_grids():
-            made, regions = _grids(spec, forcing, files, groups, region, masking, self._added)
+            made, regions = _grids(spec, forcing, files, groups, region, masking)
         grids = dict(handle.kept_grids(component, rank, made))
         earlier = {name for name, grid in made.items() if grids[name] is not grid}
         for name in {output.grid for output in spec.outputs.values()} - {SCALARS}:
@@ -179,8 +180,7 @@ class ForcingData:
         for zeros in self._zeros[output]:
             zeros.before_put(t)
         fields = {name: one.at(t) for name, one in self._series[output].items()}
-        first = {name: each for name, each in fields.items() if (output, name) not in self._added}
-        _refuse_unforeseen(first, self._masked.get(self._outputs[output].grid), t)
+        _refuse_unforeseen(fields, self._masked.get(self._outputs[output].grid), t)
         return fields
 
 
@@ -191,7 +191,6 @@ def _grids(
     vectors: Mapping[str, Sequence[tuple[str, ...]]],
     narrow: Narrow,
     masking: Callable[[str], Masking],
-    added: set[tuple[str, str]],
 ) -> tuple[dict[str, Grid], dict[str, Ints]]:
     """The run file's grids, or else those of the data; and the cells of those that are narrowed."""
     variables: dict[str, list[Variable]] = {}
@@ -204,7 +203,7 @@ def _grids(
                 is_named = bool(field_spec.standard_name or file.text(variable, "standard_name"))
             partners = [other for pair in vectors[key] if name in pair for other in pair]
             vector = tuple(map(forcing.variable, partners))
-            found = Variable(variable, paths, component, vector, (key, name) in added, is_named)
+            found = Variable(variable, paths, component, vector, is_named)
             variables.setdefault(output.grid, []).append(found)
     grids, regions = {}, {}
     for name, found_on in variables.items():
@@ -223,24 +222,6 @@ def _grids(
     spare = next(whole, scalar_grid())  # inputs are thrown away, so any grid will do
     grids = dict.fromkeys(read, spare) | grids
     return grids | {name: scalar_grid() for name in grids.keys() & {SCALARS}}, regions
-
-
-def _added_fields(run: RunSpec, component: str) -> set[tuple[str, str]]:
-    """By output, those that are read only since an edit.
-
-    Each grid began with some field. If no first reader is left to say which, any may be one.
-    """
-
-    def sources(read: InputSpec) -> set[tuple[str, str]]:
-        texts = (f"{each.source} {each.weight_by}" for each in read.fields.values())
-        return {(read.output, name) for text in texts for name in re.findall(r"\w+", text)}
-
-    reads = [c.input for c in couplings(run.components).values() if c.producer == component]
-    now = set[tuple[str, str]]().union(*map(sources, reads))
-    first = {each for r in reads if not r.first_read for each in sources(r.original or r)}
-    grids = {key: output.grid for key, output in run.components[component].outputs.items()}
-    known = {grids.get(output) for output, _ in first}
-    return {(output, name) for output, name in now - first if grids[output] in known}
 
 
 def _records(

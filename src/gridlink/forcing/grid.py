@@ -5,10 +5,9 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
-from functools import partial
 from itertools import groupby, product
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -36,8 +35,8 @@ MOST_LAYERS, MOST_VALUES = 20_000, 500_000_000
 """How much is read to find the mask: a few seconds' worth, since the other ranks are waiting."""
 
 ADVICE = (
-    "A run's mask cannot change. To have those values, begin a new run, and name the grid in its "
-    "run file with mask = false. To go on without them, add --keep-mask."
+    "To go on without those values, add --keep-mask. To have them, begin a new run, and name the "
+    "grid in its run file with mask = false."
 )
 
 _ANGLE = "angle_of_rotation_from_east_to_x"
@@ -55,8 +54,6 @@ class Variable:
     """Of a vector, as `component_of` gives it."""
     vector: tuple[str, ...]
     """The variables of any `vectors` that the run file has it in."""
-    is_added: bool = False
-    """By an edit. Like a model's new field, it has the mask that its grid has."""
     is_named: bool = False
     """Whether it has a standard name. If not, it may be a component of a guest's vector."""
 
@@ -66,9 +63,9 @@ class Masking:
     """What decides a mask, besides the files."""
 
     begun: Cells | None = None
-    """The run's. Their mask cannot change."""
-    may_hide: bool = False
-    """Whether the files may have values in cells that it masks."""
+    """The run's."""
+    hidden: Literal["refuse", "drop", "unmask"] = "refuse"
+    """What becomes of the files' values in the cells that it masks."""
 
 
 def grid_for(
@@ -116,19 +113,12 @@ def _read(
             file, options, outline = stack.enter_context(open_outline(path, given))
         cells = narrow(*outline.edges) if outline.edges and outline.corners is None else None
         if begun is not None and tuple(begun.shape) != outline.shape:
-            begun = None
+            begun, masking = None, Masking()
         if begun is not None and len(begun) < outline.size:
             cells = begun.index
-        sampling = partial(_ever_present, variables, outline.shape, cells, masking)
-        if source is None or (by_data and options.mask is False):
-            outline.mask = sampling()
-        elif by_data and outline.mask is not None:
-            present = sampling()
-            outline.mask = None if present is None else present | outline.mask.ravel()
-        if begun is not None and (source is None or by_data):
-            if not masking.may_hide:
-                _check_hidden(outline, begun, variables, cells)
-            outline.mask = _as_begun(outline, begun)
+        if source is None or by_data:
+            is_sampled = source is None or options.mask is False
+            outline.mask = _mask(outline, variables, cells, masking, is_sampled)
         if cells is not None:
             exists = np.ones(len(cells), bool) if outline.mask is None else outline.mask.flat[cells]
             if exists.any():
@@ -144,44 +134,45 @@ class HiddenValues(ConfigError):
     """The files have values in cells that the run has masked."""
 
 
-def _check_hidden(
-    outline: Outline, begun: Cells, variables: Sequence[Variable], cells: Ints | None
-) -> None:
-    def hidden(present: Bools | None) -> Ints:
-        masked = begun.index[~begun.mask]
-        return masked if present is None else masked[present.flat[masked]]
-
-    def said(some: Sequence[Variable], where: Ints) -> str:
-        return (
-            f"These files have values of {listing(each.name for each in some)} in {len(where)} "
-            "cells that the run's first job found missing, and masked: "
-            f"{np.array2string(where, threshold=6)}."
+def _mask(
+    outline: Outline,
+    variables: Sequence[Variable],
+    cells: Ints | None,
+    masking: Masking,
+    is_sampled: bool,
+) -> Bools | None:
+    """Unless it `is_sampled` alone, the records add to the mask that the outline has."""
+    begun, kept, present = masking.begun, np.zeros(outline.size, bool), None
+    if begun is not None:
+        kept[begun.index] = begun.mask
+        if masking.hidden == "drop":
+            return kept
+    if is_sampled or outline.mask is not None:
+        present = _ever_present(variables, outline.shape, cells, is_first=begun is None)
+    if not is_sampled and present is not None and outline.mask is not None:
+        present |= outline.mask.ravel()
+    if begun is None:
+        return present
+    hidden = begun.index[~begun.mask]
+    hidden = hidden if present is None else hidden[present[hidden]]
+    if len(hidden) and masking.hidden == "refuse":
+        raise HiddenValues(
+            f"These files have values of {listing(each.name for each in variables)} in "
+            f"{len(hidden)} cells that the run's earlier jobs found missing, and masked: "
+            f"{np.array2string(hidden, threshold=6)}. To unmask them, stop the run, and start it "
+            "again with --redecompose. To go on without those values, add --keep-mask."
         )
-
-    if not len(lost := hidden(outline.mask)):
-        return
-    added, first = ([v for v in variables if v.is_added == kind] for kind in (True, False))
-    if first:
-        own = hidden(_ever_present(first, outline.shape, cells, Masking(begun))) if added else lost
-        if len(own):
-            raise HiddenValues(f"{said(first, own)} {ADVICE}")
-    log.warning("%s They are not put, unless they get a `grid` of their own.", said(added, lost))
-
-
-def _as_begun(outline: Outline, begun: Cells) -> Bools:
-    """The mask that the run has, in place of the one that these files would give."""
-    mask = np.zeros(outline.size, bool)
-    mask[begun.index] = begun.mask
-    return mask
+    kept[hidden] = True
+    return kept
 
 
 def _ever_present(
-    variables: Sequence[Variable], shape: tuple[int, ...], cells: Ints | None, masking: Masking
+    variables: Sequence[Variable], shape: tuple[int, ...], cells: Ints | None, is_first: bool
 ) -> Bools | None:
     """The cells in which any field has a value, at any time or level. Only they can be filled.
 
     Of a long series, evenly spaced records stand for all. If their missing cells move, so may
-    those of the others, and then no cell is masked.
+    those of the others, and then a first job masks no cell.
     """
     size = math.prod(shape) if cells is None else len(cells)
     most = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
@@ -198,10 +189,12 @@ def _ever_present(
                     present |= (here := ~np.isnan(data_on(file, variable.name, across, at, cells)))
                     level = tuple(n for d, n in at.items() if not file.is_time(d))
                     moves = counts.setdefault(level, here.sum()) != here.sum()
-                    if present.all() or (moves and is_sample and masking.begun is None):
+                    if present.all() or (moves and is_sample and is_first):
                         return None
-    if cells is None or not present.any():
-        return present if present.any() else None
+    if is_first and not present.any():
+        return None
+    if cells is None:
+        return present
     whole = np.zeros(math.prod(shape), bool)
     whole[cells] = present
     return whole

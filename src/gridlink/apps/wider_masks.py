@@ -1,0 +1,71 @@
+"""A stand-in's later files may have values where the earlier ones had none, as when ice spreads.
+
+A job that begins with an edit or `--redecompose` makes its weights anew, so the mask can widen
+then. The new cells are invalid in the saved steps, as in a run that had all the files at its start.
+"""
+
+import logging
+from collections.abc import Mapping
+from dataclasses import replace
+from functools import partial
+
+from gridlink import ConfigError, Grid, RunHandle
+from gridlink.apps.archive.target import bare
+from gridlink.forcing import Forcing, ForcingData
+from gridlink.geometry import Cells
+from gridlink.spec import ComponentSpec, InputSpec, MergedCoupling, inputs_of
+
+log = logging.getLogger(__name__)
+
+
+def as_stored_or_wider(
+    handle: RunHandle, component: str, forcing: Forcing, begun: Mapping[str, Cells]
+) -> tuple[ForcingData, dict[str, str]]:
+    """With the stored digests of the grids whose masks are wider than `begun`'s."""
+    make = partial(ForcingData, handle, component, narrow=False)
+    if (before := handle.carried_spec(component)) is None:
+        return make(forcing, begun=begun), {}
+    stored = make(replace(forcing, keep_mask=True), begun=begun).grids
+    rejoined = handle.joined_cells(component)
+    data = make(forcing, begun=rejoined or begun, widen=not rejoined)
+    wider = [name for name, grid in data.grids.items() if grid.digest != stored[name].digest]
+    for name in () if rejoined else wider:
+        cells = int(data.grids[name].mask.sum() - stored[name].mask.sum())
+        found = f"These files have values in {cells} cells that the run's earlier jobs masked"
+        if why := _obstacle(handle, component, before, name, stored[name]):
+            raise ConfigError(f"{found}, but {why} To go on without those values, add --keep-mask.")
+        log.warning("%s. From now on, %s does not mask them.", found, component)
+    return data, {name: stored[name].digest for name in wider}
+
+
+def _obstacle(
+    handle: RunHandle, component: str, before: ComponentSpec, name: str, stored: Grid
+) -> str:
+    """Why the mask of the grid with this name must stay, if it must."""
+    components, digests = handle.spec().components, {stored.digest, bare(stored).digest}
+    anew = "A new run would have them, if its run file names the grid with mask = false."
+    if stored.digest not in handle.stored_grids(component).get(name, digests):
+        return f"the run's grid is not made as these files' is. {anew}"
+    added = sorted(_fields(components[component], name) - _fields(before, name))
+    for whole in (each for c in components for each in inputs_of(components, c).values()):
+        for part in whole.each_part():
+            if (part.producer, part.output.grid) != (component, name):
+                continue
+            theirs = handle.stored_grids(part.consumer).get(part.input.grid, ())
+            if part.consumer != component and digests.intersection(theirs):
+                return f"{part.key} has that very grid, whose mask cannot change. {anew}"
+            merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
+            if added and (merge_fills or _fills(part.input)):
+                return (
+                    f"{whole.key} fills those cells, and would no longer. Put the new field "
+                    f'"{added[0]}" in an output with a `grid` name of its own.'
+                )
+    return ""
+
+
+def _fields(spec: ComponentSpec, grid: str) -> set[str]:
+    return {name for each in spec.outputs.values() if each.grid == grid for name in each.fields}
+
+
+def _fills(read: InputSpec) -> bool:
+    return any(read.fill_of(n) != "none" or f.method == "nearest" for n, f in read.fields.items())
