@@ -39,6 +39,7 @@ CASES = [
     Case("mark", "mark", "BAD_DISKS=2"),
     Case("mark", "mark_one_bad_disk", "BAD_DISKS=1 MARKS_LAG=true"),
     Case("roll", "roll", "FLAW=none"),
+    Case("close", "close", "QUESTIONS=3"),
     # Rule 1
     flaw("put", "overwrite", TWO_VERSIONS),
     flaw("put", "direct_repeat", TWO_VERSIONS),
@@ -91,6 +92,10 @@ CASES = [
     flaw("folds", "report_overtaken", "storage"),
     flaw("folds", "no_all_clear", STUCK),
     flaw("folds", "report_lost", STUCK),
+    flaw("close", "unasked", ZOMBIE),
+    flaw("close", "any_answer", ZOMBIE),
+    flaw("close", "deposed_answers", ZOMBIE),
+    flaw("close", "not_asked_again", STUCK),
     # Rule 11
     flaw("put", "no_attach_drain", LOST, "RETRIES=1"),
     flaw("put", "close_any_word", STUCK, "CLOSES=true"),

@@ -214,6 +214,7 @@ class Output:
         session = self._session
         began = session.poller.now()
         try:
+            session.await_puts()  # Or their readers would seem to wait for a rank that is held.
             request = session.submit(m.RequestCredit(self._name, time), m.Credit)
             self._held_from = session.wait(request).held_from
         finally:

@@ -8,6 +8,9 @@ from msgspec import Struct
 from gridlink import errors
 from gridlink.wire.status import Timing
 
+BRIEF = 1.25
+"""A get that is younger may be a poll of under a second, or one whose `Cancel` is on its way."""
+
 
 class Failure(Struct, frozen=True, array_like=True):
     """An error on its way to a caller."""

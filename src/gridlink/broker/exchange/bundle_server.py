@@ -127,7 +127,7 @@ class BundleServer:
     def _pull(self, peer: Peer, pull: m.Pull, _: None) -> None:
         if sender := self._senders.get(pull.coupling, {}).get((pull.origin, peer)):
             for time in pull.times:
-                sender.pull(time, pull.urgent)
+                sender.pull(time, pull.urgent, pull.number)
         elif early := self._early.get((pull.coupling, pull.origin, peer)):
             early[2].append(pull)
 

@@ -3,9 +3,13 @@
 A close belongs to one life. A model may close as it crashes, or on the signal by which its
 supervisor restarts it, and the next life then needs every step that is put meanwhile. So under a
 supervisor a close counts for less, until it is known that nobody will start that rank again.
+
+A rank may also join again at any time. So another shard acts on a close only by an answer that it
+asked for after its own rank's call began.
 """
 
 from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.exchange.epoch_check import EpochCheck
 from gridlink.broker.state.rank_state import RankState
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.records import Supervision
@@ -29,6 +33,8 @@ def is_void(view: ClusterMetadata, component: str, rank: int, member: RankState)
 class Closes:
     def __init__(self, epoch: ShardEpoch) -> None:
         self._epoch = epoch
+        self.check = EpochCheck(epoch)
+        """Such an answer waits for this."""
         self.ended: set[Rank] = set()
         """The ranks whose readers are told that their streams have ended."""
         self.final: set[Rank] = set()

@@ -37,6 +37,7 @@ class CursorReporter:
         self._endpoints: dict[str, tuple[Peer, int]] = {}
         self._reported: dict[str, _Report] = {}
         self._reports = 0
+        self._confirmed: dict[str, int] = {}
         self.final = False
         """Whether what `unread` last gave will stand until a rank sends a message."""
         self.some_returning = False
@@ -59,6 +60,7 @@ class CursorReporter:
             if endpoint is not None and endpoint != self._endpoints.get(shard):
                 self._endpoints[shard] = endpoint
                 self._reported.pop(shard, None)
+                self._confirmed.pop(shard, None)
                 endpoint[0].send(m.SubscribeCursors(shard, endpoint[1], *self._origin, needs))
                 renewed.append(shard)
         if renewed:
@@ -169,7 +171,16 @@ class CursorReporter:
                 )
             if ranks and report != self._reported.get(shard):
                 self._reported[shard] = report
-                peer.send(m.Cursors(shard, epoch, *self._origin, self._reports, *report))
+                confirms = self._confirmed.get(shard, 0)
+                peer.send(m.Cursors(shard, epoch, *self._origin, self._reports, *report, confirms))
+
+    def confirm(self, query: m.ConfirmCursors) -> None:
+        """Each epoch of the producer's shard numbers its own queries."""
+        _, epoch = self._endpoints.get(query.origin, (None, None))
+        if epoch == query.origin_epoch and query.coupling in self._epoch.state.couplings:
+            self._confirmed[query.origin] = max(query.number, self._confirmed.get(query.origin, 0))
+            self._reported.pop(query.origin, None)
+            self.report(self.unread())
 
     def ask_low_watermark(self, shard: str, rank: int, ticket: int) -> None:
         if endpoint := self._endpoints.get(shard):

@@ -15,7 +15,10 @@ from gridlink.wire.env import Peer
 class PendingRead:
     """The bundles of one read, as they come in."""
 
-    __slots__ = ("addresses", "hastened", "lacking", "partial", "refused", "time", "whole")
+    __slots__ = (
+        *("addresses", "asked_again", "hastened", "lacking", "outdated", "partial", "refused"),
+        *("time", "whole"),
+    )
 
     def __init__(self, time: int, lacking: list[int]) -> None:
         self.time = time
@@ -26,6 +29,9 @@ class PendingRead:
         """By sender, and a rank that may use it."""
         self.refused: set[tuple[str, int]] = set()
         self.hastened: set[str] = set()
+        self.outdated = 0
+        """The last pull from before a get of it began."""
+        self.asked_again: dict[str, int] = {}
         self.addresses: dict[int, tuple[int, str]] = {}
 
     def bundle(self, sender: str, rank: int) -> Buffer | None:
@@ -58,6 +64,7 @@ class Fetcher:
             for sender in schedule.tables
         }
         self.reads: dict[int, PendingRead] = {}
+        self._pulls = 0
 
     def renew(self) -> None:
         """A sender at a new place, or on a new connection, knows of no earlier pull."""
@@ -80,7 +87,13 @@ class Fetcher:
         lacking = [len(group) for group in self.groups]
         for time in times:
             self.reads[time] = PendingRead(time, lacking.copy())
+            self.outdate(time)
         self._pull(self._schedule.tables, times)
+
+    def outdate(self, time: int) -> None:
+        """A get has begun. A close that an earlier pull finds may have been followed by a join."""
+        if read := self.reads.get(time):
+            read.outdated = self._pulls
 
     def pull_again(self, read: PendingRead, ranks: Iterable[int]) -> None:
         """What was refused to these ranks may be there now."""
@@ -113,7 +126,7 @@ class Fetcher:
         read, sender = self.reads.get(answer.time), answer.origin
         if read is None or sender in read.whole:
             return
-        if type(answer) is m.Bundle:
+        if isinstance(answer, m.Bundle):
             assert body is not None
             if answer.addresses:
                 read.addresses.update(answer.addresses)
@@ -123,11 +136,21 @@ class Fetcher:
                     read.lacking[group] -= 1
             else:
                 read.partial |= {(sender, rank): body.data for rank in answer.ranks}
+        elif answer.failure.kind == "EndOfStream" and answer.pull <= read.outdated:
+            return self._ask_again(read, sender)
         else:
-            read.refused |= {(sender, rank) for rank in answer.ranks or ()}
+            read.refused |= {(sender, rank) for rank in answer.ranks}
         self._answered(read, answer)
 
+    def _ask_again(self, read: PendingRead, sender: str) -> None:
+        if read.asked_again.get(sender, 0) <= read.outdated:
+            self._pull([sender], [read.time])
+            read.asked_again[sender] = self._pulls
+            self._pull(read.hastened & {sender}, [read.time], urgent=True)
+
     def _pull(self, senders: Iterable[str], times: list[int], urgent: bool = False) -> None:
+        self._pulls += 1
         for sender in senders if times else ():
             if (endpoint := self._endpoints.get(sender)) is not None:
-                endpoint[0].send(self._kind(sender, endpoint[1], *self._origin, times, urgent))
+                peer, epoch = endpoint
+                peer.send(self._kind(sender, epoch, *self._origin, times, urgent, self._pulls))

@@ -12,13 +12,13 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 from gridlink.broker.epoch import Handlers, ShardEpoch
+from gridlink.broker.exchange.consumer_cursors import ConsumerCursors, Position
 from gridlink.broker.sessions import RankSession, Waiting
 from gridlink.broker.state.rank_state import OutputState
 from gridlink.config.coupling import Coupling
 from gridlink.plan.summary import UNFOLDED
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
-from gridlink.wire.records import Stamp
 from gridlink.wire.report import WaitEdge
 from gridlink.wire.segment import credit_word
 
@@ -28,41 +28,11 @@ _AHEAD = 16
 """The most steps of credit that a message gives, so that a consumer that attaches is soon
 heeded."""
 
-Position = tuple[int, int, bool]
-"""A consumer rank's first unread read, its first kept one, and whether it has closed."""
 Limits = dict[int, tuple[int, int]]
 """For each producer rank: the first put held for any consumer, and for one that is not closed."""
 OutputKey = tuple[str, int, str]
 """A component, a rank and an output."""
 _UNHEARD: Position = 0, 0, False
-
-
-class ConsumerCursors:
-    """One consumer shard's ranks that need this shard."""
-
-    def __init__(self, needs: dict[int, list[int]]) -> None:
-        self.ranks = list(needs)
-        self.serves: dict[int, tuple[int, ...]] = {}
-        """For each producer rank, the places in `ranks` of those that need it."""
-        for place, producers in enumerate(needs.values()):
-            for producer in producers:
-                self.serves[producer] = *self.serves.get(producer, ()), place
-        self._alike = set(self.serves.values())
-        self.latest: m.Cursors | None = None
-        self.stamp: Stamp = (0, 0)
-        self.slowest: dict[tuple[int, ...], list[Position]] = {}
-        """For each set of places: the least of the open ranks' positions, and the closed ones'."""
-
-    def update(self, cursors: m.Cursors) -> None:
-        self.latest, self.stamp = cursors, (cursors.origin_epoch, cursors.number)
-        unread, kept, closed = cursors.unread, cursors.kept, cursors.closed
-        at_unread, at_kept, some_closed = unread.__getitem__, kept.__getitem__, any(closed)
-        for places in self._alike:
-            live = [at for at in places if not closed[at]] if some_closed else places
-            found = [(min(map(at_unread, live)), min(map(at_kept, live)), False)] if live else []
-            if some_closed:
-                found += {(unread[at], kept[at], True) for at in places if closed[at]}
-            self.slowest[places] = found
 
 
 class FlowControl:
@@ -90,7 +60,9 @@ class FlowControl:
         """For each coupling whose cursors are coming in, the shards yet to send theirs."""
         self._far_unfolded: dict[tuple[str, int], int] = {}
         """By coupling and rank, the oldest put that the far holder is behind with."""
-        self._held: dict[RankSession, None] = {}
+        self._requests = 0
+        self._held: dict[RankSession, int] = {}
+        """Each with the number of its request for credit."""
         self._early: dict[tuple[str, int], tuple[Peer, m.GetLowWatermark]] = {}
         self._timer = epoch.timer(self._settle)
         epoch.note_fold = self._folded
@@ -162,17 +134,38 @@ class FlowControl:
             unheard = self._unheard(coupling)
             if unheard != [] and self._held_from(coupling, feed.floor) <= time:
                 yield WaitEdge(key, "put", time, [session.rank], []), unheard or []
-            blockers = [
-                consumers.ranks[place]
-                for consumers in self._consumers.get(key, {}).values()
-                if (latest := consumers.latest)
-                for place in consumers.serves.get(session.rank, ())
-                if not latest.closed[place]
-                and self._held_from(coupling, feed.floor, latest.unread[place]) <= time
-            ]
-            if blockers:
+            if blockers := self._behind(key, session.rank, time):
                 overdue = self._overdue_from(coupling, feed.floor) <= time
                 yield WaitEdge(key, "put", time, [session.rank], blockers, overdue), []
+
+    def unconfirmed(self, session: RankSession) -> list[tuple[str, ConsumerCursors]]:
+        """The shards of closed ranks whose subscriptions a held put would end, unless they have
+        said since it began that those are still closed."""
+        assert session.waiting
+        output, time, found = session.waiting.name, session.waiting.time, []
+        stream = self._stream(session, output)
+        let_past = self._let_past.get((session.component, session.rank, output), -1)
+        passed = let_past if let_past < stream.next else -1
+        for key, feed in stream.feeds.items():
+            coupling = self._state.couplings[key]
+            for shard, consumers in self._consumers.get(key, {}).items():
+                if not consumers.has_confirmed(self._held[session]) and any(
+                    closed and passed < self._kept_until(coupling, unread, feed.floor) <= time
+                    for _, unread, closed in consumers.needing(session.rank)
+                ):
+                    found.append((shard, consumers))
+        return found
+
+    def _behind(self, key: str, producer: int, time: int) -> list[int]:
+        """The open consumer ranks that hold this put."""
+        coupling = self._state.couplings[key]
+        floor = self._state.feed(coupling, producer).floor
+        return [
+            rank
+            for consumers in self._consumers.get(key, {}).values()
+            for rank, unread, closed in consumers.needing(producer)
+            if not closed and self._held_from(coupling, floor, unread) <= time
+        ]
 
     def _stream(self, session: RankSession, output: str) -> OutputState:
         return self._state.members[session.component][session.rank].streams[output]
@@ -182,13 +175,13 @@ class FlowControl:
         consumers.setdefault(subscribe.origin, ConsumerCursors(subscribe.needs))
         self._heard(subscribe.coupling, at_once=False)
 
-    def _cursors(self, _: Peer, cursors: m.Cursors, __: None) -> None:
+    def _cursors(self, peer: Peer, cursors: m.Cursors, _: None) -> None:
         key, shards = cursors.coupling, self._consumers.get(cursors.coupling)
         if shards is None:
             return  # Its consumer has been detached.
         consumers = shards[cursors.origin]
         if (cursors.origin_epoch, cursors.number) >= consumers.stamp:
-            consumers.update(cursors)
+            consumers.update(peer, cursors)
             awaited = self._awaited.get(key)
             if awaited is None:
                 awaited = self._awaited[key] = {name for name, c in shards.items() if c.ranks}
@@ -218,7 +211,7 @@ class FlowControl:
             self._stale |= dict.fromkeys(self._stream(session, request.output).feeds)
             session.begin_wait(request.ticket, "put", request.output, request.time)
             session.parting = None
-            self._held[session] = None
+            self._held[session] = self._requests = self._requests + 1
             self._timer.set()
 
     def _get_low_watermark(self, peer: Peer, query: m.GetLowWatermark, _: None) -> None:
@@ -378,7 +371,7 @@ class FlowControl:
         for session in self._held:
             if session.waiting is not None and session.waiting.call == "put":
                 self._answer(session, session.waiting)
-        self._held = {s: None for s in self._held if s.waiting and s.waiting.call == "put"}
+        self._held = {s: n for s, n in self._held.items() if s.waiting and s.waiting.call == "put"}
 
     def _publish(self, components: set[str]) -> None:
         sessions = self._epoch.sessions.by_rank
@@ -415,10 +408,19 @@ class FlowControl:
         limit, open_limit = self._limit(session.rank, stream)
         if waiting.time < max(open_limit, stream.next):
             if waiting.time >= max(limit, stream.next):
+                if not self._may_pass_closed_ranks(session, stream, waiting.time):
+                    return None
                 self._let_past[session.component, session.rank, waiting.name] = waiting.time
             self._warn_of_closed_consumers(session, stream, waiting.time)
             credit = max(self.credit(session, waiting.name), waiting.time + 1)
             session.reply(m.Credit(waiting.ticket, credit))
+
+    def _may_pass_closed_ranks(self, session: RankSession, stream: OutputState, time: int) -> bool:
+        """One that has just joined again may not be in the limits yet."""
+        unconfirmed = self.unconfirmed(session)
+        for _, consumers in unconfirmed:
+            consumers.ask(self._held[session])
+        return not (unconfirmed or any(self._behind(k, session.rank, time) for k in stream.feeds))
 
     def _warn_of_closed_consumers(
         self, session: RankSession, stream: OutputState, time: int

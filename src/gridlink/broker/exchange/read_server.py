@@ -144,6 +144,8 @@ class ReadServer:
         if not get.fetch:
             return session.peer.send(m.Okay(get.ticket))
         asked = session.ask(get)
+        if self.fetcher is not None and len(asked.tickets) == 1:  # Later polls go on from it.
+            self.fetcher.outdate(get.time)
         if not given_up:
             session.begin_wait(get.ticket, "get", get.input, get.time)
         elif not session.wants(get):

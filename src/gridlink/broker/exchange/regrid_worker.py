@@ -62,6 +62,8 @@ class RegridWorker:
             if not pull.urgent:
                 wish = self._wishes.setdefault(time, _Wish())
                 wish.askers[peer], wish.answered = pull, set()
+                if self.fetcher is not None:
+                    self.fetcher.outdate(time)
             elif time in self._wishes:
                 self._wishes[time].urgent = True
         if self.fetcher is None:
@@ -156,4 +158,4 @@ class RegridWorker:
         wish = self._wishes[time]
         wish.answered.update(ranks)
         for peer, pull in wish.askers.items():
-            peer.send(m.Refusal(*pull.way_back(), time, ranks, failure))
+            peer.send(m.Refusal(*pull.way_back(), time, ranks, failure, pull.number))

@@ -28,10 +28,10 @@ log = logging.getLogger(__name__)
 class Pull:
     """A consumer shard's wish for one read."""
 
-    __slots__ = ("lacking", "sender", "time", "unserved", "urgent")
+    __slots__ = ("lacking", "number", "sender", "time", "unserved", "urgent")
 
-    def __init__(self, sender: "RouteSender", time: int, lacking: list[int]) -> None:
-        self.sender, self.time = sender, time
+    def __init__(self, sender: "RouteSender", time: int, number: int, lacking: list[int]) -> None:
+        self.sender, self.time, self.number = sender, time, number
         self.lacking = lacking
         """The producer ranks that have not been seen to be ready. It watches the last."""
         self.unserved: set[int] | None = None
@@ -50,7 +50,7 @@ class Availability:
         closes: Closes,
     ) -> None:
         self.epoch, self.coupling, self.lag = epoch, coupling, coupling.input.lag
-        self._hidden, self._closes = hidden, closes
+        self._hidden, self.closes = hidden, closes
         self.feeds: dict[int, Retention] = {}
         self.whole_from = 0
         """No rank has released this read, or a later one."""
@@ -120,7 +120,7 @@ class Availability:
             )
             return Failure("StepReleased", text, producer, rank, time)
         unsaved = member.streams[output].next
-        if (producer, rank) in self._closes.ended and unsaved <= time - self.lag:
+        if (producer, rank) in self.closes.ended and unsaved <= time - self.lag:
             text = f'{producer} rank {rank} closed before its put of "{output}" at t={unsaved}.'
             return Failure("EndOfStream", text, producer, rank, unsaved)
         return None
@@ -184,18 +184,18 @@ class RouteSender:
         self._plan = plan
         self._from_rows = Packer(self._coupling, table, of_rows=True) if table else None
 
-    def pull(self, time: int, urgent: bool) -> None:
+    def pull(self, time: int, urgent: bool, number: int) -> None:
         """An urgent pull only hastens one that is there."""
         served, pull = self._served, self._pulls.get(time)
         if pull is None and urgent:
             return
         if pull is None:
-            self._pulls[time] = pull = Pull(self, time, self._producers.copy())
+            self._pulls[time] = pull = Pull(self, time, number, self._producers.copy())
             served.follow(pull)
         elif urgent:
             pull.urgent = True
         else:
-            pull.unserved = None
+            pull.unserved, pull.number = None, number
         if (urgent or served.some_closed or time < served.whole_from) and time in self._pulls:
             self.serve_partly(pull, urgent)
 
@@ -268,7 +268,7 @@ class RouteSender:
                 return self.peer.close()
             rank = next(rank for rank, piece in pieces.items() if piece.digest == error.digest)
             text = f"both copies of {producer} rank {rank}'s piece for this read are damaged."
-            rest = Pull(self, time, [])
+            rest = Pull(self, time, 0, [])
             rest.unserved = set(bundle.ranks or self.table.needs)
             self._refuse(rest, rank, Failure("DataLost", text, producer, rank, time))
             if rest.unserved:
@@ -310,4 +310,8 @@ class RouteSender:
         needing = (ranks for needed, ranks in self._alike.items() if producer in needed)
         if refused := pull.unserved & set().union(*needing):
             pull.unserved -= refused
-            self.peer.send(m.Refusal(*self._route, pull.time, sorted(refused), failure))
+            refusal = m.Refusal(*self._route, pull.time, sorted(refused), failure, pull.number)
+            if failure.kind == "EndOfStream":
+                self._served.closes.check.after(partial(self.peer.send, refusal))
+            else:
+                self.peer.send(refusal)

@@ -6,11 +6,10 @@ from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession, Waiting
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.wire.report import RankReport, Wait, WaitEdge, merge_wait_edges
+from gridlink.wire.report import BRIEF, RankReport, Wait, WaitEdge, merge_wait_edges
 
 _IDLE = 1.0
 """Seconds without a call, after which a rank's process is looked at."""
-_BRIEF = 1.0
 
 
 def report(
@@ -74,7 +73,7 @@ def report(
 def _is_brief_poll(session: RankSession, waiting: Waiting, now: float) -> bool:
     """Its timeout may be about to run out, so it must not complete a deadlock."""
     polled = any(asked.tickets[-1] == waiting.ticket for asked in session.polls())
-    return polled and now - waiting.since < _BRIEF
+    return polled and now - waiting.since < BRIEF
 
 
 def _next_poll(session: RankSession) -> Waiting | None:

@@ -42,6 +42,7 @@ class FarHolder:
             m.Get: self._read,
             m.ReadDone: self._read,
             m.ConfirmLife: self._confirm_life,
+            m.ConfirmEpoch: self._confirm_epoch,
             m.Checkpoint: self._checkpoint,
             m.GetUnsaved: self._get_unsaved,
             m.Close: self._close,
@@ -197,6 +198,9 @@ class FarHolder:
     def _confirm_life(self, peer: Peer, call: m.ConfirmLife, _: None) -> None:
         if self._caller(peer):
             peer.send(m.Okay(call.ticket))
+
+    def _confirm_epoch(self, peer: Peer, query: m.ConfirmEpoch, _: None) -> None:
+        peer.send(m.ConfirmEpochReply(query.shard, query.epoch, query.number))
 
     def _checkpoint(self, peer: Peer, checkpoint: m.Checkpoint, _: None) -> None:
         if session := self._caller(peer):

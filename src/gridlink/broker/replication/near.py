@@ -74,9 +74,11 @@ class NearHolder:
             m.Bundle: self._to_fetcher,
             m.Refusal: self._to_fetcher,
             m.LowWatermark: self._low_watermark,
+            m.ConfirmCursors: self._confirm_cursors,
             m.AssignCells: self._assign_cells,
             m.PullSums: self._pull_sums,
             **self._registry.handlers,
+            **self._closes.check.handlers,
             **self.bundles.handlers,
             **self.flow.handlers,
         }
@@ -128,6 +130,7 @@ class NearHolder:
     def tick(self) -> None:
         if self._closes.pending and self._closes.review():
             self._members_changed()
+        self._closes.check.tick()
         self.epoch.tick()
         self._spare_reads_a_failing_disk()
         self.flow.tick()
@@ -380,6 +383,10 @@ class NearHolder:
     def _low_watermark(self, _: Peer, answer: m.LowWatermark, __: None) -> None:
         if reader := self.readers.get(answer.coupling):
             reader.oldest_reads.answer(answer)
+
+    def _confirm_cursors(self, _: Peer, query: m.ConfirmCursors, __: None) -> None:
+        if reader := self.readers.get(query.coupling):
+            self._closes.check.after(partial(reader.cursors.confirm, query))
 
     def _to_fetcher(self, _: Peer, message: m.Bundle | m.Refusal, body: Body | None) -> None:
         reader = self.readers.get(message.coupling) or self.workers.get(message.coupling)

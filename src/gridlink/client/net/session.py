@@ -111,6 +111,11 @@ class Session:
     def unanswered_slots(self) -> list[int]:
         return [call.message.slot for call in self.calls.values() if type(call.message) is m.Put]
 
+    def await_puts(self) -> None:
+        """Until none is in flight. Their answers and errors stay for their receipts."""
+        while put := next((c for c in self.calls.values() if type(c.message) is m.Put), None):
+            self.wait_until(put, lambda: put.failure is not None, keeps=True)
+
     def ring(self) -> bool:
         """Have the near holder look at the segment. False if it has closed its socket."""
         return self._holders is not None and self._holders[0].send(self._doorbell)

@@ -13,7 +13,7 @@ from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, RootCaus
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
-from gridlink.wire.report import Failure, Wait, WaitEdge
+from gridlink.wire.report import BRIEF, Failure, Wait, WaitEdge
 from gridlink.wire.status import CauseKind
 
 Call = tuple[str, int, int, int]
@@ -225,11 +225,7 @@ class WaitForGraph:
 
     def _stuck(self, needed_by: dict[object, list[object]]) -> dict[object, None]:
         """The nodes from which a confirmed cycle can be reached."""
-        confirmed = {
-            node
-            for node in self._needs
-            if not isinstance(node, tuple) or self._call(node) in self._earlier.calls
-        }
+        confirmed = {n for n in self._needs if not isinstance(n, tuple) or self._is_settled(n)}
         counts = Counter({n: sum(need in confirmed for need in self._needs[n]) for n in confirmed})
         free = [node for node in confirmed if not counts[node]]
         for node in free:
@@ -239,6 +235,11 @@ class WaitForGraph:
                     if not counts[other]:
                         free.append(other)
         return {node: None for node in self._needs if counts[node] > 0}
+
+    def _is_settled(self, key: Rank) -> bool:
+        wait = self._waits[key]
+        may_time_out = wait.call == "get" and wait.seconds < BRIEF
+        return self._call(key) in self._earlier.calls and not may_time_out
 
     def _deadlock(self, cycle: list[Rank]) -> Root:
         first = cycle.index(min(cycle))

@@ -64,6 +64,16 @@ class Synced(ToShard):
     number: int
 
 
+class ConfirmEpoch(ToShard):
+    """From near. Far answers unless it has sealed."""
+
+    number: int
+
+
+class ConfirmEpochReply(ToShard):
+    number: int
+
+
 class GetLackingCuts(ToShard):
     """From a command. The answer's body lists the cuts that the shard cannot go back to.
 

@@ -47,6 +47,14 @@ class Cursors(FromShard):
     unread: list[int]
     kept: list[int]
     closed: list[bool]
+    confirms: int = 0
+    """The last `ConfirmCursors` that it answers."""
+
+
+class ConfirmCursors(FromShard):
+    """Asks the consumer's near holder for its cursors anew, once it has checked its epoch."""
+
+    number: int
 
 
 class GetLowWatermark(FromShard):
@@ -74,6 +82,7 @@ class Pull(FromShard):
     times: list[int]
     urgent: bool
     """If so, it only says of earlier pulls that a rank waits, and would take a partial bundle."""
+    number: int
 
 
 class PullSums(FromShard):
@@ -81,6 +90,7 @@ class PullSums(FromShard):
 
     times: list[int]
     urgent: bool
+    number: int
 
 
 class Bundle(FromShard):
@@ -94,3 +104,5 @@ class Refusal(FromShard):
     time: int
     ranks: list[int]
     failure: Failure
+    pull: int
+    """The number of the pull that it answers."""

@@ -1,0 +1,55 @@
+"""Where the ranks of one consumer shard are, as a producer shard's near holder has heard."""
+
+from gridlink.wire import messages as m
+from gridlink.wire.env import Peer
+from gridlink.wire.records import Stamp
+
+Position = tuple[int, int, bool]
+"""A consumer rank's first unread read, its first kept one, and whether it has closed."""
+
+
+class ConsumerCursors:
+    """One consumer shard's ranks that need this shard."""
+
+    def __init__(self, needs: dict[int, list[int]]) -> None:
+        self.ranks = list(needs)
+        self.serves: dict[int, tuple[int, ...]] = {}
+        """For each producer rank, the places in `ranks` of those that need it."""
+        for place, producers in enumerate(needs.values()):
+            for producer in producers:
+                self.serves[producer] = *self.serves.get(producer, ()), place
+        self._alike = set(self.serves.values())
+        self.latest: m.Cursors | None = None
+        self.stamp: Stamp = (0, 0)
+        self.slowest: dict[tuple[int, ...], list[Position]] = {}
+        """For each set of places: the least of the open ranks' positions, and the closed ones'."""
+        self._peer: Peer | None = None
+        self._asked = 0
+
+    def update(self, peer: Peer, cursors: m.Cursors) -> None:
+        if peer is not self._peer or cursors.origin_epoch != self.stamp[0]:
+            self._peer, self._asked = peer, 0
+        self.latest, self.stamp = cursors, (cursors.origin_epoch, cursors.number)
+        unread, kept, closed = cursors.unread, cursors.kept, cursors.closed
+        at_unread, at_kept, some_closed = unread.__getitem__, kept.__getitem__, any(closed)
+        for places in self._alike:
+            live = [at for at in places if not closed[at]] if some_closed else places
+            found = [(min(map(at_unread, live)), min(map(at_kept, live)), False)] if live else []
+            if some_closed:
+                found += {(unread[at], kept[at], True) for at in places if closed[at]}
+            self.slowest[places] = found
+
+    def needing(self, producer: int) -> list[tuple[int, int, bool]]:
+        """The ranks that need this one: each with its first unread read, and if it has closed."""
+        if (latest := self.latest) is None:
+            return []
+        places = self.serves.get(producer, ())
+        return [(self.ranks[at], latest.unread[at], latest.closed[at]) for at in places]
+
+    def has_confirmed(self, number: int) -> bool:
+        return self.latest is not None and self.latest.confirms >= number
+
+    def ask(self, number: int) -> None:
+        if self._peer and self.latest and self._asked < number:
+            self._asked = number
+            self._peer.send(m.ConfirmCursors(*self.latest.way_back(), number))

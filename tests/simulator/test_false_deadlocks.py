@@ -1,0 +1,58 @@
+"""Cycles of waits that end by themselves."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridlink import Deadlock, Timeout
+from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
+from tests.simulator.clock import sleep
+from tests.simulator.puppet import Puppet, joined, result
+from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
+from tests.simulator.scripting import AIR, OCEAN, holding
+from tests.simulator.world import World
+
+
+def play(ocean, air, story):
+    scenario = Scenario(RunSpec(components={"ocean": ocean, "air": air}), {OCEAN: "b3", AIR: "b1"})
+    world = World(scenario, 0, model=Puppet)
+    world.play(lambda _: story(world, joined(world, OCEAN), joined(world, AIR)))
+
+
+def test_the_first_poll_of_a_read_is_no_part_of_a_deadlock():
+    def story(_, ocean, air):
+        for time in range(6):
+            get = air.get(time)
+            sleep(1.5 + time / 20)
+            with pytest.raises(Timeout):
+                result(ocean.begin(lambda link, t=time: link.get(INPUT, t, 0.99)))
+            result(ocean.put(time)), result(get), result(air.put(time)), result(ocean.get(time))
+        air.get(6)
+        with pytest.raises(Deadlock):
+            result(ocean.get(6))
+
+    play(component(1, "air"), component(1, "ocean"), story)
+
+
+def test_nor_is_a_put_that_is_held_while_another_is_on_its_way():
+    def story(world, ocean, air):
+        fields = {FIELD: np.ones(ocean.link.cell_shapes[""])}
+
+        def step(t):
+            return (
+                ocean.begin(lambda x: [x.put("deep", t, fields, False), x.put(OUTPUT, t, fields)]),
+                air.begin(lambda x: [x.get("deep", t), t and x.get(INPUT, t)]),
+            )
+
+        for time in range(3):
+            assert all(map(result, step(time)))
+        with holding(world, m.Put):
+            calls = step(3)
+            sleep(3)
+        assert all(map(result, calls))
+
+    ocean, air = component(1), component(1, "ocean", produces=False, lag=1, max_behind=1)
+    ocean.outputs["deep"] = ocean.outputs[OUTPUT]
+    air.inputs["deep"] = replace(air.inputs[INPUT], output="deep", lag=0, max_behind=4)
+    play(ocean, air, story)

@@ -1,0 +1,113 @@
+"""A rank closes and joins again. No call that begins after that may act on the close."""
+
+from contextlib import contextmanager, nullcontext
+
+import pytest
+
+from gridlink import EndOfStream
+from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.clock import sleep
+from tests.simulator.puppet import Puppet, joined, result
+from tests.simulator.scenario import Scenario, component
+from tests.simulator.scripting import AIR, ARCHIVE, OCEAN, expect, holding
+from tests.simulator.test_regrid_workers import viewed
+from tests.simulator.world import World
+
+
+def play(story):
+    """It begins after three steps."""
+
+    def script(world):
+        ocean, air = joined(world, OCEAN), joined(world, AIR)
+        for time in range(3):
+            result(ocean.put(time)), result(air.get(time))
+        sleep(1)
+        story(world, ocean, air)
+
+    air = component(1, "ocean", produces=False, max_behind=2, delivery="bundled")
+    run = RunSpec(components={"ocean": component(1), "air": air})
+    World(Scenario(run, {OCEAN: "b3", AIR: "b5"}, brokers=7), 0, model=Puppet).play(script)
+
+
+@contextmanager
+def deposed(world, shard):
+    """Its near holder is replaced, and neither that nor the other shard's hears of it."""
+    blind = world.brokers["b3"], world.brokers["b5"]
+    with holding(world, m.Update | m.Moved, lambda end, _: end.other.process in blind):
+        faults.drain(world, shard)
+        expect(lambda: (now := world.placements()[shard]).active and now.near.name != shard)
+        yield
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_reader_that_has_joined_again_holds_its_producer_before_the_news_comes(moves):
+    def story(world, ocean, air):
+        air.close()
+        sleep(1)
+        news = holding(world, m.Cursors, lambda _, cursors: not any(cursors.closed))
+        moved = holding(world, m.Cursors, lambda end, _: end.process.name != "b5")
+        with news, moved, deposed(world, "b5") if moves else nullcontext():
+            air = joined(world, AIR)
+            puts = ocean.put(*range(3, 10))
+            sleep(0.8)
+            assert not puts.done()
+        assert result(air.get(*range(3, 10))) == [*range(3, 10)]
+
+    play(story)
+
+
+@pytest.mark.parametrize("kind", [m.ConfirmCursors, m.ConfirmEpoch, m.ConfirmEpochReply])
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_put_passes_a_closed_reader_though_its_question_is_lost(kind, crash):
+    def story(world, ocean, air):
+        air.close()
+        sleep(1)
+        with holding(world, kind) as held:
+            puts = ocean.put(*range(3, 10))
+            expect(lambda: held)
+            faults.destroy_broker(world, "b5") if crash else faults.reset(world, held[0])
+        result(puts)
+
+    play(story)
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_get_is_not_told_of_the_close_of_a_producer_that_has_joined_again(moves):
+    def story(world, ocean, air):
+        if moves:
+            ocean.close()
+        with deposed(world, "b3") if moves else holding(world, m.Refusal):
+            if not moves:
+                ocean.close()
+            result(joined(world, OCEAN).put(3))
+            get = air.get(3)
+            sleep(0.8)
+        assert result(get) == [3]
+
+    play(story)
+
+
+@pytest.mark.parametrize("hop", ["to a worker", "from a worker"])
+def test_nor_is_it_through_regrid_workers(hop):
+    def script(world):
+        oceans = [joined(world, ("ocean", rank)) for rank in range(3)]
+        archive = joined(world, ARCHIVE)
+        for ocean in oceans:
+            result(ocean.put(0))
+        result(archive.get(0)), result(oceans[0].put(1, 2)), result(oceans[1].put(1, 2))
+        sleep(1)
+        last = hop == "from a worker"
+        with holding(world, m.Refusal, lambda _, sent: (sent.shard == "b5") == last) as held:
+            oceans[2].close()
+            expect(lambda: held)
+            result((again := joined(world, ("ocean", 2))).put(1))
+            get = archive.get(1)
+            sleep(0.8)
+        assert result(get) == [1]
+        again.close()
+        with pytest.raises(EndOfStream):
+            result(archive.get(2))
+
+    World(viewed(), 0, model=Puppet).play(script)
