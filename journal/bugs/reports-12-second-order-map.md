@@ -9,15 +9,15 @@
 **Cause.** Rows with an absent source dropped their negative weights. That bounds a value that is divided by its row's
 sum, but changes the columns' sums.
 
-**Fix.** Where nothing is divided, for extensive fields and `"cell"`, values keep the true weights, and validity is
+**First fix, since replaced.** Where nothing is divided, for extensive fields and `"cell"`, values keep the true weights, and validity is
 counted by their sizes. A field with `weight_by` under `"covered"` takes the same links as first order.
 
 **Cost.** One more pass over the map. Beside an absent source a value may have the other sign, as it does beside a 0.
 
 **Test.** `tests/plan/test_maps_keep_their_word.py`.
 
-**What is left.** An unweighted field under `"covered"` still drops the negative weights beside an absent source, and
-there conserves only nearly. To conserve, the slope of the source cell beside it must go in all of that cell's rows, and
+**What that left.** An unweighted field under `"covered"` still dropped the negative weights beside an absent source, and
+there conserved only nearly. To conserve, the slope of the source cell beside it must go in all of that cell's rows, and
 a matrix does not say which of its weights are whose slope. Keeping the sum and bounding the divisor would spoil a
 constant field. Filling the absent source with an estimate sends part of the total to cells that are missing. Refusing
 would stop states, such as temperatures, that are right as they are.
@@ -31,3 +31,23 @@ such map as first order conserves too, but takes the second order from all who h
 slopes, with 200 random fields of which a fifth of the cells were invalid. From 24 cells to 48 it conserves to rounding,
 where dropping the negative weights is up to 2.0% off. But where target cells straddle sources it does not: 1.4% against
 2.1% from 24 cells to 40, and 0.8% against 1.1% from 40 to 24. It was not kept.
+
+**The fix that stands: the map is applied whole, or refused.** One more way was worked through on paper: to split the map's
+difference from first order into cycles with no row or column sums, and switch off those that touch an absent source. It
+conserves and keeps a constant, but needs a solve over the whole map, and leaves a barely covered cell without a bound.
+So no right value was found, and the near miss is gone instead:
+
+- An extensive field is shared out by area, at first order, as the manual says and as it is under `conservative2`.
+- Any other field keeps the map's own weights. Where a negative one would have been dropped, the plan (for a masked source)
+  or the get (for an invalid one) raises `ConfigError`. The read stays, and can be made after the edit that the message advises.
+
+**The same mistake elsewhere.** A map counted as second order only with a weight below -0.001. ESMF's real `conserve2nd` map
+from 20,000 cells to 72 has none below -0.0004, so it still lost 6e-5 of a total. The weights are now compared with the map's
+largest, and ESMF's own word counts too. With real ESMF maps, made with and without masks, each case now conserves to 2e-16 or is refused.
+
+**Cost.** A state with changing invalid cells, which 0.4.0 regridded through such a map with wrong fractions, now needs
+`conservative2`. A run that 0.4.0 began with masked sources goes on as it did, with a warning.
+
+**Tests.** `test_a_second_order_map_is_applied_whole_or_refused` and its three neighbours, and on real brokers
+`test_a_read_that_a_second_order_map_refuses_is_made_after_the_advised_edit`. They replace the test of the first fix, which pinned
+values of the other sign in cells with no source. The test of extremes now uses a patch map, where its rule still holds.

@@ -19,6 +19,6 @@ which conserves and agrees with its fraction. Extensive fields keep the signed w
 **A later fix.** An extensive part of a merge is of first order too, in the grids' own areas, so the `rest` makes up the
 right share. Test: `test_an_extensive_part_of_a_merge_agrees_with_its_fraction`.
 
-**What is left.** Outside merges, an extensive field or an unweighted one under `"cell"` keeps its total, but beside an
-absent source it is not exactly its fraction times a mean. Signed fractions would agree, but could lie below 0 or above
-1. See `reports/12`.
+**The rest.** Outside merges, an extensive field or an unweighted one under `"cell"` kept its total, but beside an absent
+source it was not its fraction times a mean. Signed fractions would agree, but could lie below 0 or above 1. Now the first
+is always of first order, and the second is refused there. See `reports/12`.

@@ -107,22 +107,52 @@ def second_order(path, **said):
     return saved(path, matrix, globe(8, 1), globe(16, 1), **said), matrix
 
 
+RIVERS = np.ma.masked_equal([0, 0, 50, 900, 70, 0, 30, 0.0], 0)
+
+
 @pytest.mark.parametrize("said", [{"map_method": "Conservative remapping"}, {}])
-@pytest.mark.parametrize("absent", ["invalid", "masked"])
-@pytest.mark.parametrize(("fields", "normalize"), [(RUNOFF, "covered"), (None, "cell")])
-def test_a_second_order_map_keeps_a_total_beside_absent_sources(
-    tmp_path, fields, normalize, absent, said
-):
-    path, matrix = second_order(tmp_path, **said)
-    values = np.ma.masked_equal([0, 0, 50, 900, 70, 0, 30, 0.0], 0)
-    source, target = globe(8, 1, ~values.mask[None] if absent == "masked" else None), globe(16, 1)
-    coupling = couple(fields, weights=path, normalize=normalize)
-    found = Exchange(coupling, source, target).read({"f": values})
-    true = matrix @ values.filled(0) / (2 if fields else 1)
-    np.testing.assert_allclose(found["f"][0].filled(0), true, 1e-12, 1e-12)
-    assert found["f"][1].min() >= 0 and found["f"][1].max() <= 1 + 1e-15
+@pytest.mark.parametrize("mask", [None, ~RIVERS.mask[None]], ids=["invalid", "masked"])
+def test_a_second_order_map_shares_a_total_out_by_area_beside_absent_sources(tmp_path, mask, said):
+    source, target = globe(8, 1, mask), globe(16, 1)
+    coupling = couple(RUNOFF, weights=second_order(tmp_path, **said)[0])
+    found = Exchange(coupling, source, target).read({"f": RIVERS})
+    values, fractions = found["f"]
+    assert values.round(9).tolist() == (RIVERS / 2).repeat(2).tolist()
+    assert fractions.tolist() == (~RIVERS.mask).repeat(2).tolist()
     scattered = Exchange(coupling, source, target, dealt(source, 3), dealt(target, 5), (1, 1))
-    assert bits(scattered.read({"f": values})) == bits(found)
+    assert bits(scattered.read({"f": RIVERS})) == bits(found)
+
+
+@pytest.mark.parametrize("said", [{"map_method": "Conservative remapping"}, {}])
+@pytest.mark.parametrize("normalize", ["covered", "cell"])
+def test_a_second_order_map_is_applied_whole_or_refused(tmp_path, normalize, said):
+    path, matrix = second_order(tmp_path, **said)
+    coupling, whole = couple(weights=path, normalize=normalize), RIVERS.filled(0)
+    exchange = Exchange(coupling, globe(8, 1), globe(16, 1))
+    np.testing.assert_allclose(exchange.read({"f": whole})["f"][0], matrix @ whole, 1e-12)
+    assert exchange.read({"f": np.ma.masked_all(8)})["f"][0].mask.all()
+    with pytest.raises(ConfigError, match=r"are invalid.* would not conserve"):
+        exchange.read({"f": RIVERS})
+    with pytest.raises(ConfigError, match="uses source cell 0, which the producer masks"):
+        Exchange(coupling, globe(8, 1, ~RIVERS.mask[None]), globe(16, 1))
+
+
+def test_a_mean_through_a_second_order_map_needs_sources_that_were_valid_equally_often(tmp_path):
+    (path, matrix), whole = second_order(tmp_path), {"f": RIVERS.filled(0)}
+    exchange = Exchange(couple(weights=path, steps=2, reduce="mean"), globe(8, 1), globe(16, 1))
+    found = exchange.read(whole, {"f": np.ma.masked_all(8)})["f"][0]
+    np.testing.assert_allclose(found.filled(np.nan), matrix @ whole["f"], 1e-12)
+    with pytest.raises(ConfigError, match="are invalid"):
+        exchange.read(whole, {"f": RIVERS})
+
+
+def test_a_map_to_far_coarser_cells_is_of_second_order_though_its_weights_are_small(tmp_path):
+    source, target = globe(1600, 1), globe(4, 1)
+    matrix = dense("conservative", source.cells(), target)
+    matrix[:2, 399:401] += [[2e-4, -2e-4], [-2e-4, 2e-4]]
+    exchange = Exchange(couple(weights=saved(tmp_path, matrix, source, target)), source, target)
+    with pytest.raises(ConfigError, match="are invalid"):
+        exchange.read({"f": np.ma.masked_equal(np.arange(1600.0), 7)})
 
 
 def test_a_second_order_map_conserves_a_weighted_flux(tmp_path):
@@ -133,14 +163,6 @@ def test_a_second_order_map_conserves_a_weighted_flux(tmp_path):
     found = exchange.read({"f": flux, "c": cover})
     assert found["f"][0] @ found["f"][1] / 2 == pytest.approx(flux @ cover, 1e-12)
     np.testing.assert_allclose(found["c"][0], matrix @ cover, 1e-12)
-
-
-@pytest.mark.xfail(strict=True, reason="the negative weights are dropped, to keep values bounded")
-def test_a_second_order_map_conserves_value_times_fraction_beside_invalid_sources(tmp_path):
-    flux = np.ma.masked_equal([0, 0, 50, 900, 70, 0, 30, 0.0], 0)
-    exchange = Exchange(couple(weights=second_order(tmp_path)[0]), globe(8, 1), globe(16, 1))
-    values, fractions = exchange.read({"f": flux})["f"]
-    assert values.filled(0) @ fractions / 2 == pytest.approx(flux.sum(), 1e-12)
 
 
 @pytest.mark.parametrize("why", ["weight_by", "merge"])
@@ -180,8 +202,69 @@ def test_a_total_is_not_shared_by_the_source_areas_that_cdo_states(tmp_path, lon
     np.testing.assert_allclose(found.read(values)["f"][0], true.read(values)["f"][0], 1e-12)
 
 
-def test_an_extreme_through_a_second_order_map_has_a_fraction_that_is_a_share(tmp_path):
-    (path, matrix), values = second_order(tmp_path), np.arange(8.0) ** 2
+def by_cdo(path, source, target, normalization="fracarea"):
+    """As `cdo gencon` maps cells with these corners, even if they are given as polygons."""
+    matrix = dense("conservative", source.cells(), target)
+    if normalization == "fracarea":
+        matrix /= np.maximum(matrix.sum(axis=1, keepdims=True), 1e-300)
+    said = {"map_method": "Conservative remapping", "normalization": normalization, "CDO": "2.1"}
+    with netCDF4.Dataset(file_name := saved(path, matrix, source, target, **said), "a") as file:
+        for side, grid in ("a", source), ("b", target):
+            file.createVariable(f"mask_{side}", "i4", f"n_{side}")[:] = grid.mask.ravel()
+    return file_name
+
+
+def with_great_circles(lon, lat):
+    return Grid.polygons(*map(quads, np.meshgrid(lon, lat)))
+
+
+COARSE = np.linspace(0, 360, 37), np.linspace(-90, 90, 19)
+REGION = np.linspace(0, 60, 7), np.linspace(10, 60, 6)
+STRIPS = np.linspace(20, 30, 11), np.linspace(49.5, 50.5, 41)
+"""Some lie wholly between a parallel and the great circle that is a coarse cell's edge."""
+
+
+@pytest.mark.parametrize("normalization", ["fracarea", "destarea"])
+@pytest.mark.parametrize(
+    ("edges", "curved"),
+    [((COARSE, COARSE), 0), ((COARSE, COARSE), 1), ((REGION, COARSE), 0), ((STRIPS, COARSE), 1)],
+)
+def test_a_total_is_kept_though_cdo_draws_the_edges_of_cells_otherwise(
+    tmp_path, edges, curved, normalization
+):
+    grids = [Grid.rectilinear(*each) for each in edges]
+    coupling = couple(RUNOFF, weights=by_cdo(tmp_path, *grids, normalization))
+    grids[curved] = with_great_circles(*edges[curved])
+    values = {"f": np.random.default_rng(0).random(grids[0].size)}
+    found = Exchange(coupling, *grids).read(values)
+    assert found["f"][0].sum() == pytest.approx(values["f"].sum(), 1e-12)
+    scattered = Exchange(coupling, *grids, dealt(grids[0], 5), dealt(grids[1], 6), (1, 1))
+    assert bits(scattered.read(values)) == bits(found)
+
+
+@pytest.mark.parametrize("edges", [COARSE, STRIPS])
+def test_a_cell_is_wholly_covered_though_cdo_draws_the_edges_of_cells_otherwise(tmp_path, edges):
+    source, target = with_great_circles(*COARSE), Grid.rectilinear(*edges)
+    coupling = couple(weights=by_cdo(tmp_path, Grid.rectilinear(*COARSE), target), normalize="cell")
+    exchange = Exchange(coupling, source, target, dealt(source, 6), dealt(target, 6), (1, 1))
+    values, fractions = exchange.read({"f": np.full(source.size, 100.0)})["f"]
+    np.testing.assert_allclose(values.filled(0), 100, 1e-9)
+    np.testing.assert_allclose(fractions, 1, 1e-9)
+
+
+@pytest.mark.parametrize("fields", [None, RUNOFF])
+def test_the_masks_of_a_map_of_cdo_hold_though_the_runs_grids_have_none(tmp_path, fields):
+    random = np.random.default_rng(0)
+    masked = globe(12, 6, random.random((6, 12)) > 0.3), globe(7, 5, random.random((5, 7)) > 0.3)
+    coupling, values = couple(fields, weights=by_cdo(tmp_path, *masked)), {"f": random.random(72)}
+    found = Exchange(coupling, globe(12, 6), globe(7, 5)).read(values)["f"]
+    true = Exchange(couple(fields), *masked).read(values)["f"]
+    np.testing.assert_allclose(found[0].filled(np.nan), true[0].filled(np.nan), 1e-12)
+    np.testing.assert_allclose(found[1], true[1], 1e-12)
+
+
+def test_an_extreme_through_negative_weights_has_a_fraction_that_is_a_share(tmp_path):
+    (path, matrix), values = second_order(tmp_path, map_method="Patch"), np.arange(8.0) ** 2
     coupling = couple(weights=path, steps=20, reduce="max")
     for seldom in [3], [3, 4]:
         later = np.ma.array(values, mask=np.isin(np.arange(8), seldom))

@@ -4,8 +4,10 @@ import netCDF4
 import numpy as np
 import pytest
 
+from gridlink import ConfigError
 from gridlink.regrid.export import write_map
 from tests.harness import cli
+from tests.plan.test_maps_keep_their_word import RIVERS, second_order
 from tests.runs.meanings import band, first_frames, holds, reduced, row, run_file
 from tests.runs.stories import globe
 
@@ -70,3 +72,28 @@ def test_check_reads_the_map(tmp_path):
         (tmp_path / "run.toml").write_text(run_file('fields = ["x"]', one=keys))
         done = cli("check", tmp_path / "run.toml")
         assert bool(done.returncode) == status == ("Use a conservative" in done.stderr)
+
+
+@pytest.mark.parametrize("delivery", ["direct", "bundled"])
+@pytest.mark.parametrize("mask", [None, ~RIVERS.mask[None]], ids=["invalid", "masked"])
+def test_a_read_that_a_second_order_map_refuses_is_made_after_the_advised_edit(
+    story, tmp_path, mask, delivery
+):
+    by_map, advice = f'weights = "{second_order(tmp_path)[0]}"', 'method = "conservative2"'
+    run = story(run_file('fields = ["x"]', one=f'{by_map}\ndelivery = "{delivery}"'))
+
+    def links():
+        return run.link("a", grid=globe(8, 1, mask)), run.link("b", grid={"one": globe(16, 1)})
+
+    a, b = links()
+    a.put("out", 0, {"x": RIVERS[None]})
+    with pytest.raises(ConfigError, match=f"would not conserve.*{advice}"):
+        b.get("one", 0)
+    a.close(), b.close(), run.down()
+    run.file.write_text(run.file.read_text().replace(by_map, advice))
+    assert cli("up", run.file, "--dir", run.dir).returncode == 0
+    a, b = links()
+    a.put("out", 1, {"x": RIVERS[None]})
+    for t in (0, 1):
+        frame = b.get("one", t)
+        assert (frame["x"] * frame.fraction("x")).sum() / 2 == pytest.approx(RIVERS.sum(), 1e-12)

@@ -9,6 +9,7 @@ from contextlib import suppress
 from gridlink.client.assembler import FrameAssembler, Layout
 from gridlink.client.frame import Frame
 from gridlink.client.source import Source
+from gridlink.errors import ConfigError
 
 LEAST_BYTES = 2 << 20
 
@@ -19,7 +20,7 @@ def pays(assembler: FrameAssembler) -> bool:
 
 def build(assembler: FrameAssembler, layout: Layout, source: Source, time: int) -> Frame | None:
     """If its rows have come. Whatever goes wrong here, its get meets again, and reports."""
-    with suppress(ValueError, MemoryError):
+    with suppress(ValueError, MemoryError, ConfigError):
         if rows := source.await_rows(time, 0):
             frame = assembler.frame(time, layout, rows)
             return frame if source.is_intact() else None

@@ -73,7 +73,8 @@ def query(
         from gridlink.regrid import mapfile
 
         linked = mapfile.needed(read.weights, cells)
-        if not read.fills_nearest:
+        by_edges = mapfile.misstates_overlaps(read.weights) or mapfile.is_second_order(read.weights)
+        if not (read.fills_nearest or by_edges):
             return _put_to(patches, Query(cells=linked))
 
     offered = {shard: expand(patch.cover) for shard, patch in patches.items()}

@@ -37,7 +37,7 @@ class Router:
     def __init__(
         self, field_group: FieldGroup, sources: Sources, target: Cells, weighting: Weighting
     ):
-        rows, self._cover, self._area_ratios = weighting
+        rows, self._cover, self._area_ratios, self._needs_all_sources = weighting
         self._field_group, self._sources, self._target, self._rows = (
             field_group,
             sources,
@@ -148,10 +148,9 @@ class Router:
         ratios = None if self._area_ratios is None else self._area_ratios[entries]
         signed = None
         if self._signed:
-            starts, field_group = np.unique(own.starts), self._field_group
-            signed = Signed(
-                starts, own.weights, field_group.arithmetic.by_cell, field_group.weighted
-            )
+            by_cell, weighted = self._field_group.arithmetic.by_cell, self._field_group.weighted
+            starts = np.unique(own.starts)
+            signed = Signed(starts, own.weights, by_cell, weighted, self._needs_all_sources)
         stages = Stages(rows, stencil, turns, ratios, signed)
         finish = AssemblyPlan(len(numbers), operator, self._cover[cells], stages)
         return Inbox(self._raw_keys(numbers), self._pieces_of(numbers), finish)

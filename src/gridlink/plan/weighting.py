@@ -9,6 +9,7 @@ from msgspec import UNSET, structs
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.measures import whole_in
+from gridlink.config.spec import InputSpec
 from gridlink.errors import ConfigError
 from gridlink.grids import edges
 from gridlink.grids.arrays import Floats, locate, sums
@@ -34,10 +35,9 @@ class Weighting(NamedTuple):
     the consumer learns whose source is nearest.
     """
     area_ratios: Floats | None = None
-    """A factor for each entry's value. For an extensive field, its target's area over its source's.
-
-    For a second-order map that is not divided by its rows' sums, it also carries the signs.
-    """
+    """For each entry of an extensive field, its target's area over its source's."""
+    needs_all_sources: bool = False
+    """Whether these are a second-order map's rows, which hold only while no source is invalid."""
 
 
 def weighting(
@@ -53,27 +53,12 @@ def weighting(
     With a list for them, refusals that 0.4.0 did not make are `excused` and added to it.
     """
     read, method = coupling.input, field_group.method
-    by_cell, ratios, areas_file = field_group.arithmetic.by_cell, None, read.weights
+    ratios, areas_file, needs_all_sources = None, "", False
     if field_group.extensive or (read.budget and method in CONSERVING):
         with _excusing(excused):
             _refuse_overruns(source, target, field_group.extensive)
     if read.weights:
-        from gridlink.regrid import mapfile
-
-        if field_group.extensive:
-            with _excusing(excused):
-                mapfile.refuse_unconserving(read.weights)
-        if not by_cell:
-            mapfile.refuse_local(read.weights)
-        signed = (by_cell or field_group.weighted) and mapfile.is_second_order(read.weights)
-        rows = mapfile.read_rows(read.weights, source, target, undivided=signed)
-        is_weighted = field_group.weighted and not field_group.extensive
-        if field_group.extensive and mapfile.misstates_areas(read.weights):
-            rows, areas_file = mapfile.first_order(rows, source, target), ""
-        elif signed and not is_weighted and read.merge_begins is UNSET:
-            rows, ratios = mapfile.without_signs(read.weights, rows, target)
-        elif signed:  # With slopes, it could not both conserve and be fraction times value.
-            rows, areas_file = mapfile.first_order(rows, source, target), ""
+        rows, areas_file, needs_all_sources = _by_map(read, field_group, source, target, excused)
     else:
         rows = weights(method, source, target)
         if method in CONSERVING:
@@ -92,7 +77,7 @@ def weighting(
         if read.normalize == "cell" and not field_group.extensive:
             rows = _at_most_whole(coupling, field_group, rows)
     if field_group.extensive:
-        ratios = _area_ratios(areas_file, rows, source, target) * (1 if ratios is None else ratios)
+        ratios = _area_ratios(areas_file, rows, source, target)
     if field_group.filled and len(source):
         bare = np.flatnonzero((np.diff(rows.starts) == 0) & target.mask)
         nearest, degrees = closest(target.take(bare), source)
@@ -100,7 +85,36 @@ def weighting(
         rows = with_entries(rows, bare, nearest, np.ones(len(bare)))
         if read.merge_begins is not UNSET:
             cover[bare] = -1 - degrees
-    return Weighting(rows, cover, ratios)
+    return Weighting(rows, cover, ratios, needs_all_sources)
+
+
+def _by_map(
+    read: InputSpec,
+    field_group: FieldGroup,
+    source: Cells,
+    target: Cells,
+    excused: list[str] | None,
+) -> tuple[Rows, str, bool]:
+    """The rows, the file by whose areas they conserve if any, and `needs_all_sources`."""
+    from gridlink.regrid import mapfile
+
+    path, extensive, by_cell = read.weights, field_group.extensive, field_group.arithmetic.by_cell
+    if extensive:
+        with _excusing(excused):
+            mapfile.refuse_unconserving(path)
+    if not by_cell:
+        mapfile.refuse_local(path)
+    rows, is_second_order = mapfile.read_rows(path, source, target), mapfile.is_second_order(path)
+    # With slopes, these could not both conserve and be fraction times value.
+    is_shared_out = (
+        extensive or field_group.weighted or (by_cell and read.merge_begins is not UNSET)
+    )
+    if (is_second_order and is_shared_out) or (extensive and mapfile.misstates_overlaps(path)):
+        return mapfile.true_overlaps(path, source, target), "", False
+    if is_second_order:
+        with _excusing(excused):
+            mapfile.refuse_absent_sources(path, source, target)
+    return rows, path, is_second_order
 
 
 def budget_areas(coupling: Coupling, share: LocalCells) -> Floats | None:

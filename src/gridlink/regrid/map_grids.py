@@ -28,18 +28,20 @@ class Side(NamedTuple):
     corners: tuple[str, str]
     area: str
     fraction: str
+    mask: str
 
 
 def side_of(file: File, role: str) -> Side:
     p, s, address = ("src", "a", "col") if role == "source" else ("dst", "b", "row")
     if "S" in file:
         places = (f"xc_{s}", f"yc_{s}"), (f"xv_{s}", f"yv_{s}")
-        return Side(role, address, f"n_{s}", f"{p}_grid_dims", *places, f"area_{s}", f"frac_{s}")
+        of_cells = [f"{name}_{s}" for name in ("area", "frac", "mask")]
+        return Side(role, address, f"n_{s}", f"{p}_grid_dims", *places, *of_cells)
     if "remap_matrix" not in file:
         raise file.error('this is not a map file: it has neither "S" nor "remap_matrix".')
     centres, corners = ((f"{p}_grid_{k}_lon", f"{p}_grid_{k}_lat") for k in ("center", "corner"))
-    size, dims, area, fraction = (f"{p}_grid_{name}" for name in ("size", "dims", "area", "frac"))
-    return Side(role, f"{p}_address", size, dims, centres, corners, area, fraction)
+    size, dims, *of_cells = (f"{p}_grid_{n}" for n in ("size", "dims", "area", "frac", "imask"))
+    return Side(role, f"{p}_address", size, dims, centres, corners, *of_cells)
 
 
 def per_cell(file: File, name: str, cells: int) -> Floats:

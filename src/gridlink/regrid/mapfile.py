@@ -46,13 +46,8 @@ def needed(path: str | os.PathLike[str], target: Cells) -> Ints:
         return distinct(_entries(file, target)[1])
 
 
-def read_rows(
-    path: str | os.PathLike[str], source: Cells, target: Cells, undivided: bool = False
-) -> Rows:
-    """The rows of `target`'s cells, without the sources that are masked or not in `source`.
-
-    With `undivided`, no value will be divided by the sum of its row, so negative weights stay.
-    """
+def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Rows:
+    """The rows of `target`'s cells, without the sources that are masked or not in `source`."""
     with open_file(path) as file:
         check_grid(file, side_of(file, "target"), target)
         check_grid(file, side_of(file, "source"), source)
@@ -60,21 +55,25 @@ def read_rows(
         if note := _unused(file):
             log.warning("%s: %s", path, note)
         rows = collect(len(target), cell, index, weight)
-        rows = _bounded(
-            file, rows, locate(source.index[source.mask], rows.sources)[1], target, undivided
-        )
+        rows = _bounded(file, rows, locate(source.index[source.mask], rows.sources)[1], target)
         if not all(has_places(file, side_of(file, role)) for role in ("source", "target")):
             refuse_far_links(file, rows, source, target)
         if _normalization(file) == _FRACTIONS_UNKNOWN:
-            rows = _with_true_fractions(rows, source, target)
+            rows = _with_true_fractions(file, rows, source, target)
         refuse_double_counts(file, rows, source, target)
     return rows
 
 
 def is_second_order(path: str | os.PathLike[str]) -> bool:
-    """Whether it conserves, and needs negative weights to do so."""
+    """Whether it conserves, and needs negative weights to do so.
+
+    From a fine grid to a coarse one all weights are small, so they are compared with the largest.
+    """
     with open_file(path) as file:
-        return bool((_weights(file) < -_SLIVER).any()) and not _why_unconserving(file)
+        weight = _weights(file)
+        says_so = "second" in file.text(None, "ESMF_regrid_method").lower()
+        least = _ROUNDING if says_so else _SLIVER * min(weight.max(initial=0), 1)
+        return bool((weight < -least).any()) and not _why_unconserving(file)
 
 
 def misstates_areas(path: str | os.PathLike[str]) -> bool:
@@ -83,32 +82,54 @@ def misstates_areas(path: str | os.PathLike[str]) -> bool:
         return "conserv" in file.text(None, "map_method").lower() and _is_by_cdo(file)
 
 
+def misstates_overlaps(path: str | os.PathLike[str]) -> bool:
+    """Whether it conserves, but does not tell what share of a cell an overlap is."""
+    with open_file(path) as file:
+        misstates_fractions = _normalization(file) == _FRACTIONS_UNKNOWN
+    return misstates_fractions or misstates_areas(path)
+
+
 def _is_by_cdo(file: File) -> bool:
     return bool(file.text(None, "CDO")) or "CDO" in file.text(None, "title")
 
 
-def without_signs(path: str | os.PathLike[str], rows: Rows, target: Cells) -> tuple[Rows, Floats]:
-    """Positive weights, by which to count how much of a cell is valid, and a factor for each value.
+def true_overlaps(path: str | os.PathLike[str], source: Cells, target: Cells) -> Rows:
+    """First-order weights by the grids' own edges, between the cells that the map does not mask.
 
-    Their products are the true weights, so a total is kept whichever sources are absent.
+    The map's links would not do: its maker may draw an edge otherwise, and so miss an overlap.
+    `source` must hold every cell that overlaps `target`.
     """
     with open_file(path) as file:
-        cell, _, weight = _entries(file, target)
-    total, size = (sums(cell, each, len(rows))[rows.targets()] for each in (weight, abs(weight)))
-    shares = abs(rows.weights) * np.where(total > 0, total / size, 1)
-    return Rows(rows.starts, rows.sources, shares), rows.weights / shares
+        return _true_overlaps(file, source, target)
 
 
-def first_order(rows: Rows, source: Cells, target: Cells) -> Rows:
-    """The same links, each weighted by its cells' overlap. Copies of a source count once."""
-    true, size = weights("conservative", source, target), math.prod(source.shape)
-    links = rows.targets() * size + _originals(rows, source)
-    links, once = np.unique(links, return_index=True)
-    place, overlaps = locate(true.targets() * size + true.sources, links)
-    kept = once[overlaps]
-    return collect(
-        len(rows), rows.targets()[kept], rows.sources[kept], true.weights[place[overlaps]]
-    )
+def _true_overlaps(file: File, source: Cells, target: Cells) -> Rows:
+    theirs, ours = _is_unmasked(file, "source", source), _is_unmasked(file, "target", target)
+    return weights("conservative", source.take(theirs), target.take(ours)).scattered(ours)
+
+
+def _is_unmasked(file: File, role: str, cells: Cells) -> Bools:
+    """If the map states no mask, a source that it does not link may hold anything, and is left."""
+    side, size, weight = side_of(file, role), math.prod(cells.shape), _weights(file)
+    unmasked = np.full(size, role == "target")
+    if side.mask in file:
+        unmasked = per_cell(file, side.mask, size)[:, 0] > 0
+    if len(weight):
+        unmasked[_addresses(file, side.address, _is_used(weight), size)] = True
+    return np.asarray(unmasked[cells.index])
+
+
+def refuse_absent_sources(path: str | os.PathLike[str], source: Cells, target: Cells) -> None:
+    """For a second-order map. Its slopes cannot be taken out of it where they lack a source."""
+    with open_file(path) as file:
+        cell, index, weight = _entries(file, target)
+        is_sloped = np.isin(cell, cell[weight < -_ROUNDING])
+        for absent in index[is_sloped & ~locate(source.index[source.mask], index)[1]][:1]:
+            raise file.error(
+                f"this second-order map uses source cell {absent}, which the producer masks or no "
+                "rank owns, and without it would not conserve. Make the map with the producer's "
+                'mask or of first order, or use method = "conservative2" and no map.'
+            )
 
 
 def refuse_local(path: str | os.PathLike[str]) -> None:
@@ -186,7 +207,7 @@ def _why_unconserving(file: File) -> str:
     theirs, ours = areas_of(file, source), areas_of(file, target)
     if theirs is None or ours is None:
         return "a map that names no method, and gives no areas by which to check it, perhaps"
-    used = ~(abs(weight) < 1 / _ABSURD)
+    used = _is_used(weight)
     row = _addresses(file, target.address, used, len(ours))
     column = _addresses(file, source.address, used, len(theirs))
     delivered = sums(column, weight[used] * ours[row], len(theirs))
@@ -197,7 +218,7 @@ def _why_unconserving(file: File) -> str:
     return f"this map delivers source cell {share.argmax()} {share.max():.3f} times, and so"
 
 
-def _bounded(file: File, rows: Rows, exists: Bools, target: Cells, undivided: bool) -> Rows:
+def _bounded(file: File, rows: Rows, exists: Bools, target: Cells) -> Rows:
     """The rows without their absent sources. One that had any also loses its negative weights.
 
     A cell is divided by the sum of its valid sources' weights, which must not come near 0.
@@ -211,22 +232,22 @@ def _bounded(file: File, rows: Rows, exists: Bools, target: Cells, undivided: bo
                 f"no share of a cell. {REMAKE}"
             )
         lacks = sums(cell, (~exists).astype(float), len(rows)) > 0
-        broken = (lacks & (not undivided)) | (total <= 0)
+        broken = lacks | (total <= 0)
         kept_share = np.divide(total, positive, out=np.ones(len(rows)), where=total > 0)
         weight = np.where(broken[cell], np.maximum(weight, 0) * kept_share[cell], weight)
     kept = exists & ((weight > 0) | (weight < -_ROUNDING))
     return collect(len(rows), cell[kept], rows.sources[kept], weight[kept])
 
 
-def _with_true_fractions(rows: Rows, source: Cells, target: Cells) -> Rows:
-    """Scale rows that sum to 1 by the share of the cell that their sources overlap.
+def _with_true_fractions(file: File, rows: Rows, source: Cells, target: Cells) -> Rows:
+    """Scale rows that sum to 1 by the share of the cell that sources overlap.
 
     CDO weighs each copy of a cell in full, and such a row cannot show it. Only the first is kept.
     """
     links = rows.targets() * math.prod(source.shape) + _originals(rows, source)
     once = np.unique(links, return_index=True)[1]
     rows = collect(len(rows), rows.targets()[once], rows.sources[once], rows.weights[once])
-    cell, fraction = rows.targets(), first_order(rows, source, target).sums()
+    cell, fraction = rows.targets(), _true_overlaps(file, source, target).sums()
     weight = rows.weights * (fraction[cell] / rows.sums()[cell])
     real = weight != 0
     return collect(len(rows), cell[real], rows.sources[real], weight[real])
@@ -243,7 +264,7 @@ def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints
     weight = _weights(file)
     if not len(weight):
         return target.index[:0], target.index[:0], weight
-    used = ~(abs(weight) < 1 / _ABSURD)  # OASIS fills unused links with address 0
+    used = _is_used(weight)
     weight = weight[used]
     row = _addresses(file, side.address, used, math.prod(target.shape))
     column = _addresses(file, side_of(file, "source").address, used, sources)
@@ -273,6 +294,11 @@ def _weights(file: File) -> Floats:
             'patch; or no map, and method = "conservative2".'
         )
     return weight
+
+
+def _is_used(weight: Floats) -> Bools:
+    """OASIS fills unused links with weight 0 and address 0."""
+    return ~(abs(weight) < 1 / _ABSURD)
 
 
 def _addresses(file: File, name: str, used: Bools, cells: float) -> Ints:

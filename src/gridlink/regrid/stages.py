@@ -7,6 +7,7 @@ so the sums that follow are the ordinary ones.
 import numpy as np
 from msgspec import Struct
 
+from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats, Ints, sums
 from gridlink.regrid import _slopes
 from gridlink.regrid.blocks import Planes
@@ -57,6 +58,8 @@ class Signed(Struct, frozen=True, eq=False):
     """Whether a row will be divided by its whole cell, and not by its counts."""
     weighted: bool
     """Whether counts are covers. Under `by_cell`, valid sources may then count unlike."""
+    needs_all_sources: bool = False
+    """Whether the map conserves, which without its negative weights it would not."""
 
     @np.errstate(invalid="ignore")
     def apply(self, entries: Planes, extremes: bool) -> Planes:
@@ -71,6 +74,12 @@ class Signed(Struct, frozen=True, eq=False):
         if self.by_cell and self.weighted:
             counted = np.array([sums(row, weights * each, len(first)) for each in counts])
             holds |= (least > 0) & (counted > 0)
+        if self.needs_all_sources and not holds[:, row[weights < 0]].all():
+            raise ConfigError(
+                "some sources of this read are invalid, and beside them the input's second-order "
+                'map would not conserve. Give the input method = "conservative2" in place of '
+                "weights, or a map of first order, or one that masks those cells."
+            )
         kept = sums(row, weights, len(first)) / sums(row, np.maximum(weights, 0), len(first))
         scale = np.where(holds[:, row], 1, np.where(weights < 0, 0, kept[row]))
         # The kernel weighs an extreme by whether it counts at all, not by how much.
