@@ -11,10 +11,16 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gridlink import ConfigError
+from gridlink.launch import local
+from gridlink.launch.resume import begin_job, resumed
+from gridlink.wire.folder import RunManifest
 from tests.grids.gridfiles import EAST, NORTH, write
 from tests.harness import Run, cli
 from tests.runs import stored
+from tests.runs.test_edits import edit
 from tests.runs.test_what_0_4_0_began_goes_on import HALVES, write_files
 
 TEXT = """
@@ -46,7 +52,7 @@ def store(archive, reads=None, taken=False):
     """The first rank has made one of three reads, and the second all.
 
     With `reads`, the first has made so many, and then an edit was made that no rank has joined.
-    If it is `taken`, the ocean has.
+    If it is `taken`, the ocean has. If that is "by all", it has one rank, and the air a plan.
     """
     with tempfile.TemporaryDirectory() as scratch:
         write_files(folder := Path(scratch))
@@ -65,10 +71,14 @@ def store(archive, reads=None, taken=False):
         time.sleep(2)  # for the steps that nobody needs to be let go
         run.down()
         if reads:
-            run.file.write_text(with_a_reader(TEXT))
+            by_all = taken == "by all"
+            run.file.write_text((with_one_ocean if by_all else with_a_reader)(TEXT))
             assert cli("up", run.file, "--dir", run.dir).returncode == 0
-            for rank, cells in enumerate(HALVES if taken else ()):
+            for rank, cells in enumerate([HALVES] if by_all else HALVES if taken else ()):
                 run.join("ocean", rank, cells=cells).close()
+            if by_all:
+                read(run, 1, 3)
+                time.sleep(2)
             run.down()
         stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "token", "inheritance", "../[oam]*.nc"))
 
@@ -91,6 +101,10 @@ def with_a_vector(text):
 
 def with_a_reader(text):
     return text + '[components.new]\nranks = 1\ninputs.in = "ocean.out"\n'
+
+
+def with_one_ocean(text):
+    return text.replace("ranks = 2", "ranks = 1", 1)
 
 
 @pytest.mark.parametrize("change", [with_a_vector, with_a_reader])
@@ -117,6 +131,63 @@ def test_an_edit_by_0_4_0_is_taken_only_if_no_read_lacks_cells(start_run, tmp_pa
     for command in "check", "up":
         done = cli(command, run.file, "--dir", run.dir)
         assert "one more job with 0.4.0" in done.stderr if reads < 3 else done.returncode == 0
+
+
+def test_nor_is_one_that_only_the_producer_took(start_run, tmp_path):
+    run = unpacked("edited_and_taken_0.4.0.tar.gz", start_run, tmp_path)
+    run.file.write_text(with_a_reader(run.file.read_text()))
+    for command in ["check"], ["up"], ["broker", "--name", "b0"]:
+        assert "one more job with 0.4.0" in cli(*command, run.file, "--dir", run.dir).stderr
+
+
+@pytest.fixture
+def merged(start_run, tmp_path):
+    """The ocean's one rank has the second old one's cells as invalid, and no note of that."""
+    run = unpacked("edited_and_planned_0.4.0.tar.gz", start_run, tmp_path)
+    return edit(run, with_one_ocean(run.file.read_text()))
+
+
+def test_steps_that_0_4_0_cut_anew_are_read_by_its_plan_and_later_ones_by_todays(merged):
+    np.testing.assert_allclose(read(merged.up(), 3, 3), [[281] * 104, [282] * 104])
+    with merged.join("ocean", cells=HALVES) as link:
+        link.put("out", 3, dict.fromkeys("xy", 300.0 + HALVES // 324))
+    merged.down()
+    assert read(merged.up(), 4, 4)[0].max() == pytest.approx(301)
+
+
+@pytest.mark.parametrize("change", [with_a_vector, with_a_reader])
+def test_a_change_waits_for_those_steps_too(merged, change):
+    merged.file.write_text(change(merged.file.read_text()))
+    for command in "check", "up":
+        assert "0.4.0 edited the run" in cli(command, merged.file, "--dir", merged.dir).stderr
+    read(merged.up(), 3, 3), merged.down()
+    assert (done := cli("up", merged.file, "--dir", merged.dir)).returncode == 0, done.stderr
+
+
+def test_a_broker_that_is_started_by_hand_refuses_the_gain(run):
+    run.file.write_text(with_a_vector(run.file.read_text()))
+    assert "Only `gridlink up`" in cli("broker", run.file, "--dir", run.dir, "--name", "b0").stderr
+
+
+def test_the_brokers_refuse_a_gain_that_no_launcher_could_check_and_keep_the_steps(
+    run, monkeypatch
+):
+    text, before = run.file.read_text(), run.folder.manifest().run
+    monkeypatch.setattr(local, "carry_over", lambda *_: None)  # As without a shared folder.
+    with pytest.raises(ConfigError, match="take the gain out"):
+        read(edit(run, with_a_vector(text)).up(), 3, 3)
+    run.down()
+    run.folder.write_manifest(replace(run.folder.manifest(), run=before))
+    np.testing.assert_allclose(read(edit(run, text).up(), 3, 3), [[281] * 104, [282] * 104])
+
+
+def test_a_machine_with_a_folder_of_its_own_can_take_that_gain_back(run):
+    text = run.file.read_text()
+    run.folder.store_file.unlink()
+    for each, vectors in [(with_a_vector(text), (("x", "y"),))] * 2 + [(text, ())]:
+        manifest = RunManifest(run=resumed(edit(run, each).spec, run.folder))
+        begin_job(run.folder, manifest, apart=True)
+        assert run.folder.manifest().run.components["ocean"].outputs["out"].vectors == vectors
 
 
 if __name__ == "__main__":

@@ -130,6 +130,7 @@ def logged(run):
 
 def test_saved_steps_are_read_though_new_weights_would_need_other_ranks(run):
     with run.join("air") as link:
+        assert link.next_time("in") == 1
         for t in 1, 2:
             np.testing.assert_allclose(link.get("in", t, timeout=60)["x"].filled(0), 280 + t)
     assert "air.in keeps the weights of Gridlink 0.4.0" in logged(run)
@@ -185,6 +186,17 @@ def test_an_edit_corrects_kept_weights_once_no_saved_step_would_lack_cells(run, 
     (found,) = read_air(run, [3])
     np.testing.assert_allclose(found[[0, -1]], [[300] * 8, [301] * 8])
     assert "0.4.0" not in caplog.text
+
+
+def test_the_next_job_has_todays_weights_though_the_producer_is_always_ahead(run):
+    for rank, cells in enumerate(HALVES):
+        with run.join("ocean", rank, cells=cells) as link:
+            for t in 3, 4:
+                link.put("out", t, {"x": np.full(324, 300.0 + rank)})
+    read_air(run, [1, 2, 3])
+    run.down()
+    (found,) = read_air(run.up(), [4])
+    np.testing.assert_allclose(found[[0, -1]], [[300] * 8, [301] * 8])
 
 
 def test_an_edit_is_refused_also_if_the_map_has_moved(run):

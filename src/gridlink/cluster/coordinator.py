@@ -37,6 +37,7 @@ from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.cluster.stopping import Stopping
 from gridlink.cluster.store.interface import RECOVERED
+from gridlink.cluster.weights_choice import WeightsChooser
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.fingerprint import fingerprint
 from gridlink.config.spec import RunSpec
@@ -74,6 +75,7 @@ class Coordinator:
         self._registry = RankRegistry(self.view, records, self._brokers, self._publish)
         self._collector = WaitCollector(self.view, self._brokers, self._registry, card.name)
         self._guests = GuestStarts(self.view, records, self._brokers, self._registry)
+        self._weights = WeightsChooser(self.view, self._publish)
         self._slow = SlowMachines(self.view, self._brokers)
         self._generations = Generations(
             env, self.view, self._brokers, self._registry, self._publish
@@ -170,6 +172,8 @@ class Coordinator:
             self._slow.receive(broker, message)
         elif isinstance(message, m.ReportFootprint):
             self._registry.add_footprint(message)
+        elif isinstance(message, m.ReportWeights):
+            self._weights.hear(message)
         elif isinstance(message, m.GuestsWired):
             self._guests.hear(message)
         elif isinstance(message, m.Fault):

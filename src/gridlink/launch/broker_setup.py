@@ -19,7 +19,7 @@ from gridlink.launch.broker_config import (
 )
 from gridlink.launch.local import local_manifest
 from gridlink.launch.ownership import refuse_entangled_copy, require_own
-from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
+from gridlink.launch.resume import begin_job, refuse_memory_only, refuse_unchecked, resumed
 from gridlink.wire.folder import RunFolder, RunManifest
 
 SHORTEST_TOKEN = 16
@@ -67,6 +67,7 @@ def settle(
             manifest = RunManifest(run=resumed(run, folder), seeds=list(seeds))
         else:
             require_own(folder)
+            refuse_unchecked(run, folder)
             manifest = local_manifest(run, folder, None, False)
             usual = local_config(config.name, manifest)
             machine = config.machine if own_machine else usual.machine

@@ -9,8 +9,7 @@ from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.redecompose.draft import prepare
-from gridlink.launch.redecompose.earlier_carryovers import refuse_lacking_cells
-from gridlink.launch.redecompose.export import gains_are_an_edit
+from gridlink.launch.redecompose.export import gains_are_an_edit, refuse_earlier_carryovers
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.launch.resume import resumed
 from gridlink.wire.folder import RunFolder
@@ -19,8 +18,8 @@ from gridlink.wire.folder import RunFolder
 def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
     """It changes nothing. Raises `ConfigError` if the job would be refused."""
     stored = folder.manifest().run
-    if folder.inheritance_dir.exists() and folder.store_file.exists():
-        refuse_lacking_cells(run, folder)
+    if folder.store_file.exists():
+        refuse_earlier_carryovers(run, folder)
     settings, edits = differences(stored, with_settings(stored, run)), other_edits(stored, run)
     edits += map_digests.in_words(maps := map_digests.rewritten(run, folder))
     if not (settings or edits):

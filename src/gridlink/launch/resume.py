@@ -1,13 +1,23 @@
 """What a job takes from its run file, when the folder holds a run."""
 
+import logging
 import re
+
+from msgspec.structs import replace
 
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
+from gridlink.launch.redecompose.export import (
+    gains_are_an_edit,
+    has_store,
+    refuse_earlier_carryovers,
+)
 from gridlink.wire.folder import RunFolder, RunManifest
+
+log = logging.getLogger(__name__)
 
 _OF_PROCESSES = re.compile(r"components\.[^.]+\.(command|starts_ranks|cwd|env)\b")
 
@@ -16,6 +26,8 @@ def begin_job(
     folder: RunFolder, manifest: RunManifest, token: str | None = None, apart: bool = False
 ) -> None:
     """The last step of every launcher before its brokers start. It must have the folder's turn."""
+    if apart and folder.manifest_file.exists():
+        manifest = replace(manifest, left_by_0_4=folder.manifest().left_by_0_4)
     folder.create(manifest, token, apart)
     folder.stopped_file.unlink(missing_ok=True)
 
@@ -31,7 +43,7 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
         return run
     if folder.handover_dir.exists():
         raise ConfigError(f"A change was interrupted in {folder.path}. `gridlink up` ends it.")
-    saved = folder.manifest().run
+    saved = _without_lost_gains(run, folder)
     maps = map_digests.in_words(map_digests.rewritten(run, folder))
     if changes := other_edits(saved, run) + maps:
         raise ConfigError(
@@ -48,6 +60,31 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
         )
     map_digests.record(run, folder)
     return updated
+
+
+def _without_lost_gains(run: RunSpec, folder: RunFolder) -> RunSpec:
+    """The stored run. One machine cannot see whether a gain suits the steps that 0.4.0 kept.
+
+    So the brokers refuse it if it does not, and it must then be possible to take it back.
+    """
+    manifest = folder.manifest()
+    saved, ungained = manifest.run, manifest.left_by_0_4
+    if not ungained or has_store(folder) or other_edits(ungained, run) or locks.running(folder):
+        return saved
+    if lost := other_edits(saved, run):
+        log.warning("The run takes back what it had gained: %s.", "; ".join(lost))
+    return ungained if lost else saved
+
+
+def refuse_unchecked(run: RunSpec, folder: RunFolder) -> None:
+    """For a broker that is started by hand on a whole run's folder, with no `carry_over`."""
+    if has_store(folder):
+        refuse_earlier_carryovers(run, folder)
+        if gains_are_an_edit(folder.manifest().run, run, folder):
+            raise ConfigError(
+                f"The run in {folder.path} has gained `vectors` or `extensive`, whose weights may "
+                "need steps that were not kept. Only `gridlink up` and `run` can make that edit."
+            )
 
 
 def refuse_memory_only(run: RunSpec) -> None:

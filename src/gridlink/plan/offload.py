@@ -79,6 +79,7 @@ def outline(
         schedule.uncovered,
         schedule.border,
         workers={worker: WorkerPlan(assignment, rows, len(schedule.tables), size)} if rows else {},
+        change=schedule.change,
     )
 
 
@@ -113,6 +114,7 @@ def assemble(outlines: Sequence[ShardSchedule]) -> ShardSchedule:
         sum(each.uncovered for each in outlines),
         sum(each.border for each in outlines),
         workers={name: plan for each in outlines for name, plan in each.workers.items()},
+        change=max(each.change for each in outlines),
     )
 
 

@@ -5,6 +5,7 @@ A consumer rank's *inbox* is its rows in order of producer shard and rank: the s
 they come as one packet from each lane or as one delivery from its broker.
 """
 
+from enum import IntEnum
 from functools import cached_property
 from typing import Any
 
@@ -138,6 +139,15 @@ class WorkerPlan(Struct, frozen=True, eq=False):
     """The bytes of the values in those."""
 
 
+class Change(IntEnum):
+    """How a plan differs from the one that Gridlink 0.4.0 stored, if that did."""
+
+    NONE = 0
+    WEIGHTS = 1
+    CELLS = 2
+    """Some rank also has a source cell that it did not have."""
+
+
 class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True):
     direct: bool
     tables: dict[str, SendTable]
@@ -156,6 +166,7 @@ class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True
     `beginning`."""
     workers: dict[str, WorkerPlan] = field(default_factory=dict, name="deputies")
     """If there are any, all rows come from them, in this order, and `tables` have only needs."""
+    change: Change = Change.NONE
 
     @property
     def fault(self) -> str:

@@ -79,6 +79,11 @@ def plan_name(coupling: Coupling) -> str:
     return f"{earlier_plan_name(coupling)}/{_WEIGHTS}"
 
 
+def is_earlier(plan: str) -> bool:
+    """Whether a plan of this name has an earlier release's weights."""
+    return _WEIGHTS not in plan.split("/")
+
+
 def last_plan(plans: Mapping[str, T], coupling: Coupling) -> T | None:
     """Of a stopped shard's plans, the one by which it last read this input."""
     return plans.get(plan_name(coupling)) or plans.get(earlier_plan_name(coupling))

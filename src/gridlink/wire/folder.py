@@ -54,6 +54,8 @@ class RunManifest(Struct, kw_only=True):
     """The identity is new, and the disks may not have it yet."""
     begun_by_0_3: bool = False
     """Or by an earlier release. Its grids may then be such as are no longer made."""
+    left_by_0_4: RunSpec | None = None
+    """The run as 0.4.0 left it. Only a folder that is `apart` keeps it past the next start."""
 
 
 class BrokerInfo(Struct, frozen=True, kw_only=True):
@@ -105,6 +107,8 @@ def local_address(life: int) -> str:
 
 class _Versioned(Struct):
     format: int
+    left_by_0_4: object = msgspec.UNSET
+    """That release did not write it."""
 
 
 def _ending(text: bytes) -> bytes:
@@ -290,7 +294,8 @@ class RunFolder:
     def manifest(self) -> RunManifest:
         try:
             text = self.manifest_file.read_bytes()
-            found = msgspec.json.decode(text, type=_Versioned).format
+            version = msgspec.json.decode(text, type=_Versioned)
+            found = version.format
             if not 1 <= found <= FORMAT:
                 raise ConfigError(
                     f"{self.path} is in format {found}, and this Gridlink reads formats up to "
@@ -300,6 +305,8 @@ class RunFolder:
             if key and key + rest.rstrip() != _ending(before):
                 raise ValueError("it does not match its digest")
             manifest = msgspec.json.decode(text, type=RunManifest)
+            if version.left_by_0_4 is msgspec.UNSET:
+                manifest = replace(manifest, left_by_0_4=manifest.run)
             return replace(manifest, begun_by_0_3=True) if found < 3 else manifest
         except (ValueError, msgspec.DecodeError) as error:
             raise ConfigError(

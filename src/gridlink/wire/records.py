@@ -184,6 +184,19 @@ class Supervision(Struct, frozen=True, kw_only=True):
         return self.generation == run.generation and life <= self.exited.get(rank, 0)
 
 
+class WeightsChoice(Struct, frozen=True):
+    """Whether an input goes by the weights of Gridlink 0.4.0, in the job that began at `fence`."""
+
+    fence: int = 0
+    verdict: Literal["open", "kept", "replaced"] = "open"
+    whole_from: int = 0
+    """Earlier reads may lack cells that today's weights need, since 0.4.0 edited the run."""
+
+    def verdict_in(self, fence: int) -> str:
+        """Each job chooses anew, until they have been replaced."""
+        return self.verdict if self.verdict == "replaced" or self.fence == fence else "open"
+
+
 class ComponentRecord(Struct, frozen=True, kw_only=True):
     shards: dict[str, int] = {}
     """How many of its ranks each shard has, once all are known."""
@@ -210,12 +223,21 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     supervision: Supervision | None = None
     excused: dict[str, str] | None = None
     """The inputs whose totals 0.4.0 had planned before an edit, with their map files' names."""
+    weights: dict[str, WeightsChoice] = {}
+    """For the inputs that 0.4.0 had planned."""
+
+    def weights_of(self, input: str) -> WeightsChoice:
+        return self.weights.get(input, WeightsChoice())
+
+    def was_edited_earlier(self, input: str) -> bool:
+        """Whether it was 0.4.0 that last carried the input's steps over."""
+        return self.excused is None and input in self.whole_from
 
     def excuses(self, input: str, weights: str) -> bool:
         """Whether only what 0.4.0 refused is refused. That release's own edits noted nothing."""
-        if self.excused is None:
-            return input in self.whole_from
-        return self.excused.get(input) == basename(weights)
+        return self.was_edited_earlier(input) or (self.excused or {}).get(input) == basename(
+            weights
+        )
 
     def supervised(self, run: RunRecord) -> Supervision | None:
         """A fence ends every life, and so all that was said of them."""

@@ -34,6 +34,7 @@ class CursorReporter:
         self._ended: dict[int, Segment] = {}
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
+        self._unused: Mapping[int, list[int]] = {}
         self._endpoints: dict[str, tuple[Peer, int]] = {}
         self._reported: dict[str, _Report] = {}
         self._reports = 0
@@ -47,8 +48,9 @@ class CursorReporter:
     def members(self) -> dict[int, RankState]:
         return self._epoch.state.members[self._coupling.consumer]
 
-    def follow(self, tables: Mapping[str, SendTable]) -> None:
+    def follow(self, tables: Mapping[str, SendTable], unused: Mapping[int, list[int]]) -> None:
         """A shard without a table is only told that nothing of it is needed."""
+        self._unused = unused
         for shard in self._epoch.view.producers_for(self._coupling, self._epoch.shard):
             self.needs[shard] = tables[shard].needs if shard in tables else {}
 
@@ -184,7 +186,8 @@ class CursorReporter:
 
     def ask_low_watermark(self, shard: str, rank: int, ticket: int) -> None:
         if endpoint := self._endpoints.get(shard):
-            endpoint[0].send(m.GetLowWatermark(shard, endpoint[1], *self._origin, rank, ticket))
+            asked = rank, ticket, self._unused.get(rank, [])
+            endpoint[0].send(m.GetLowWatermark(shard, endpoint[1], *self._origin, *asked))
 
     def forget_closed(self) -> None:
         members = self.members

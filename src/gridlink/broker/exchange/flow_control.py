@@ -223,7 +223,8 @@ class FlowControl:
         consumers = self._consumers[query.coupling][query.origin]
         place, oldest = consumers.ranks.index(query.rank), 0
         for rank, places in consumers.serves.items():
-            if place in places and self._state.member(coupling.producer, rank):
+            needed = place in places and rank not in query.ignoring
+            if needed and self._state.member(coupling.producer, rank):
                 oldest = max(oldest, self._state.feed(coupling, rank).floor)
         peer.send(m.LowWatermark(*query.way_back(), query.rank, query.ticket, oldest))
 

@@ -193,7 +193,7 @@ class ReadServer:
         self.fetcher = fetcher = Fetcher(
             epoch, coupling, schedule, loaded.tables, loaded.assignments, self._answered
         )
-        self.cursors.follow(loaded.followed)
+        self.cursors.follow(loaded.followed, loaded.unused)
         size = max(1, value_bytes(coupling, schedule.tables.values()))
         self._window = max(2, min(WINDOW, epoch.context.memory.budget // 8 // size))
         slack = spec.max_behind - spec.lag // spec.every

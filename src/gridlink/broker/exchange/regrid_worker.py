@@ -79,13 +79,12 @@ class RegridWorker:
         if self._loader is None:
             request = PlanRequest(coupling, self._reader, self._cells)
             self._loader = PlanLoader(epoch, self._registry, request, self._begin, self._fail_all)
-        if self._schedule is None or self.fetcher is None:
-            return self._loader.review()
-        if self._planners:
-            cells = self._cells.data.tobytes()
-            outline = offload.outline(coupling, epoch.shard, cells, self._schedule)
+        self._loader.review()
+        if self._planners and (planned := self._loader.planned):
+            outline = offload.outline(coupling, epoch.shard, self._cells.data.tobytes(), planned)
             self._advise(None, Body.of(codec.encode(outline)))
-        self.fetcher.renew()
+        if self.fetcher is not None:
+            self.fetcher.renew()
 
     def wait_edges(self) -> Iterator[WaitEdge]:
         """Once there is a plan, the producers' shards say who is awaited."""

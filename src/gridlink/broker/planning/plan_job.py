@@ -5,18 +5,22 @@ one starts it again. Its result is logged like any write, and the first one stan
 """
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from gridlink.broker.context import ShardEndpoint
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.registry import Ranks, Registry, as_failure
+from gridlink.broker.state.blob import Blob
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec, offload, planner, repeats, tiles
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.splicing import splice
+from gridlink.plan.succession import change
 from gridlink.plan.vectors_and_totals import earlier_plan_name, plan_name
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -26,11 +30,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 _BEFORE_THE_TILES = -1
-_KEPT = (
-    "keeps the weights of Gridlink 0.4.0, which are wrong in some cells. The right ones need "
-    "producer ranks whose saved steps may be gone. To get them, end a job at a checkpoint or with "
-    "all that was put read, and start the next with --redecompose."
-)
 _SHARED_ANEW = (
     "no longer shares out totals by the source areas in CDO's map, as Gridlink 0.4.0 did, so what "
     'falls on masked targets is now lost. To keep it, use strays = "nearest" and no map.'
@@ -69,9 +68,9 @@ class PlanJob:
         self._epoch, self._registry, self._request = epoch, registry, request
         self._coupling = coupling = request.coupling
         self._failed = failed
-        self._earlier = epoch.state.schedules.get(request.earlier_name)
+        self._earlier = earlier_plan(epoch, registry, request)
         record = epoch.view.components[coupling.consumer]
-        was_planned = was_planned_earlier(epoch.state.schedules, coupling)
+        was_planned = self._earlier is not None
         is_excused = was_planned or record.excuses(coupling.name, coupling.input.weights)
         self._excused: list[str] | None = [] if is_excused else None
         self._tiles: list[tiles.Tile] = []
@@ -189,11 +188,11 @@ class PlanJob:
         return Body.of(codec.encode(schedule, compact=many))
 
     def _built(self, schedule: Body) -> None:
-        def choose(earlier: list[Buffer]) -> Body:
+        def compare(earlier: list[Buffer]) -> Body:
             old, new = (codec.decode(each, ShardSchedule) for each in (*earlier, schedule.data))
-            if old.workers or _needs(new) <= _needs(old):  # Each worker has chosen for itself.
+            if new.workers:  # Each has compared its own.
                 return schedule
-            return Body.of(codec.encode(self._faulty(old, _KEPT), compact=True))
+            return Body.of(codec.encode(replace(new, change=change(old, new)), compact=True))
 
         def failed(error: Exception) -> None:
             self._failed(as_failure(error, self._coupling.consumer))
@@ -201,7 +200,7 @@ class PlanJob:
         if self._earlier is None:
             self._store(schedule)
         else:
-            self._epoch.compute("plan", [self._earlier], choose, self._store, failed)
+            self._epoch.compute("plan", [self._earlier], compare, self._store, failed)
 
     def _faulty(self, schedule: ShardSchedule, fault: str) -> ShardSchedule:
         log.warning("%s %s", self._coupling.key, fault)
@@ -215,10 +214,10 @@ class PlanJob:
         self._registry.work(self._coupling.consumer, job, done, self._failed)
 
 
-def was_planned_earlier(names: Iterable[str], coupling: Coupling) -> bool:
-    """Whether one of these plans is 0.4.0's for the input, whatever its fields meant then."""
-    revision = plan_name(coupling).removeprefix(earlier_plan_name(coupling))
-    return any(name.partition("/")[0] == coupling.key and revision not in name for name in names)
+def earlier_plan(epoch: ShardEpoch, registry: Registry, request: PlanRequest) -> Blob | None:
+    """That of 0.4.0 for the input, whatever its fields meant then."""
+    plans, last = epoch.state.schedules, registry.earlier_plans.get(request.coupling.key)
+    return plans.get(request.earlier_name) or plans.get(last) if last else None
 
 
 def _has_totals_through_cdo(coupling: Coupling) -> bool:
@@ -227,9 +226,3 @@ def _has_totals_through_cdo(coupling: Coupling) -> bool:
     from gridlink.regrid import mapfile
 
     return mapfile.misstates_areas(coupling.input.weights)
-
-
-def _needs(schedule: ShardSchedule) -> set[tuple[int, int]]:
-    """Each consumer rank, with each producer rank that keeps its steps for it."""
-    needs = (each for table in schedule.tables.values() for each in table.needs.items())
-    return {(rank, producer) for rank, producers in needs for producer in producers}

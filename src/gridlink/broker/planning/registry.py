@@ -8,6 +8,7 @@ from typing import TypeVar
 from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.planning.cell_queries import CellQueryServer
 from gridlink.broker.planning.scatter_gather import Question, ScatterGather
+from gridlink.broker.planning.weights_report import kept_reads
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.errors import GridlinkError
 from gridlink.plan import codec
@@ -15,7 +16,7 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import Footprint, find_fault, footprint
 from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
-from gridlink.plan.vectors_and_totals import plan_name
+from gridlink.plan.vectors_and_totals import is_earlier, plan_name
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Peer
@@ -30,13 +31,18 @@ Ranks = dict[int, Registration]
 class Registry:
     def __init__(self, epoch: ShardEpoch, changed: Callable[[], None]) -> None:
         self._epoch, self._view, self._state = epoch, epoch.view, epoch.state
-        self._changed = changed
+        self.changed = changed
         self._footprints: dict[str, Footprint | None] = {}
         self._early: list[tuple[Peer, m.QueryCells, Body | None]] = []
         self._cell_servers: dict[tuple[str, str], CellQueryServer] = {}
         """By component and grid."""
         self.queries: dict[str, ScatterGather] = {}
+        self.earlier_plans = {
+            name.partition("/")[0]: name for name in self._state.schedules if is_earlier(name)
+        }
+        """By coupling, the name of the last plan that Gridlink 0.4.0 stored."""
         self.handlers: Handlers = {
+            m.QueryKept: self._query_kept,
             m.QueryCells: self._query,
             m.QueryReply: self._reply,
             m.Inspect: self._inspect,
@@ -106,6 +112,10 @@ class Registry:
             record = self._view.components.get(component)
             if record is None or record.shards.get(shard) != len(members):
                 continue
+            for name, choice in record.weights.items():
+                key = f"{component}.{name}"
+                if choice.verdict == "open" and key not in self.earlier_plans:
+                    self.report(m.ReportWeights(key, shard, choice.fence))
             if component not in self._footprints:
                 self._footprints[component] = None
                 self._measure(component)
@@ -125,6 +135,11 @@ class Registry:
             if not peer.closed:
                 self._query(peer, query, body)
 
+    def report(self, report: m.ReportWeights) -> None:
+        context, topic = self._epoch.context, f"weights/{report.coupling}/{report.shard}"
+        if context.standing.get(topic) != report:
+            context.tell(report, topic)
+
     def _measure(self, component: str) -> None:
         """Only what is wrong with the registrations themselves is the component's fault."""
         epoch = self._epoch
@@ -140,7 +155,7 @@ class Registry:
                 epoch.retry(again)
             elif isinstance(error, Unreadable) and known:  # Only a job that needs them will fail.
                 self._footprints[component] = known
-                self._changed()
+                self.changed()
             else:
                 self._blame(component, as_failure(error, component))
 
@@ -152,7 +167,7 @@ class Registry:
         self._footprints[component] = found
         report = m.ReportFootprint(component, shard, codec.encode(found))
         self._epoch.context.tell(report, f"footprint/{component}/{shard}")
-        self._changed()
+        self.changed()
 
     def _blame(self, component: str, failure: Failure) -> None:
         fault = m.Fault(component, failure.text, failure.kind)
@@ -194,6 +209,11 @@ class Registry:
                 self._epoch, chart, partial(self.work, component)
             )
         self._cell_servers[place].ask(body, done, failed)
+
+    def _query_kept(self, peer: Peer, query: m.QueryKept, _: None) -> None:
+        coupling = self._state.couplings.get(query.coupling.partition("/")[0])
+        answer = Body.of(codec.encode(kept_reads(self._state, coupling) if coupling else {}))
+        peer.send(m.QueryReply(*query.way_back(), None, query.tile), answer)
 
     def _reply(self, _: Peer, reply: m.QueryReply, body: Body | None) -> None:
         if scatter := self.queries.get(reply.coupling):

@@ -8,7 +8,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
 
-Question = type[m.QueryCells | m.AssignCells]
+Question = type[m.QueryCells | m.QueryKept | m.AssignCells]
 
 
 class ScatterGather:

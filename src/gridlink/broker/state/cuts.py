@@ -117,5 +117,6 @@ def _set_back(cursor: Cursor, read: int) -> None:
     if cursor.unread >= read or cursor.reach != ANY:
         cursor.reach = min(cursor.reach, read)
     cursor.kept, cursor.unread = min(cursor.kept, read), min(cursor.unread, read)
+    cursor.finished = min(cursor.finished, read)
     if cursor.advance >= read:
         cursor.advance = 0

@@ -80,6 +80,8 @@ class Cursor(Struct):
     """A read that the rank may have made with no further write."""
     early: int = 0
     """The read after the last that the `initial` file answered."""
+    finished: int = 0
+    """The first unread read of a rank that had closed, when its job ended."""
 
     def ask(self, time: int) -> None:
         """The last read, if it is asked for again, is unread again."""

@@ -274,6 +274,8 @@ class ShardState(Struct):
                 for cursor in member.cursors.values():
                     cursor.reach = m.ANY
             if member.generation < fence:
+                for cursor in member.cursors.values() if member.closed else ():
+                    cursor.finished = cursor.unread
                 member.closed, member.address = False, ""  # It may live on, in another history.
         self.generation = generation
         self.recovered |= not exact

@@ -13,7 +13,7 @@ from gridlink.config.coupling import couplings
 from gridlink.config.edits import changes_values, edited, needs_more, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
-from gridlink.launch.redecompose import earlier_plans, last_edit, refusals
+from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_edit, refusals
 from gridlink.launch.redecompose.carryover import bequeath
 from gridlink.launch.redecompose.positions import Reading, reading
 from gridlink.launch.redecompose.progress import is_archiver, progress, restart_time
@@ -89,6 +89,8 @@ class _Change:
         self._wired = {key: staying[key] for key in view.couplings}
         self._needing_more: list[str] = []
         unedited = couplings(before.components)
+        for old in view.couplings.values():
+            earlier_carryovers.note_filled_in(stored_run, old)
         self._corrected = {
             key: _CORRECTION if earlier_plans.has_one(stored_run, old) else _GAIN
             for key, old in view.couplings.items()
@@ -98,6 +100,9 @@ class _Change:
         self._readings: dict[str, Reading] = {}
         for key, old in view.couplings.items():
             new, consumer = staying[key], old.consumer
+            earlier_carryovers.refuse_other_cells(stored_run, old, [unedited[key], new])
+            if earlier_plans.goes_by_one(stored_run, old):
+                refusals.refuse_half_made_read(stored_run, old, archived=False)
             if key in maps or changes_values(before, run, new):
                 refusals.refuse_half_made_read(stored_run, old, consumer in reached.archivers)
             if key in maps or needs_more(before.components[consumer].inputs[old.name], new.input):

@@ -1,18 +1,34 @@
-"""A carryover of 0.4.0 has only the cells that its weights needed, and no plan to go on with."""
+"""A carryover of 0.4.0 has only the cells that its weights needed, and no plan to go on with.
 
+A rank that took one filled the other cells in as invalid, and kept no note of which those were.
+"""
+
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
+import numpy as np
+
+from gridlink.broker.state.rank_state import OutputState
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits import is_same_input, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks
-from gridlink.launch.redecompose.earlier_plans import planned_needs, registrations
+from gridlink.launch.redecompose.earlier_plans import (
+    goes_by_one,
+    planned,
+    planned_needs,
+    registrations,
+)
+from gridlink.launch.redecompose.positions import unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec
 from gridlink.plan.registration import Registration
+from gridlink.plan.succession import reads_other_cells
+from gridlink.regrid.blocks import columns, steps_of
 from gridlink.wire.carryover import RankCarryover, load
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.messages import ANY
 
 
 def refuse_lacking_cells(run: RunSpec, folder: RunFolder) -> None:
@@ -30,16 +46,57 @@ def refuse_lacking_cells(run: RunSpec, folder: RunFolder) -> None:
             )
 
 
+def note_filled_in(stored_run: StoredRun, coupling: Coupling) -> None:
+    """In the open states, as an edit by this release would have."""
+    if stored_run.view.components[coupling.consumer].was_edited_earlier(coupling.name):
+        members = stored_run.members(coupling.producer)
+        for rank, read in _last_filled_in(stored_run, coupling).items():
+            feed = members[rank].streams[coupling.input.output].feeds[coupling.key]
+            feed.whole_from = max(feed.whole_from, read + coupling.input.every)
+
+
+def refuse_other_cells(stored_run: StoredRun, old: Coupling, today: Iterable[Coupling]) -> None:
+    """For an edit or a gain, after which the input could not go by the plan of 0.4.0.
+
+    It is planned as the first of `today` that can be. The states are open.
+    """
+    record = stored_run.view.components[old.consumer]
+    if not (record.was_edited_earlier(old.name) and goes_by_one(stored_run, old)):
+        return
+    producers, consumers = stored_run.members(old.producer), stored_run.members(old.consumer)
+    doubted = max(_last_filled_in(stored_run, old).values(), default=-1)
+    if all(doubted < _first_wanted(stored_run, old, rank) for rank in consumers):
+        return
+    sources, shards = registrations(stored_run, producers), stored_run.states.values()
+    for coupling in today:
+        with suppress(ConfigError):
+            ranks = filter(None, (state.members.get(old.consumer) for state in shards))
+            targets = (registrations(stored_run, each) for each in ranks)
+            were = map(stored_run.schedule, stored_run.earlier_plans(old).values())
+            if not reads_other_cells(were, planned(stored_run, coupling, sources, targets)):
+                return
+            break
+    raise ConfigError(
+        f"Gridlink 0.4.0 edited the run, and kept the saved steps of {old.key} only for its own "
+        "weights, which an edit or a gain would replace. First run it as it was, until those "
+        "steps have been read."
+    )
+
+
 def _may_lack_cells(stored_run: StoredRun, coupling: Coupling, edited: Coupling) -> bool:
     try:
         lacking = _last_lacking(stored_run, coupling)
     except DataLost:  # No rank can take a damaged carryover, and each says so.
         return False
+    if lacking:
+        producers = _old_ranks(stored_run, coupling.producer)
+    elif _was_taken_unplanned(stored_run, coupling):
+        lacking = _last_filled_in(stored_run, coupling)
+        producers = registrations(stored_run, stored_run.members(coupling.producer))
     if not lacking:
         return False
-    producers = _old_ranks(stored_run, coupling.producer)
     if not (consumers := _old_ranks(stored_run, coupling.consumer)):
-        stored_run.open_states(after_a_crash=True)
+        _open(stored_run)
         consumers = registrations(stored_run, stored_run.members(coupling.consumer))
     for each in (coupling, edited) if consumers else ():
         with suppress(ConfigError):
@@ -71,9 +128,61 @@ def _last_lacking(stored_run: StoredRun, coupling: Coupling) -> dict[int, int]:
     return found
 
 
+def _open(stored_run: StoredRun) -> None:
+    if not stored_run.states:
+        stored_run.open_states(after_a_crash=True)
+
+
+def _was_taken_unplanned(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """Whether the producer joined after an edit of 0.4.0, and that release then made no plan."""
+    view = stored_run.view
+    consumer, producer = view.components[coupling.consumer], view.components[coupling.producer]
+    if not (
+        consumer.was_edited_earlier(coupling.name) and stored_run.folder.manifest().left_by_0_4
+    ):
+        return False
+    if producer.registration != "sealed":
+        return False
+    if consumer.registration != "sealed" and not stored_run.carryover(coupling.consumer):
+        return False  # It has never read, so all was kept for it.
+    with suppress(ConfigError):  # The brokers say what is damaged, and serve the rest.
+        _open(stored_run)
+    return not view.sealed(coupling) or bool(consumer.shards.keys() - stored_run.plans(coupling))
+
+
+def _last_filled_in(stored_run: StoredRun, coupling: Coupling) -> dict[int, int]:
+    """For each producer rank, the last of its reads that may have cells which nobody put."""
+    choice = stored_run.view.components[coupling.consumer].weights_of(coupling.name)
+    return {
+        rank: read
+        for rank, member in stored_run.members(coupling.producer).items()
+        for read in _filled_in(stored_run, coupling, member.streams[coupling.input.output])
+        if read < (choice.whole_from or ANY)
+    }
+
+
+def _filled_in(stored_run: StoredRun, coupling: Coupling, stream: OutputState) -> Iterator[int]:
+    """In order. Such a cell lacks a put in every plane, and its piece has no put's digest."""
+    if (feed := stream.feeds.get(coupling.key)) is None:
+        return
+    blobs = dict(feed.reads)
+    if feed.total:
+        blobs[coupling.round_up(feed.through + coupling.input.lag)] = feed.total
+    for read, blob in sorted(blobs.items()):
+        if coupling.reduced or stream.compare(coupling.window(read)[1], blob.digest) != "same":
+            block = stored_run.read(blob)
+            steps, planes = steps_of(block), columns(block)
+            lacks = [plane.counts < steps for plane in planes if plane.counts is not None]
+            if len(lacks) == len(planes) and np.all(lacks, axis=0).any():
+                yield read
+
+
 def _first_wanted(stored_run: StoredRun, coupling: Coupling, rank: int) -> int:
     if coupling.checkpoint_every:
         return coupling.first_after(stored_run.view.components[coupling.consumer].checkpoint)
+    member = stored_run.members(coupling.consumer).get(rank)
+    if member and coupling.name in member.cursors:
+        return unfinished(member, coupling.name)
     if not (carried := stored_run.carryover(coupling.consumer)):
         return coupling.first
     own = carried.own[rank].cursors if carried.uneven and rank in carried.own else {}

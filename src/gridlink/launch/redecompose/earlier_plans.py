@@ -8,10 +8,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from os.path import basename
 
-from gridlink.broker.planning.plan_job import was_planned_earlier
 from gridlink.broker.planning.registry import Ranks
 from gridlink.broker.state.rank_state import RankState
-from gridlink.broker.state.shard_state import ShardState
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits import with_settings
 from gridlink.config.spec import RunSpec
@@ -23,8 +21,8 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.vectors_and_totals import last_plan, plan_name
-from gridlink.wire.folder import RunFolder
+from gridlink.plan.succession import needs_in
+from gridlink.plan.vectors_and_totals import plan_name
 
 
 def excused(stored_run: StoredRun, run: RunSpec, component: str) -> dict[str, str]:
@@ -50,10 +48,9 @@ def lack_producers(stored_run: StoredRun, old: Coupling, gained: Coupling, new: 
     both = gained.fields.keys() & new.fields.keys()
     alike = all(bool(gained.fields[n].extensive) == bool(new.fields[n].extensive) for n in both)
     today = [gained, new] if alike else [new]
-    name, output = plan_name(today[0]), old.input.output
-    stale = [
-        state for state in stored_run.states.values() if _is_stale(stored_run, state, old, name)
-    ]
+    if plan_name(today[0]) == plan_name(old) and not goes_by_one(stored_run, old):
+        return False
+    stale, output = [stored_run.states[shard] for shard in stored_run.plans(old)], old.input.output
     if not stale:
         return False
     producers = stored_run.members(old.producer)
@@ -71,49 +68,32 @@ def lack_producers(stored_run: StoredRun, old: Coupling, gained: Coupling, new: 
     return True
 
 
-def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bool:
-    """Whether a gained `vectors` or `extensive` must be checked as an edit is."""
-    were, now = couplings(stored.components), couplings(with_settings(stored, run).components)
-    replanned = [
-        key
-        for key, old in were.items()
-        if plan_name(old) != plan_name(now[key]) and stored.components[old.producer].ranks > 1
-    ]
-    if not replanned:
-        return False
-    stored_run = StoredRun(folder)
-    stored_run.open_states(after_a_crash=True)
-    return any(lack_producers(stored_run, were[key], now[key], now[key]) for key in replanned)
-
-
-def _is_stale(stored_run: StoredRun, state: ShardState, old: Coupling, name: str) -> bool:
-    """Whether the shard has a plan of its own that may not be the one that it would now make."""
-    if old.consumer not in state.members or not (blob := last_plan(state.schedules, old)):
-        return False
-    if name != plan_name(old) or name not in state.schedules:
-        return True
-    return bool(codec.decode(stored_run.read(blob), ShardSchedule).fault)
-
-
-def planned_needs(
+def planned(
     stored_run: StoredRun, coupling: Coupling, sources: Ranks, shards: Iterable[Ranks]
-) -> Iterator[tuple[int, list[int]]]:
-    """Consumer ranks, with producer ranks that they need."""
+) -> Iterator[ShardSchedule]:
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
     index = CellIndex(coupling.output.grid, sources)
     for targets in shards:
         queries = planner.query(coupling, targets, producers)
         cells = {name: index.answer(query) for name, query in queries.items()}
-        schedule = planner.build(tiles.bundled(coupling), targets, cells, excused=[])
-        for table in schedule.tables.values():
-            yield from table.needs.items()
+        yield planner.build(tiles.bundled(coupling), targets, cells, excused=[])
+
+
+def planned_needs(
+    stored_run: StoredRun, coupling: Coupling, sources: Ranks, shards: Iterable[Ranks]
+) -> Iterator[tuple[int, set[int]]]:
+    """Consumer ranks, with the producer ranks that they need."""
+    for schedule in planned(stored_run, coupling, sources, shards):
+        yield from needs_in(schedule.tables.values()).items()
 
 
 def has_one(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Whether 0.4.0 had planned it."""
-    return any(
-        was_planned_earlier(state.schedules, coupling) for state in stored_run.states.values()
-    )
+    return bool(stored_run.earlier_plans(coupling))
+
+
+def goes_by_one(stored_run: StoredRun, coupling: Coupling) -> bool:
+    return not stored_run.has_replaced_weights(coupling) and has_one(stored_run, coupling)
 
 
 def registrations(stored_run: StoredRun, ranks: dict[int, RankState]) -> Ranks:

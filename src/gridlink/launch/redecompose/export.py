@@ -30,16 +30,12 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     """Do it if `run` needs it, or on `new_cells`. The caller has the folder's turn."""
     require_own(folder)
     complete(folder)
-    has_store = folder.store_file.exists() and folder.store_file.stat().st_size
-    if not (has_store and folder.manifest_file.exists()):
+    if not has_store(folder):
         return
     mend_manifest(folder)
     drop_taken(folder)
     manifest = folder.manifest()
-    if folder.inheritance_dir.exists():
-        from gridlink.launch.redecompose.earlier_carryovers import refuse_lacking_cells
-
-        refuse_lacking_cells(run, folder)
+    refuse_earlier_carryovers(run, folder)
     maps = map_digests.rewritten(run, folder)
     asked = new_cells or maps or other_edits(manifest.run, run)
     if not (asked or gains_are_an_edit(manifest.run, run, folder)):
@@ -71,11 +67,25 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     log.info("The run goes on with %s.", "a new decomposition" if reshaped else "its edits")
 
 
+def has_store(folder: RunFolder) -> bool:
+    """Whether it holds a run with all its records, as no one machine's folder does."""
+    store = folder.store_file
+    return store.exists() and store.stat().st_size > 0 and folder.manifest_file.exists()
+
+
+def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
+    """Raises `ConfigError` if an edit by 0.4.0 has left saved steps that no plan can serve."""
+    if folder.inheritance_dir.exists() or folder.manifest().left_by_0_4:
+        from gridlink.launch.redecompose.earlier_carryovers import refuse_lacking_cells
+
+        refuse_lacking_cells(run, folder)
+
+
 def gains_are_an_edit(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bool:
     """They are if their new weights may need steps that were not kept."""
     if with_gains(stored, run) == stored or locks.running(folder):
         return False
-    from gridlink.launch.redecompose.earlier_plans import gains_lack_producers
+    from gridlink.launch.redecompose.gains import gains_lack_producers
 
     return gains_lack_producers(stored, run, folder)
 

@@ -10,9 +10,7 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.plan import codec
-from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.vectors_and_totals import last_plan
+from gridlink.plan.succession import needs_in
 from gridlink.wire.carryover import Position
 from gridlink.wire.messages import ANY
 
@@ -110,12 +108,9 @@ def _from(position: Position, floor: int) -> Position:
 def needs_of(stored_run: StoredRun, coupling: Coupling) -> dict[int, set[int]]:
     """For each consumer rank that has a plan, the producer ranks that it needs."""
     needs: dict[int, set[int]] = {}
-    for state in stored_run.states.values():
-        if blob := last_plan(state.schedules, coupling):
-            needs |= {rank: set() for rank in state.members.get(coupling.consumer, ())}
-            for table in codec.decode(stored_run.read(blob), ShardSchedule).tables.values():
-                for rank, producers in table.needs.items():
-                    needs[rank].update(producers)
+    for shard, blob in stored_run.plans(coupling).items():
+        needs |= {rank: set() for rank in stored_run.states[shard].members[coupling.consumer]}
+        needs |= needs_in(stored_run.schedule(blob).tables.values())
     return needs
 
 

@@ -20,9 +20,13 @@ from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
+from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.last_edit import stored_run_spec
 from gridlink.launch.redecompose.outline import outline
+from gridlink.plan import codec
+from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.vectors_and_totals import is_earlier, plan_name
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, load_component
 from gridlink.wire.folder import RunFolder
@@ -120,6 +124,30 @@ class StoredRun:
         if carried := self.carryover(component):
             return outline(carried, component, self.view.couplings, self.view.run.rewinds)
         return []
+
+    def earlier_plans(self, coupling: Coupling) -> dict[str, Blob]:
+        """By shard, the last that Gridlink 0.4.0 stored for the input. Some may be workers'."""
+        return {
+            shard: blob
+            for shard, state in self.states.items()
+            for name, blob in state.schedules.items()
+            if name.partition("/")[0] == coupling.key and is_earlier(name)
+        }
+
+    def has_replaced_weights(self, coupling: Coupling) -> bool:
+        record = self.view.components[coupling.consumer]
+        return record.weights_of(coupling.name).verdict == "replaced"
+
+    def plans(self, coupling: Coupling) -> dict[str, Blob]:
+        """For each of the consumer's shards that has one, the plan by which it last read."""
+        name, states = plan_name(coupling), self.states
+        found = {s: state.schedules[name] for s, state in states.items() if name in state.schedules}
+        if not self.has_replaced_weights(coupling):
+            found |= self.earlier_plans(coupling)
+        return {s: blob for s, blob in found.items() if coupling.consumer in states[s].members}
+
+    def schedule(self, blob: Blob) -> ShardSchedule:
+        return codec.decode(self.read(blob), ShardSchedule)
 
     def read(self, blob: Blob) -> Buffer:
         """Raises LookupError if no copy is sound."""

@@ -153,6 +153,20 @@ class ReportFootprint(Message):
     footprint: bytes
 
 
+class ReportWeights(Message):
+    """What a consumer shard knows of today's weights for an input that 0.4.0 had planned."""
+
+    coupling: str
+    shard: str
+    fence: int
+    lacks_cells: bool = False
+    """They need cells that were not kept, of a read that a rank may still ask for."""
+    differs: bool = False
+    unread: list[int] = []
+    """Where its ranks go on from, unless that is a checkpoint."""
+    whole_from: int = 0
+
+
 class GuestsWired(Message):
     """Both of the shard's holders keep steps for these couplings."""
 

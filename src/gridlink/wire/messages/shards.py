@@ -27,6 +27,12 @@ class AssignCells(FromShard):
     tile: int = 0
 
 
+class QueryKept(FromShard):
+    """Asks which reads each producer rank keeps, before there is a plan to subscribe with."""
+
+    tile: int = 0
+
+
 class QueryReply(FromShard):
     """The body is the answer."""
 
@@ -62,6 +68,8 @@ class GetLowWatermark(FromShard):
 
     rank: int
     ticket: int
+    ignoring: list[int] = []
+    """Producer ranks that keep steps for it only for the sake of the next job's weights."""
 
 
 class LowWatermark(FromShard):

@@ -1,0 +1,56 @@
+"""How today's plan differs from the one that Gridlink 0.4.0 stored for the same cells."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from gridlink.grids.arrays import Ints, distinct, starts_of
+from gridlink.plan import codec
+from gridlink.plan.schedule import Change, SendTable, ShardSchedule
+
+Needs = dict[int, set[int]]
+"""For each consumer rank that needs anything, the producer ranks."""
+
+
+def change(old: ShardSchedule, new: ShardSchedule) -> Change:
+    if codec.encode(old) == codec.encode(new.with_fault("")):
+        return Change.NONE
+    return Change.CELLS if reads_other_cells([old], [new]) else Change.WEIGHTS
+
+
+def reads_other_cells(olds: Iterable[ShardSchedule], news: Iterable[ShardSchedule]) -> bool:
+    """Whether some consumer rank has a source cell that it did not have."""
+    had = _source_cells(olds)
+    return not all(np.isin(own, had.get(r, [])).all() for r, own in _source_cells(news).items())
+
+
+def needs_in(tables: Iterable[SendTable]) -> Needs:
+    needs: Needs = {}
+    for table in tables:
+        for rank, producers in table.needs.items():
+            needs.setdefault(rank, set()).update(producers)
+    return needs
+
+
+def needs_of_both(*plans: Mapping[str, SendTable]) -> dict[str, SendTable]:
+    """By producer shard, tables that have only needs."""
+    shards = sorted(set[str]().union(*plans))
+    found = {shard: needs_in(plan[shard] for plan in plans if shard in plan) for shard in shards}
+    return {
+        shard: SendTable({rank: sorted(needs[rank]) for rank in sorted(needs)}, [], {})
+        for shard, needs in found.items()
+    }
+
+
+def _source_cells(schedules: Iterable[ShardSchedule]) -> dict[int, Ints]:
+    """By consumer rank. A cell's number has its producer rank above its row of that one's piece."""
+    found: dict[int, list[Ints]] = {}
+    for table in (table for schedule in schedules for table in schedule.tables.values()):
+        for rank, rows in table.rows.items():
+            for whole, own in zip(table.routes, rows, strict=True):
+                sources = distinct(whole.operator.take(own).sources.astype(np.int64))
+                starts = starts_of(np.array(whole.sizes, np.int64))
+                piece = np.searchsorted(starts, sources, "right") - 1
+                producers = np.array(whole.producers, np.int64)[piece]
+                found.setdefault(rank, []).append(producers << 32 | sources - starts[piece])
+    return {rank: np.concatenate(cells) for rank, cells in found.items()}

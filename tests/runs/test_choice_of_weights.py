@@ -1,0 +1,136 @@
+"""All ranks of an input go by 0.4.0's weights or all by today's, and by today's when they can.
+
+Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
+"""
+
+import os
+import re
+import sys
+import tempfile
+import time
+from pathlib import Path
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from gridlink.launch.redecompose.stored_run import StoredRun
+from tests.harness import Run, cli
+from tests.runs import stored
+from tests.runs.stories import globe
+from tests.runs.test_stored_weights import OVERRUN
+from tests.runs.test_what_0_4_0_began_goes_on import write_files
+
+TEXT = """
+[components.land]
+ranks = 1
+outputs.out = { every = 1, fields.x = { units = "m3 s-1", extensive = true } }
+[components.sea]
+ranks = 2
+inputs.in = { from = "land.out", max_behind = 8 }
+[components.ocean]
+ranks = 6
+grid = { file = "ocean.nc", variable = "sst" }
+outputs.out = { every = 1, fields.x = "K" }
+[components.air]
+ranks = 2
+grid = "air.nc"
+[components.air.inputs.in]
+from = "ocean.out"
+weights = "map.nc"
+fill = "nearest"
+max_behind = 8
+delivery = "bundled"
+"""
+AS_IF_LARGE = """
+from gridlink.plan import offload, tiles
+
+tiles.SOURCES, offload.SOURCES, offload.COARSER, offload.FEWEST = 1, 1, 0, 1
+"""
+BROKERS = 8
+
+
+def join(run, component, rank, broker, **options):
+    with patch.dict(os.environ, GRIDLINK_BROKER=f"b{broker}"):
+        return run.join(component, rank, **options)
+
+
+def put(run, *times):
+    """Each of the ocean's ranks puts its number."""
+    for rank, cells in enumerate(np.arange(648).reshape(6, -1)):
+        with join(run, "ocean", rank, rank + 2, cells=cells) as link:
+            for t in times:
+                link.put("out", t, {"x": np.full(108, float(rank))})
+
+
+def read(run, component, *ends):
+    """Each rank has a shard of its own. Gives the last cell of each of its reads."""
+    if component == "sea":
+        shares = [{"grid": globe(1, 2), "cells": np.array([rank])} for rank in (0, 1)]
+    else:
+        shares = [{"cells": cells} for cells in np.split(np.arange(104), [16])]
+    links = [join(run, component, rank, rank, **share) for rank, share in enumerate(shares)]
+    got = [
+        [
+            link.get("in", t, timeout=60)["x"].filled(-1)[-1]
+            for t in range(link.next_time("in"), end)
+        ]
+        for link, end in zip(links, ends, strict=True)
+    ]
+    for link in links:
+        link.close()
+    return [np.round(each, 2).tolist() for each in got]
+
+
+def store(archive):
+    with tempfile.TemporaryDirectory() as scratch:
+        write_files(Path(scratch))
+        Path(scratch, "sitecustomize.py").write_text(AS_IF_LARGE)
+        os.environ["PYTHONPATH"] = scratch
+        run = Run(scratch, TEXT, BROKERS).up()
+        with run.join("land", grid=OVERRUN) as link:
+            for t in range(3):
+                link.put("out", t, {"x": np.ones(OVERRUN.shape)})
+        put(run, 0, 1)
+        assert read(run, "sea", 1, 2) == [[25.71], [25.71] * 2]
+        assert read(run, "air", 1, 1) == [[1], [-1]]
+        time.sleep(2)  # for the steps that nobody needs to be let go
+        run.down()
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "../[oam]*.nc"))
+
+
+@pytest.fixture
+def run(start_run, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(AS_IF_LARGE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    stored.unpack("two_shards_0.4.0.tar.gz", tmp_path)
+    text = re.sub(r"\w+\.nc", lambda name: str(tmp_path / name[0]), TEXT)
+    run = start_run(text, brokers=BROKERS, up=False)
+    stored.unpack("two_shards_0.4.0.tar.gz", run.dir)
+    return run
+
+
+def test_a_read_that_some_ranks_have_made_is_ended_with_their_weights(run, caplog):
+    assert "only some ranks of sea" in cli("up", run.file, "--dir", run.dir, "--redecompose").stderr
+    assert read(run.up(), "sea", 2, 2) == [[25.71], []]
+    assert "sea.in keeps the weights of Gridlink 0.4.0" in caplog.text
+    run.down()
+    assert read(run.up(), "sea", 3, 3) == [[26], [26]]
+
+
+def test_all_shards_and_regrid_workers_keep_them_if_one_must_until_the_next_job(run, caplog):
+    stored_run = StoredRun(run.folder)
+    stored_run.open_states()
+    plans = stored_run.plans(stored_run.view.couplings["air.in"])
+    assert stored_run.schedule(plans["b1"]).workers
+    put(run.up(), 2, 3)
+    assert read(run, "air", 2, 2) == [[1], [-1]]
+    assert caplog.text.count("air.in keeps the weights of Gridlink 0.4.0") == 2
+    run.kill_broker("b1")
+    assert read(run, "air", 3, 3) == [[1], [-1]]
+    run.up().down()
+    assert read(run.up(), "air", 4, 4) == [[1], [3]]
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
