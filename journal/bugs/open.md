@@ -5,7 +5,6 @@ The README's known issues list every open bug. What a fix has left is in that bu
 
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
-| `core2/05` | A tester of the core's fixes | A second guest under a used name ends those ranks of the first whose cells are equal | `RankRegistry` names each rank by its own cells alone | No fix landed. It is what the fix of `record/11` left |
 | `core5/02` | A tester of the core's fixes | A backup of a running synced run, restored in place with `rsync -a --delete`, gives `DataLost`. After `down` and `up` it goes on | Its logs were read before its marks. A backup is told from a cut log by the token's `ctime` (`disks3/01`), and `rsync` leaves the token alone | No fix was tried. Ignoring the marks there would let a cut log beside an old disk pass in silence |
 | `values2/01` (rest) | A tester of values and files | Some shards of a run of 0.4.0 keep its weights, and warn, while others have the right ones | The right ones need steps that were let go | `--redecompose` corrects them once no read would lack cells. It is not automatic |
 | `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known | Neither showed on one host, with up to 350 and 200 brokers. No test |

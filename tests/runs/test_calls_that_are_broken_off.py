@@ -20,7 +20,19 @@ from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel
 from gridlink.wire.shared_memory import SharedMemory
 from tests.harness import wait_until
-from tests.runs.stories import GRID, Pending, exchange, globe, model, pair, put, read, table, values
+from tests.runs.stories import (
+    GRID,
+    INDEX,
+    Pending,
+    exchange,
+    globe,
+    model,
+    pair,
+    put,
+    read,
+    table,
+    values,
+)
 
 SOON_LOST = table("timeouts", lost=3)
 
@@ -352,3 +364,22 @@ def test_a_get_in_which_its_rank_is_killed_is_unread(story, then):
             air.get("ocean", 30)
         air.abort()
     assert run.link("air", broker="b1").next_time("ocean") == 30
+
+
+@pytest.mark.parametrize("mask", [np.ma.nomask, INDEX == 3])
+@pytest.mark.parametrize("error", [KeyboardInterrupt, gridlink.RunStopped])
+def test_a_get_that_raises_once_it_has_filled_its_arrays_puts_their_values_back(
+    linked, error, mask
+):
+    run, ocean, air = linked
+    ocean.put("out", 20, {"x": np.ma.array(values(20), mask=INDEX == 0)})
+    out = np.ma.array(values(10), mask=mask, copy=True)
+
+    def once_filled(*_):
+        return out.data.flat[1] != values(10).flat[1]
+
+    striking(once_filled, raising(error) if error is KeyboardInterrupt else run.down)
+    with pytest.raises(error):
+        air.get("ocean", 20, out={"x": out})
+    np.testing.assert_array_equal(out.data, values(10))
+    np.testing.assert_array_equal(out.mask, mask)

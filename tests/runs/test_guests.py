@@ -8,6 +8,7 @@ import pytest
 import gridlink
 from tests.runs.stories import (
     GRID,
+    INDEX,
     NORTH,
     SOUTH,
     Pending,
@@ -15,6 +16,7 @@ from tests.runs.stories import (
     check,
     exchange,
     globe,
+    model,
     pair,
     put,
     read,
@@ -250,3 +252,23 @@ def test_a_guest_that_never_brings_its_other_rank_is_dropped(story):
     ocean, air = run.link("ocean"), run.link("air")
     run.guest("probe", SEA, ranks=2).abort()
     Pending(exchange, ocean, air, *range(0, 200, 10)).result()
+
+
+def test_a_guest_whose_ranks_have_all_closed_is_gone_and_the_next_begins_whole(story):
+    run = story(model("ocean", puts=True))
+    ocean = run.link("ocean")
+    for start, name in (0, "probe"), (30, "probe-2"):
+        south = run.guest("probe", SEA, cells=SOUTH, rank=0, ranks=2)
+        put(ocean, *(times := range(start, start + 30, 10)))
+        north = run.guest("probe", SEA, cells=NORTH, rank=1, ranks=2)
+        for rank, cells in (south, SOUTH), (north, NORTH):
+            assert (rank.component, rank.next_time("ocean")) == (name, start)
+            read(rank, *times, cells=cells)
+            rank.close()
+
+
+def test_a_rank_rather_completes_a_guest_than_replaces_a_rank_of_a_whole_one(story):
+    run = story(model("ocean", puts=True))
+    order = (0, INDEX[0]), (1, INDEX[1]), (1, INDEX[2]), (0, INDEX[0])
+    links = [run.guest("probe", SEA, cells=cells, rank=rank, ranks=2) for rank, cells in order]
+    assert [link.component for link in links] == ["probe", "probe", "probe-2", "probe-2"]

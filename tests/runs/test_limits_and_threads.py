@@ -1,13 +1,16 @@
 """A batch system's limits on a process, and a rank whose threads share one link."""
 
+import resource
 import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 
 import gridlink
-from tests.runs.stories import Pending, exchange, model, pair, put, read, table
+from tests.harness import wait_until
+from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read, table
 
 LIMITED = """
 import sys
@@ -37,6 +40,29 @@ def test_pieces_of_8_mb_pass_within_a_limit_on_address_space_or_file_size(tmp_pa
     command = [*limited, sys.executable, "-c", LIMITED, tmp_path, text]
     ended = subprocess.run(command, capture_output=True, text=True)
     assert ended.returncode == 0, ended.stderr
+
+
+def steps_with_no_file_to_spare():
+    link = gridlink.join("ocean", rank=0, grid=GRID)
+    put(link, 0), read(link, 0, input="warm")  # All that it imports is loaded now.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+    read(link, 0, input="air")
+    for t in (10, 20, 30):
+        put(link, t), read(link, t, input="air")
+
+
+def test_a_rank_at_its_limit_of_open_files_is_served_by_its_holders(story):
+    direct = {"delivery": "direct"}
+    reads = {"air": direct, "warm": {"source": "air", "delivery": "bundled"}}
+    run = story(
+        model("ocean", puts=True, reads=reads) + model("air", puts=True, reads={"ocean": direct})
+    )
+    air, ocean = run.link("air"), run.spawn(steps_with_no_file_to_spare)
+    put(air, 0)
+    wait_until(lambda: psutil.Process(ocean.pid).rlimit(resource.RLIMIT_NOFILE) == (0, 0))
+    for t in (0, 10, 20, 30):
+        check(air.get("ocean", t, timeout=20), t)
+        put(air, t + 10)
 
 
 @pytest.fixture

@@ -110,7 +110,7 @@ class Input:
         return min(oldest, self._kept)
 
     def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
-        """All of a get that takes time. The read is still unread, until `commit`."""
+        """It only checks `out`. The read is still unread, until `commit`."""
         session, source, frame = self._session, self._source, None
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
         if time != self.cursor.next:
@@ -131,8 +131,11 @@ class Input:
             self._confirmation.wait(began, deadline, session.poll(self._name, time))
         finally:
             self.waited += self._now() - built_at
-        assert self._assembler is not None
         self._next_frame = self._unconfirmed = None
+        return frame
+
+    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
+        assert self._assembler is not None
         return self._assembler.hand_over(frame, out)
 
     def commit(self, time: int) -> None:

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.client import checkpoint
+from gridlink.client.backup import Backup
 from gridlink.client.early_reads import EarlyReads
 from gridlink.client.frame import Frame, Out
 from gridlink.client.input import LEAST_TIMEOUT, Input
@@ -198,7 +199,7 @@ class Link:
 
         The read counts as made only once `keep` has been given the frame, and has given it back.
         """
-        flow, expected, early = self._inputs.get(input), None, None
+        flow, expected, early, backup = self._inputs.get(input), None, None, Backup()
         queued: list[bool] = []
         try:
             if timeout is not None:
@@ -224,12 +225,15 @@ class Link:
                         self._tell_early(input)
                         if time in reads.times:
                             self._confirm_life(began, timeout)
+                            backup.take(out)
                             frame = keep(self._initial(input, time, out))
                             self._labels.named(frame, flow.coupling.input.grid)
                             early, reads.next = reads, time + flow.coupling.input.every
                             return frame
                     expected = time if flow.cursor.next in (None, time) else None
-                    frame = keep(flow.fetch(time, began, timeout, out))
+                    frame = flow.fetch(time, began, timeout, out)
+                    backup.take(out)
+                    frame = keep(flow.hand_over(frame, out))
                     self._labels.named(frame, flow.coupling.input.grid)
                     flow.commit(time)
                 except GridlinkError as error:
@@ -252,6 +256,7 @@ class Link:
                     early.next = time
                 if flow is not None and expected is not None:
                     flow.cursor.take_back(expected)
+            backup.restore()
             raise
 
     def _confirm_life(self, began: float, timeout: float | None) -> None:
@@ -417,8 +422,9 @@ class Link:
                 with suppress(RunStopped, StepReleased):
                     close = m.Close(broken_off, is_unwinding(), early)
                     session.wait(session.submit(close, m.Okay))
-                    if self.component not in self.run.components and self.spec.ranks == 1:
-                        session.request(m.Detach(0, self.component, session.life), m.Okay)
+                    if self.component not in self.run.components:
+                        leaving = m.Detach(0, self.component, session.life, self.rank)
+                        session.request(leaving, m.Okay)
             except BaseException as error:
                 if not isinstance(error, GridlinkError) or is_foreign(error):
                     session.torn = True

@@ -136,8 +136,7 @@ class MergedInput:
     def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
         """Each part but the last is read as it comes, since the next may depend on its credit."""
         cursor = self.cursor
-        edited = self.coupling.input.versions
-        if out is not None and not edited:
+        if out is not None and not self.coupling.input.versions:
             check_out(out := viewed_out(out), self._forms)
         if time != cursor.next:
             self._check_first(time, began, timeout)
@@ -152,8 +151,11 @@ class MergedInput:
         if self._merger is None:
             assemblers = [part.assembler for part in self.parts.values()]
             self._merger = Merger(self.coupling, self._share, assemblers)
-        frame = self._merger.merge(time)
-        return of_its_time(frame, self.coupling.input, out) if edited else copy_out(frame, out)
+        return self._merger.merge(time)
+
+    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
+        read = self.coupling.input
+        return of_its_time(frame, read, out) if read.versions else copy_out(frame, out)
 
     def commit(self, time: int) -> None:
         self._last.commit(time)

@@ -62,6 +62,8 @@ class Ranks(Struct):
     """By rank of a guest, the digest of its registration."""
     begins: dict[str, int] = {}
     """By coupling of a guest, once all its producers keep steps for it: its earliest read."""
+    closed: set[int] = set()
+    """The ranks of a guest that have closed. It is detached with the last."""
 
 
 class RankRegistry:
@@ -110,6 +112,7 @@ class RankRegistry:
         granted = claim.after == ranks.lives[rank]
         if granted:
             ranks.lives[rank] += 1
+            ranks.closed.discard(rank)
             self.joined_at = self.joined_at if record.guest else self._brokers.ticks
             for marked in ranks.marks.values():
                 marked.discard(rank)
@@ -197,15 +200,7 @@ class RankRegistry:
             producer = view.spec.components.get(spec.producer)
             if producer is None or spec.output not in producer.outputs:
                 return refusal(admit, f"the run has no output {spec.producer}.{spec.output}.")
-        name, number = admit.name, 1
-        while (record := view.components.get(name)) and (
-            record.detached
-            or record.guest != admit.spec
-            or self.ranks(name).cells.get(admit.rank, admit.cells) != admit.cells
-        ):
-            number += 1
-            name = f"{admit.name}-{number}"
-        if record is None:
+        if (name := self._place_of(admit)) not in view.components:
             if shortage := self._too_many_inputs(name, admit.spec):
                 return refusal(admit, shortage)
             if shortage := self._guest_shortage(name, admit.spec):
@@ -218,6 +213,19 @@ class RankRegistry:
             self.ranks(name).cells[admit.rank] = admit.cells
             self._records.write(f"ranks/{name}", self.ranks(name))
         return m.AttachGuestReply(admit.ticket, name)
+
+    def _place_of(self, admit: m.AttachGuest) -> str:
+        """A guest that still lacks this rank, or else one whose rank it replaces, or a new one."""
+        name, number, lacking, replaced = admit.name, 1, "", ""
+        while record := self._view.components.get(name):
+            if not record.detached and record.guest == admit.spec:
+                if (cells := self.ranks(name).cells.get(admit.rank)) is None:
+                    lacking = name
+                elif cells == admit.cells:
+                    replaced = name
+            number += 1
+            name = f"{admit.name}-{number}"
+        return lacking or replaced or name
 
     def _forget_guests(self) -> None:
         view = self._view
@@ -237,7 +245,11 @@ class RankRegistry:
             return refusal(detach, f"The run has no component {detach.component}. It has {names}.")
         if (spec := self._view.specs[detach.component]).outputs and not spec.inputs:
             return refusal(detach, f"{detach.component} has no inputs, so there is none to end.")
-        if detach.life in (0, self.ranks(detach.component).lives[0]):
+        ranks = self.ranks(detach.component)
+        if detach.life and ranks.lives[detach.rank : detach.rank + 1] == [detach.life]:
+            ranks.closed.add(detach.rank)
+            self._records.write(f"ranks/{detach.component}", ranks)
+        if not detach.life or len(ranks.closed) == len(ranks.lives):
             self._change(detach.component, detached=True)
         return m.Okay(detach.ticket)
 

@@ -4,7 +4,7 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from select import EPOLLIN, EPOLLOUT, epoll
+from select import EPOLLET, EPOLLIN, EPOLLOUT, epoll
 from typing import Any
 
 from gridlink.client.net.congestion import Congestion
@@ -171,7 +171,8 @@ class Poller:
         """Accept connections that ask for this name. Returns the address."""
         listener = sockets.listen(f"{host}:0")
         self._listener = listener, Hello(PROTOCOL, self._token, name, self.run_id), handler
-        self._epoll.register(listener, EPOLLIN)
+        # At the limit of open files a caller stays queued, and must not wake every wait.
+        self._epoll.register(listener, EPOLLIN | EPOLLET)
         return sockets.address_of(listener)
 
     def wait(self, timeout: float) -> bool:

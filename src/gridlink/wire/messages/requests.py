@@ -80,6 +80,7 @@ class Detach(Request):
     component: str
     life: int = 0
     """Of a guest that is closing. If another has taken its place, that one stays."""
+    rank: int = 0
 
 
 class Drain(Request):
