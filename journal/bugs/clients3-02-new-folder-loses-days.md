@@ -15,7 +15,7 @@ that is new to a rank and went to no earlier folder is marked as owed. If its fi
 with `DataLost` and names the draft. Earlier releases made no notes, so the default folder is always looked at; a first version
 forgot that, and failed on the archive stored by 0.3.0.
 
-**Left.** If the old folder has gone, or was refused after a backup was restored, those days are still lost, but loudly.
+**Left.** If the old folder has gone, those days are still lost, but loudly.
 Keeping them would need every rank to wait for each file, which was rejected (`journal/ranks-without-sources.md`).
 
 **Cost.** Those days are written twice. In a folder that had no files, each read of the first life makes one more empty file.

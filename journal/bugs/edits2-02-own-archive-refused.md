@@ -11,10 +11,10 @@ another run's, for good.
 again. Any other bytes in the file then counted as another history.
 
 **Fix.** Such a read is not compared. For other reads, a file whose bytes differ is opened with netCDF, and only other
-values count. Left: a file that was compressed with loss, and whose read is made again after a restore, still counts as
-another run's.
+values count. A file that was compressed with loss has other values, so each rank also notes a digest of what it gave each file, and
+a read with that digest is the same. Files of 0.4.0 or of other ranks have none, and are still refused, with no read lost.
 
-**Cost.** One more read of a file whose bytes differ.
+**Cost.** One more read of a file whose bytes differ. Eight bytes for each read and rank.
 
 **Test.** tests/apps/test_what_an_edit_inherits.py,
 `test_the_read_at_a_cut_keeps_its_file_though_an_edit_changes_its_values` and

@@ -23,8 +23,11 @@ the folder.
 **Test.** `tests/apps/test_archive_histories.py`, `test_a_restored_backup_goes_on_only_with_the_same_values`;
 `tests/runs/test_recording_is_faithful.py`, `test_a_restored_backup_sets_aside_the_frames_that_followed_it`.
 
-**Left.** A rank whose own cells are equal in both histories may read on before another rank refuses. If it has no
-sources, it writes those days into the new `--out` all the same
-(`test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder`). If it has, the new folder lacks them, and says
-so. Telling a restored folder by a mark in it was rejected: it would refuse the ordinary recovery in which the values
+**A second fix.** A rank whose own cells are equal in both histories may read on before another rank refuses, and the new folder then
+lacked those days. It now notes each finished file that it agrees with. In the new folder, the ranks that were behind copy its cells from
+those files, and from its drafts (`Handover`; `test_no_day_is_lost_if_only_one_ranks_cells_differ`). That costs an empty file for each read
+that is made again. If such a file has been compressed, or an edit has changed its header, the day still fails with `DataLost`. Making
+all ranks wait for each other's comparisons was rejected, since after any power cut one late rank would stall the rest.
+
+Telling a restored folder by a mark in it was rejected: it would refuse the ordinary recovery in which the values
 are the same, and machines need not share a folder.

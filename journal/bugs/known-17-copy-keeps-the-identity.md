@@ -31,3 +31,10 @@ such copies are mostly made. The list would also rename the original, since that
 recording did not: it set contradicted frames aside, so the two could write into it in turn, and a replay mixed their histories.
 It now lists the crossings that have written to it. A new one takes it over, and an earlier one is refused from then on. The copy
 can still move the original's later frames to `rewound/`, as a restored backup does.
+
+## An archive's later files
+
+A copy that was rewound moved the files that its original had written since. Each life of the archiver now leaves its name and crossing
+in the archive. A name of another crossing that the run's folder lacks proves that the run has also gone on elsewhere, so a rewind then refuses
+the folder before it moves anything (`test_on_another_file_system_it_rewinds_no_file_of_its_original`). If the original has written nothing since, the
+copy is still just a move. Refusing every rewind past a crossing was rejected, since it would refuse each run that was truly moved.

@@ -81,6 +81,11 @@ class RunHandle:
         home = self._folder.manifest().home
         return home.mark if home else ""
 
+    @property
+    def crossing(self) -> str:
+        """New whenever the folder has come to another file system, by a move or as a copy."""
+        return self._folder.manifest().crossing
+
     def log_file(self, name: str) -> Path:
         """Of a broker or a component."""
         return self._folder.log_file(name)

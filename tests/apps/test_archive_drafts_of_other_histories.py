@@ -1,14 +1,20 @@
 """Days are half written when the run is restored from a backup, copied, branched or rewound."""
 
 import shutil
+import subprocess
+import tempfile
+from pathlib import Path
 
+import numpy as np
 import pytest
 
+from gridlink.wire.folder import RunFolder
+from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import NO_LAND, means, put_daily, rewind
 from tests.apps.test_archive_jobs import copy_of
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
-from tests.harness import cli, results
+from tests.harness import cli, results, wait_until
 from tests.runs.test_edits import edit
 
 
@@ -30,36 +36,67 @@ def even_job(run, days, out, value=0):
     return run
 
 
-def restored(start_run, tmp_path):
-    """Rank 0 alone had written days 2 to 4, after the backup."""
-    run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
-    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
-    assert job(run, range(2, 5), tmp_path / "a", [0]) == [0]
+def restore(run, tmp_path):
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
     return run
 
 
+@pytest.fixture(params=["signed", "by 0.4.0", "by another machine", "during the job"])
+def restored(request, start_run, tmp_path):
+    """Rank 0 alone had written days 2 to 4, after the backup."""
+    run = even_job(start_run(TWO_RANKS), range(2), out := tmp_path / "a")
+    if request.param == "during the job":
+        ocean = run.up().join("ocean", grid=NO_LAND)
+        rank = start_archiver(run, "--out", out, rank=0)
+        wait_until(lambda: any(f"t={2 * DAY}" in each.call for each in run.status().ranks))
+        subprocess.run(["cp", "-a", run.dir, tmp_path / "backup"], check=True)
+        with ocean:
+            put_daily(ocean, range(2, 5))
+        rank.result()
+        run.down()
+        return restore(run, tmp_path)
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    assert job(run, range(2, 5), out, [0]) == [0]
+    for signature in list(out.glob(".gridlink/*/steps/*/by.*")):
+        if request.param == "by 0.4.0":
+            signature.unlink()
+        elif request.param == "by another machine":
+            signature.rename(signature.with_suffix(".elsewhere-1"))
+    return restore(run, tmp_path)
+
+
 @pytest.mark.parametrize(("out", "statuses"), [("a", [0, 1]), ("b", [0, 0])])
-def test_no_file_is_finished_with_another_historys_values(start_run, tmp_path, out, statuses):
-    run = restored(start_run, tmp_path)
-    assert job(run, range(2, 6), tmp_path / out, [1, 0], value=100) == statuses
+def test_no_file_is_finished_with_another_historys_values(restored, tmp_path, out, statuses):
+    assert job(restored, range(2, 6), tmp_path / out, [1, 0], value=100) == statuses
+    assert job(restored, [6], tmp_path / "b", value=100) == [0, 0]
     assert means(tmp_path / "a") == [0, 1]
-    if out == "b":
-        assert means(tmp_path / "b")[-4:] == [102, 103, 104, 105]
+    assert means(tmp_path / "b")[-5:] == [102, 103, 104, 105, 106]
 
 
 @pytest.mark.parametrize("ranks", [[0, 1], [1, 0]])
-def test_the_same_values_finish_them(start_run, tmp_path, ranks):
-    assert job(restored(start_run, tmp_path), range(2, 6), tmp_path / "a", ranks) == [0, 0]
-    assert means(tmp_path / "a") == list(range(6))
+def test_the_same_values_finish_them(restored, tmp_path, ranks):
+    assert job(restored, range(2, 5), tmp_path / "a", ranks) == [0, 0]
+    assert means(tmp_path / "a") == list(range(5))
 
 
+@pytest.mark.parametrize("restored", ["signed"], indirect=True)
 @pytest.mark.parametrize(("value", "status", "days"), [(0, 0, 6), (100, 1, 2)])
-def test_other_ranks_compare_them_too(start_run, tmp_path, value, status, days):
-    run = edit(restored(start_run, tmp_path), TWO_RANKS.replace("ranks = 2", "ranks = 1"))
+def test_other_ranks_compare_them_too(restored, tmp_path, value, status, days):
+    run = edit(restored, TWO_RANKS.replace("ranks = 2", "ranks = 1"))
     assert job(run, range(2, 6), tmp_path / "a", [0], value) == [status]
     assert means(tmp_path / "a") == list(range(days))
+
+
+@pytest.mark.parametrize("ranks", [[0, 1], [1, 0]])
+def test_no_day_is_lost_if_only_one_ranks_cells_differ(start_run, tmp_path, ranks):
+    run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    restore(even_job(run.up(), range(2, 5), tmp_path / "a"), tmp_path)
+    north = np.repeat([0, 100], 3)[:, None]
+    assert job(run, range(2, 7), tmp_path / "a", value=north) == [0, 1]
+    assert job(run, [7], tmp_path / "b", ranks, value=north) == [0, 0]
+    assert means(tmp_path / "b")[-6:] == [52, 53, 54, 55, 56, 57]
 
 
 @pytest.mark.parametrize("how", ["copy", "branch"])
@@ -76,6 +113,22 @@ def test_a_copy_with_its_own_folder_leaves_them_to_its_original(start_run, tmp_p
     assert means(tmp_path / "a") == [0, 1]
     assert job(run, [5], tmp_path / "a") == [0, 0]
     assert means(tmp_path / "a") == list(range(6))
+
+
+@pytest.mark.parametrize("went_on", [False, True], ids=["moved", "copied"])
+def test_on_another_file_system_it_rewinds_no_file_of_its_original(start_run, tmp_path, went_on):
+    run = even_job(start_run(TWO_RANKS), range(4), out := tmp_path / "a")
+    other = start_run(TWO_RANKS, up=False)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        other.dir = shutil.copytree(run.dir, Path(place, "copy"), symlinks=True)
+        other.folder = RunFolder(other.dir)
+        if went_on:
+            job(run, [4], out)
+        (tmp_path / "far/away").mkdir(parents=True)
+        run.dir.rename(tmp_path / "far/away/elsewhere")
+        rewind(other, "2d")
+        assert job(other, [2], out, value=100) == [went_on] * 2
+    assert means(out) == (list(range(5)) if went_on else [0, 1, 102])
 
 
 def test_after_a_rewind_only_those_before_the_cut_are_finished(start_run, tmp_path):

@@ -279,7 +279,10 @@ def test_copies_of_totals_outlast_a_lead_over_the_latest_cut(tmp_path):
     assert kept == list(range(3, 31))
 
 
-def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_path):
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)], ids=["land first", "sea first"])
+def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(
+    start_run, tmp_path, order
+):
     run = start_run(DAILY.format(ranks=2, archiver=SEA))
     with run.join("ocean", 0, grid=NORTHERN, cells=HALVES[0]) as land:
         sea = run.join("ocean", 1, grid=NORTHERN, cells=HALVES[1])
@@ -289,5 +292,6 @@ def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(start_r
         links[0].get("sea", day * DAY)
     for link in links:
         link.abort()
-    results([start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in range(2)])
+    for rank in order:
+        start_archiver(run, "--out", tmp_path / "new", rank=rank).result()
     assert means(tmp_path / "new") == [0, 1, 2, 3]

@@ -141,16 +141,21 @@ def test_the_read_at_a_cut_keeps_its_file_though_an_edit_changes_its_values(star
     assert len(found) == 5
 
 
-def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run, tmp_path):
+@pytest.mark.parametrize("loss", [0, 0.25])
+def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run, tmp_path, loss):
     run, out = start_run(DAILY.format(ranks=1, archiver=SEA)), tmp_path / "out"
     daily_job(run, range(2), "--out", out).result()
     shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
-    daily_job(run, range(2, 4), "--out", out).result()
+    daily_job(run, range(2, 4), "--out", out, value=loss).result()
     for file in list(out.glob("*.nc")):
         small = file.with_suffix(".small")
-        xarray.load_dataset(file, decode_cf=False).to_netcdf(small, encoding={"x": {"zlib": True}})
+        data = xarray.load_dataset(file, decode_cf=False)
+        data.x.values = data.x.values.round()
+        data.to_netcdf(small, encoding={"x": {"zlib": True}})
         os.replace(small, file)
+    for digests in [] if loss else list(out.glob(".gridlink/*/*.digests")):
+        digests.unlink()  # 0.4.0 kept none.
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
-    daily_job(run, range(2, 5), "--out", out).result()
-    assert means(out) == list(range(5))
+    daily_job(run, range(2, 5), "--out", out, value=loss).result()
+    assert means(out) == [0, 1, 2, 3, 4 + loss]

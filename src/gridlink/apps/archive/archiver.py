@@ -9,6 +9,7 @@ from pathlib import Path
 from gridlink import Grid, Link
 from gridlink.apps.archive.earlier_folders import (
     EarlierFolder,
+    Handover,
     earlier_folders,
     has_drafts,
     is_first_of_a_copy,
@@ -16,6 +17,7 @@ from gridlink.apps.archive.earlier_folders import (
 )
 from gridlink.apps.archive.input_writer import InputWriter
 from gridlink.apps.archive.lives import Lives
+from gridlink.apps.archive.peers import Peers
 from gridlink.apps.archive.sourceless import shares_written, without_sources
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.unfinished import unfinished
@@ -41,13 +43,23 @@ def archive(
             defaults.append(grid)
             yield grid
 
+    @cache
+    def peers(name: str) -> Peers:
+        share = partial(consumer.share, grids[consumer.couplings[name].input.grid])
+        return Peers(consumer.handle, links[0], name, share)
+
     grids, writers, new_writer = consumer.grids(offered), {}, {}
     for name, coupling in consumer.couplings.items():
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
         new_writer[name] = partial(
-            InputWriter, consumer.handle, target, monthly=monthly, lives=lives
+            InputWriter,
+            consumer.handle,
+            target,
+            monthly=monthly,
+            lives=lives,
+            peers=partial(peers, name),
         )
         writers[name] = new_writer[name](consumer.share(grid), out)
 
@@ -71,6 +83,16 @@ def archive(
         links.append(link)
         for writer in writers.values():
             _persistently(partial(writer.follow, link), link, out)
+        for name, writer in writers.items():
+            _persistently(partial(writer.withdraw, link), link, out)
+            if link.run_id and consumer.inputs is None and writer.cells:
+                folders[name] = earlier_folders(consumer.handle, link, name, out)
+            for folder in filter(has_drafts, folders.get(name, [])):
+                with suppress(ConfigError):  # It has another run's files by now.
+                    old = new_writer[name](writer.cells, folder)
+                    _persistently(partial(old.withdraw, link), link, folder)
+                    handovers[name][folder] = Handover(old, partial(new_writer[name], out=out))
+            peers(name).has_withdrawn()
 
     def released(name: str, t: int) -> None:
         writers[name].require(t)
@@ -96,18 +118,19 @@ def archive(
         if not len(read.cells):  # There may be more ranks than cells.
             return
         if read.name not in at_work:
-            shares = shares_written(consumer.handle, read, consumer.spec.ranks)
+            shares = shares_written(read, consumer.spec.ranks, peers(read.name).sourceless)
             at_work[read.name] = writers_of(read, shares, out)
-            folders = []
-            if shares and read.link.run_id and consumer.inputs is None:
-                folders = earlier_folders(consumer.handle, read.link, read.name, out)
-                inherit = partial(writers[read.name].inherit_blanks, folders, read.link.rewinds)
+            if left := folders.get(read.name, []) if shares else []:
+                inherit = partial(writers[read.name].inherit_blanks, left, read.link.rewinds)
                 _persistently(inherit, read.link, out)
-            earlier[read.name] = [
-                EarlierFolder(partial(writers_of, read, shares, each), store)
-                for each in filter(has_drafts, folders)
-            ]
-        is_elsewhere = [folder.finishes(read) for folder in earlier[read.name]]
+            earlier[read.name] = {
+                each: EarlierFolder(partial(writers_of, read, shares, each), store)
+                for each in left
+                if each in handovers[read.name]
+            }
+        is_elsewhere = [folder.finishes(read) for folder in earlier[read.name].values()]
+        for each in () if any(is_elsewhere) else earlier[read.name]:
+            _persistently(partial(handovers[read.name][each].copy, read), read.link, out)
         for writer in at_work[read.name]:
             store(writer, read)
         is_owed = not (read.repeated or any(is_elsewhere) or is_first_of_a_copy(read.link, out))
@@ -116,7 +139,10 @@ def archive(
 
     at_work: dict[str, list[InputWriter]] = {}
     """For each input that has been read. This rank's own cells come first."""
-    earlier: dict[str, list[EarlierFolder]] = {}
+    folders: dict[str, list[Path]] = {}
+    """For each input, those of earlier jobs."""
+    earlier: dict[str, dict[Path, EarlierFolder]] = {}
+    handovers: dict[str, dict[Path, Handover]] = {name: {} for name in writers}
     links: list[Link] = []
     with (
         consumer.handle.as_archiver(),

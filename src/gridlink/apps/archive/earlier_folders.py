@@ -1,17 +1,20 @@
 """The folders that a component's earlier jobs wrote into, if `--out` has changed since.
 
 A job may end with some ranks ahead of others. Their cells of those days are only in the old
-folder's drafts, so the ranks that were behind finish the days there.
+folder's drafts, so the ranks that were behind finish the days there. If that folder is refused,
+they copy those cells into the new one.
 """
 
 import hashlib
 import os
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from gridlink import Link, RunHandle
 from gridlink.apps.archive.input_writer import HIDDEN, InputWriter
+from gridlink.apps.archive.peers import shared
 from gridlink.apps.archive.series import make_folder
 from gridlink.apps.consumer import Read
 from gridlink.errors import ConfigError
@@ -57,7 +60,8 @@ def earlier_folders(handle: RunHandle, link: Link, name: str, out: Path) -> list
 
 
 def has_drafts(folder: Path) -> bool:
-    return any(folder.glob(f"{HIDDEN}/*/steps/*.draft"))
+    """Or files that only some ranks may have found to be of this history."""
+    return any(folder.glob(f"{HIDDEN}/*/steps/*"))
 
 
 def _notes(handle: RunHandle, link: Link, component: str) -> Path:
@@ -71,6 +75,21 @@ def is_first_of_a_copy(link: Link, out: Path) -> bool:
 
 def _first_of_a_copy(link: Link, out: Path) -> Path:
     return out / HIDDEN / f"{link.component}.{link.run_id}.first"
+
+
+class Handover:
+    """For one input: other ranks' cells of the days that an earlier folder cannot finish."""
+
+    def __init__(self, old: InputWriter, new: Callable[[range], InputWriter]) -> None:
+        self._old, self._new, self._is_over = old, cache(new), False
+
+    def copy(self, read: Read) -> None:
+        """After the first read of which no rank has left a share there, none has."""
+        shares = [] if self._is_over else list(self._old.shares_of(read))
+        for band, source in shares:
+            if not shared(band, self._old.cells):
+                self._new(band).copy_share(read, source)
+        self._is_over = not (shares or read.repeated)
 
 
 class EarlierFolder:

@@ -2,8 +2,9 @@
 
 import hashlib
 import logging
+import os
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -15,11 +16,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridlink import Frame, Grid, Link, RunHandle
+from gridlink.apps.archive.digests import Digests
 from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.lives import Lives
 from gridlink.apps.archive.meaning import Meaning
 from gridlink.apps.archive.months import Month, months, take_back
+from gridlink.apps.archive.peers import Peers
 from gridlink.apps.archive.series import Extents, Series, order
 from gridlink.apps.archive.sourceless import has_no_source, without_sources
 from gridlink.apps.archive.target import Target, bare
@@ -44,10 +47,14 @@ class InputWriter:
         *,
         monthly: bool,
         lives: Lives,
+        peers: Callable[[], Peers],
         sourceless: bool = False,
     ) -> None:
-        """The `cells` are this rank's own, or else another's and `sourceless`."""
-        self.sourceless, self._lives = sourceless, lives
+        """The `cells` are this rank's own, or else another's and `sourceless`.
+
+        `peers` is called once the rank has joined.
+        """
+        self.sourceless, self._lives, self._peers = sourceless, lives, peers
         run, token = handle.spec(), handle.token()
         self._handle, self._run, self.cells, self.out = handle, run, cells, out
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
@@ -58,7 +65,7 @@ class InputWriter:
         """The last read that another rank wrote in these cells, before they gained sources."""
         self._left_at: float = inf
         """In an earlier folder, the first read that a rewind has abandoned since it was left."""
-        self._is_left = False
+        self._is_left = self._has_signed = False
         self._whole_days = self._coupling.input.every % DAY == 0
         self._versions: dict[int | None, tuple[Layout, Callable[[Frame], Frame]]] = {}
         if monthly:
@@ -139,7 +146,38 @@ class InputWriter:
         if was_blank:
             self._writers.enter_blank(int(last))
 
+    def withdraw(self, link: Link) -> None:
+        """Before the first get: what lies ahead of this rank may be of another history."""
+        if run := self._peers().run:
+            name = self._coupling.name
+            unread = max(link.next_time(name), link.couplings[name].first)
+            self._steps.withdraw(run, self.file_of(unread))
+            self._month_series(self.cells).withdraw(run, self._month_of(unread))
+
+    def shares_of(self, read: Read) -> Iterator[tuple[range, Path]]:
+        """In a folder that was left, even a refused one: this history's shares of the read."""
+        unheeded = read.link.rewinds[self._writers.heeded() :]
+        if read.time < min(map(self._coupling.first_abandoned, unheeded), default=inf):
+            layout, _ = self._version(read)
+            self._steps.follow(self._peers(), self.file_of)
+            yield from self._steps.vouched(self.file_of(read.time), layout.form, layout.length)
+
+    def copy_share(self, read: Read, source: Path) -> None:
+        """For the rank that has these cells, and left them there."""
+        self._steps.follow(self._peers(), self.file_of)
+        self._steps.finish()
+        layout, _ = self._version(read)
+        blank = without_sources(read, self.cells, read.time).frame
+        with source.open("rb") as file:
+            extents = [
+                (at, os.pread(file.fileno(), len(content), at))
+                for at, content in layout.extents(*self.bounds(read.time), blank, self.cells)
+            ]
+        self._forms.keep(layout)
+        self._steps.write(self.file_of(read.time), extents, layout.form)
+
     def _resume(self) -> None:
+        self._steps.follow(self._peers(), self.file_of)
         self._steps.finish()
         self._latest = self._steps.latest(self._pattern)
         """Of earlier lives, until this one has stored a read."""
@@ -147,6 +185,7 @@ class InputWriter:
         totals = partial(months, self._run, self._coupling, self._own, self.cells, self._meaning)
         for month in totals() if self._monthly else ():
             series = self._month_series(month.cells)
+            series.follow(self._peers(), self._month_of)
             series.finish()
             self._months.append((month, series))
 
@@ -175,7 +214,8 @@ class InputWriter:
         """Every step can be repeated. The writers' entries say that all were made."""
         last, (begin, _) = first - self._coupling.input.every, self.bounds(first)
         # An archive in the run's folder was copied with it, so what others wrote is its own past.
-        if not self._in_run_folder and self._writers.are_others_past(run, last):
+        is_shared = self._writers.are_others_past(run, last) or self._lives.has_a_twin(self._own)
+        if is_shared and not self._in_run_folder:
             raise self._another_runs()
         to, month = self.out / "rewound", self._name(begin, "%Y-%m")
         moved = self._steps.take_back(self._pattern, self._step_name(begin), to)
@@ -233,6 +273,7 @@ class InputWriter:
                     self.out,
                     monthly=self._monthly,
                     lives=self._lives,
+                    peers=self._peers,
                     sourceless=True,
                 )
                 old.follow(read.link, self._is_left)
@@ -268,6 +309,8 @@ class InputWriter:
             part = Frame(frame.time, frame.window, fields, lambda field: frame.fraction(field)[at])
             return layout.extents(begin, end, part, band)
 
+        is_finished, digests = (self.out / name).exists(), Digests(self._own, self.cells)
+        number = (read.time - self._run.begin) // self._coupling.input.every
         # A power cut may bring a read again. Only with other values is it of another history.
         if (
             not (read.repeated or read.time <= self._blank_to or self._outlived_a_rewind(read))
@@ -275,10 +318,18 @@ class InputWriter:
                 self._steps.contradicts(name, extents, layout.form, layout.length)
                 or self._steps.contradicts_abandoned(name, extents_of, layout.form)
             )
+            and not (is_finished and digests.has(number, extents))
             and not layout.is_in(self.out / name, frame, self.cells)
         ):
             self._writers.refuse(read.link.run_id)
             raise self._another_runs()
+        if not self._has_signed:
+            self._lives.sign(self._own)
+            self._has_signed = True
+        if not is_finished:
+            digests.note(number, extents)
+        elif not self._steps.contradicts(name, extents, layout.form, layout.length):
+            self._steps.agree(name)
         self._steps.write(name, extents, layout.form)
         for month, series in self._months:
             series.finish()
@@ -329,6 +380,9 @@ class InputWriter:
 
     def file_of(self, t: int) -> str:
         return self._step_name(self.bounds(t)[0])
+
+    def _month_of(self, t: int) -> str:
+        return self._name(self.bounds(t)[0], "%Y-%m")
 
     def bounds(self, t: int) -> tuple[int, int]:
         """The model times that a read stands for. In a merge, each part has its own period."""

@@ -7,6 +7,7 @@ names of the lives that came after it.
 
 import os
 from contextlib import suppress
+from pathlib import Path
 
 from gridlink import RunHandle
 from gridlink.apps.archive.series import make_folder
@@ -27,6 +28,19 @@ class Lives:
                 (notes / name).touch()
                 sync_folder(notes)
                 self.own = f"{self._place}-{name}"
+
+    def sign(self, folder: Path) -> None:
+        """Leave this life's name beside the files that it has written."""
+        if self.own:
+            (folder / f"{self.own}.{self._handle.crossing}.life").touch()
+
+    def has_a_twin(self, folder: Path) -> bool:
+        """Whether the run has also gone on from another file system: it was copied, not moved."""
+        signed, own = (
+            (file.name.split(".") for file in folder.glob("*.life")),
+            self._handle.crossing,
+        )
+        return any(crossing != own and self.is_abandoned(life) for life, crossing, _ in signed)
 
     def is_abandoned(self, life: str) -> bool:
         """Machines that share no run folder know only of their own lives."""

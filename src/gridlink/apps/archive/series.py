@@ -10,7 +10,8 @@ never takes a finished file for one not yet begun. And a draft's marks go before
 mark never vouches for bytes that are gone.
 
 A mark of a history that a restored backup has abandoned does not count until this history's rank
-has written those cells too.
+has written those cells too. So a rank that joins withdraws the marks of the reads that it has yet
+to make, and takes the others that it finds for this history's only once their ranks are past them.
 
 Users move the whole archive away while it is written, and the drafts go with it. So a rank keeps
 its bytes until their draft is finished, and writes them again if its token has gone from among the
@@ -24,8 +25,11 @@ import re
 import shutil
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import cache
+from math import isinf
 from pathlib import Path
 
+from gridlink.apps.archive.peers import Peers, shared
 from gridlink.errors import ConfigError, DataLost
 from gridlink.util.durable import sync_folder
 from gridlink.util.exclusive import unused
@@ -33,6 +37,7 @@ from gridlink.util.exclusive import unused
 log = logging.getLogger(__name__)
 _MARK = re.compile(r"(\d+)-(\d+)(?:\.(\w+))?\.(?:re)?written")
 _SIGNATURE = re.compile(r"by\.(\d+)-(\d+)\.(.+)")
+_NOTE = re.compile(r"(withdrawn|agreed)\.(\d+)-(\d+)\.(.+)")
 _MOST_TRIES = 100
 
 Extents = Iterable[tuple[int, bytes]]
@@ -77,6 +82,54 @@ class Series:
         self._size = size
         self._unfinished: dict[str, Extents] = {}
         self._forms: dict[str, str] = {}
+        self._peers: Peers | None = None
+        self._inherited: set[tuple[str, range]] = set()
+
+    def follow(self, peers: Peers, name_of: Callable[[int], str]) -> None:
+        """Before any draft is finished. `name_of` gives the file that a read goes into."""
+        if peers.run:
+            self._peers, self._name_of = peers, name_of
+            self._inherited = {(name, band) for name, _, band in self._all_marks()}
+
+    def withdraw(self, run: str, first: str) -> None:
+        """This rank has yet to make the reads of the files from this name on."""
+        for name, place, band in self._all_marks():
+            if order(name) >= order(first) and shared(band, self._cells):
+                with suppress(FileNotFoundError):
+                    _touch(place, _note("withdrawn", band, run))
+                    os.fsync(place)
+        for note in self._drafts.glob(f"*.compared/agreed.*.{run}"):
+            (band,) = _noted([note.name], "agreed", run)
+            if order(note.parent.stem) >= order(first) and shared(band, self._cells):
+                note.unlink(missing_ok=True)
+
+    def _all_marks(self) -> Iterator[tuple[str, int, range]]:
+        for draft in self._drafts.glob("*.draft"):
+            with suppress(FileNotFoundError), _opened(draft) as place:
+                for band, _ in _marks(place):
+                    yield draft.stem, place, band
+
+    def agree(self, name: str) -> None:
+        """Note that a finished file has this history's bytes in these cells."""
+        if self._peers:
+            make_folder(notes := self._drafts / f"{name}.compared")
+            (notes / _note("agreed", self._cells, self._peers.run)).touch()
+            sync_folder(notes)
+
+    def vouched(self, name: str, form: str, length: int) -> Iterator[tuple[range, Path]]:
+        """The bands that this history has written or agreed to in this form, and where they are."""
+        if self._peers is None:
+            return
+        bands, draft, file = [], self._draft(name), self._folder / name
+        with suppress(FileNotFoundError), _opened(draft) as place:
+            if _form_of(place) == form:
+                if self._doubted(name, place):
+                    self._peers.ask()
+                bands = [b for b in self._sure(name, place) if (b, self._meaning) in _marks(place)]
+        yield from ((band, draft / "data") for band in bands)
+        notes = [note.name for note in self._drafts.glob(f"{name}.compared/*")]
+        if notes and file.exists() and file.stat().st_size == length:
+            yield from ((band, file) for band in _noted(notes, "agreed", self._peers.run))
 
     def write(self, name: str, extents: Extents, form: str = "") -> None:
         """Put this rank's bytes on disk. The numbers in the names give the files' order.
@@ -111,8 +164,8 @@ class Series:
         draft, own = self._draft(name), self._cells
         with suppress(FileNotFoundError), _opened(draft) as place:
             for band in self._abandoned_marks(place):
-                if shared := range(max(band.start, own.start), min(band.stop, own.stop)):
-                    theirs = self._fitted(list(of(shared)), form, _form_of(place) or form)
+                if common := shared(band, own):
+                    theirs = self._fitted(list(of(common)), form, _form_of(place) or form)
                     if _differs(draft / "data", [each for each in theirs if each[0]], 0):
                         return True
         return False
@@ -126,7 +179,8 @@ class Series:
     def adopt(self, name: str) -> None:
         """Vouch for what an abandoned history wrote in these cells: it has proved the same."""
         with suppress(FileNotFoundError), _opened(self._draft(name)) as place:
-            if _covers(self._abandoned_marks(place), self._cells):
+            withdrawn = [b for b in self._withdrawn(place) if (b, self._meaning) in _marks(place)]
+            if _covers(self._abandoned_marks(place) + withdrawn, self._cells):
                 self._mark(place, "written")
                 os.fsync(place)
         self.finish()
@@ -213,7 +267,8 @@ class Series:
 
     def _has_written(self, draft: Path) -> bool:
         with suppress(FileNotFoundError), _opened(draft) as place:
-            return any(draft.glob(f"{self._band}.*")) and self._cells not in self._abandoned(place)
+            is_marked = any(draft.glob(f"{self._band}.*"))
+            return is_marked and self._cells not in self._abandoned(place) | self._withdrawn(place)
         return False
 
     def _mark(self, place: int, kind: str) -> None:
@@ -221,6 +276,27 @@ class Series:
             _touch(place, f"by.{self._band}.{life}")
         os.fsync(place)
         _touch(place, ".".join(filter(None, (self._band, self._meaning, kind))))
+        if self._peers:
+            with suppress(FileNotFoundError):
+                os.unlink(_note("withdrawn", self._cells, self._peers.run), dir_fd=place)
+
+    def _withdrawn(self, place: int) -> set[range]:
+        if (peers := self._peers) is None:
+            return set()
+        return set(filter(peers.owners, _noted(os.listdir(place), "withdrawn", peers.run)))
+
+    def _doubted(self, name: str, place: int) -> set[range]:
+        """The inherited marks whose ranks are not known to have come so far."""
+
+        def is_past(unread: float) -> bool:
+            return unread > 0 if isinf(unread) else order(self._name_of(int(unread))) > order(name)
+
+        inherited = (band for band, _ in _marks(place) if (name, band) in self._inherited)
+        return {band for band in inherited if self._peers and not is_past(self._peers.unread(band))}
+
+    def _sure(self, name: str, place: int) -> set[range]:
+        """The run has been asked before this: a rank withdraws its marks before it reads on."""
+        return set(self._bands(place)) - self._doubted(name, place) - self._withdrawn(place)
 
     def _bands(self, place: int) -> list[range]:
         """Those that this history has written. Marks are listed first, as they are made last."""
@@ -255,8 +331,9 @@ class Series:
 
     def _publish_all(self) -> None:
         unfinished: list[Path] = []
+        ask = cache(self._peers.ask) if self._peers else None
         for draft in sorted(self._drafts.glob("*.draft"), key=lambda draft: order(draft.name)):
-            if not self._publish(draft):
+            if not self._publish(draft, ask):
                 unfinished.append(draft)
                 continue
             # Every rank has passed this file, so none will add to an earlier one. One that was
@@ -276,12 +353,12 @@ class Series:
             )
         log.warning("%s is left out: not every rank read it", draft.stem)
 
-    def _publish(self, draft: Path) -> bool:
-        """Whether the draft's file is durably in sight now."""
+    def _publish(self, draft: Path, ask: Callable[[], None] | None = None) -> bool:
+        """Whether the draft's file is durably in sight now. Without `ask`, all are past it."""
         file = self._folder / draft.stem
         # Another rank may be quicker. If the folder is moved just now, the draft stays.
         with suppress(FileNotFoundError, FileExistsError), _opened(draft) as place:
-            if self._is_whole(place):
+            if self._is_whole(draft.stem, place, ask):
                 make_folder(self._folder)
                 with _opened(self._folder) as folder:
                     os.link("data", file.name, src_dir_fd=place, dst_dir_fd=folder)
@@ -293,10 +370,25 @@ class Series:
             return True
         return False
 
-    def _is_whole(self, place: int) -> bool:
+    def _is_whole(self, name: str, place: int, ask: Callable[[], None] | None) -> bool:
         whole = range(self._size)
-        is_marked = _covers((band for band, _ in _marks(place)), whole)
-        return is_marked and _covers(self._bands(place), whole)
+        if not _covers((band for band, _ in _marks(place)), whole):
+            return False
+        if not _covers(set(self._bands(place)) - self._withdrawn(place), whole):
+            return False
+        if ask is None or _covers(self._sure(name, place), whole):
+            return True
+        ask()
+        return _covers(self._sure(name, place), whole)
+
+
+def _note(kind: str, band: range, run: str) -> str:
+    return f"{kind}.{band.start}-{band.stop}.{run}"
+
+
+def _noted(names: Iterable[str], kind: str, run: str) -> set[range]:
+    notes = filter(None, map(_NOTE.fullmatch, names))
+    return {range(int(n[2]), int(n[3])) for n in notes if (n[1], n[4]) == (kind, run)}
 
 
 def _covers(bands: Iterable[range], cells: range) -> bool:

@@ -6,6 +6,7 @@ run file, and a rank that does hold steps writes that together with its own cell
 """
 
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
@@ -19,12 +20,12 @@ from gridlink.spec import MergedCoupling
 _LONGEST_PAUSE = 1.0
 
 
-def shares_written(handle: RunHandle, read: Read, ranks: int) -> list[int]:
+def shares_written(read: Read, ranks: int, find_sourceless: Callable[[], set[int]]) -> list[int]:
     """The ranks whose cells this rank writes: none, or its own and then some without sources."""
     link, size = read.link, read.grid.size
     if ranks == 1 or not link.run_id:  # In a replay no read is ever released.
         return [link.rank]
-    sourceless = _sourceless_ranks(handle, read)
+    sourceless = find_sourceless()
     with_cells = [r for r in range(ranks) if size * r // ranks < size * (r + 1) // ranks]
     writers = [rank for rank in with_cells if rank not in sourceless] or with_cells[:1]
     if link.rank not in writers:
@@ -33,12 +34,12 @@ def shares_written(handle: RunHandle, read: Read, ranks: int) -> list[int]:
     return [link.rank, *idle[writers.index(link.rank) :: len(writers)]]
 
 
-def _sourceless_ranks(handle: RunHandle, read: Read) -> set[int]:
+def sourceless_ranks(handle: RunHandle, component: str, name: str) -> set[int]:
     """Every rank gets the same answer. Another shard's schedule may come later than its own."""
     pause = 0.01
     while True:
         with suppress(Timeout):
-            return handle.sourceless_ranks(read.link.component, read.name)
+            return handle.sourceless_ranks(component, name)
         handle.raise_if_stopped()
         time.sleep(pause := min(2 * pause, _LONGEST_PAUSE))
 
