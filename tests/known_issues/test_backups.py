@@ -5,12 +5,10 @@ import shutil
 import pytest
 import xarray
 
-import gridlink
 from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restored
 from tests.apps.test_archive_histories import DAILY, SEA, daily_job
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.test_old_disk_beside_a_bad_one import crash, cut_short, recorded_mark, restore
+from tests.known_issues.verdict import open_bug, promised
 
 
 def with_drafts_of_0_4_0(start_run, tmp_path):
@@ -57,23 +55,3 @@ def test_a_file_that_was_compressed_with_loss_is_not_taken_for_another_runs(star
     backup.rename(run.dir)
     again = daily_job(run, range(2, 5), "--out", out, value=0.123)
     promised(again.wait() == 0, again.output)
-
-
-@open_bug("disks3/01")
-def test_a_cut_log_beside_an_old_disk_shows_in_a_copied_folder(story):
-    """It has the bytes of a running run's backup, which must go on."""
-    run, _ = crash(story, 0, cut_short, mark=recorded_mark)
-    restore(run)
-    got = outcome(lambda: run.up().link("ocean").next_time("out"))
-    promised(isinstance(got, gridlink.GridlinkError) or got == 60, f"it goes on from {got}")
-
-
-@open_bug("core5/02")
-def test_a_backup_that_is_restored_around_the_token_goes_on(story):
-    """Its logs were read before its marks. `rsync` skips the token, which has not changed."""
-    run, _ = crash(story, 0, cut_short, mark=recorded_mark)
-    shutil.copytree(run.dir, backup := run.path / "backup")
-    (backup / run.folder.token_file.relative_to(run.dir)).unlink()
-    shutil.copytree(backup, run.dir, dirs_exist_ok=True)
-    got = outcome(lambda: run.up().link("ocean").next_time("out"))
-    promised(not isinstance(got, gridlink.DataLost), got)

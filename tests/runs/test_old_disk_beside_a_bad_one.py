@@ -47,7 +47,7 @@ def stamp(run, broker):
 
 
 def mark(run, broker):
-    marks, _ = MarkFiles(OwnDisk(run.folder, broker, str), run.folder).read()
+    marks = MarkFiles(OwnDisk(run.folder, broker, str)).read()
     return marks.get("b3", ())[1:3]
 
 
@@ -140,11 +140,47 @@ def test_the_records_alone_show_that_both_logs_lack_steps(story):
         run.up().link("ocean")
 
 
-def test_a_backup_whose_logs_were_copied_before_its_marks_goes_on(story):
+def restore_around_the_token(run):
+    """As `rsync` does, since that file has not changed."""
+    shutil.copytree(run.dir, backup := run.path / "backup")
+    (backup / "token").unlink()
+    shutil.copytree(backup, run.dir, dirs_exist_ok=True)
+
+
+def chmod(run):
+    run.folder.token_file.chmod(0o400)
+
+
+@pytest.mark.parametrize("handle", [restore, restore_around_the_token, chmod])
+def test_however_the_folder_was_handled_the_run_is_told_and_then_goes_on(story, handle):
+    """These are also the bytes of a backup whose logs were read before its marks."""
     run, _ = crash(story, 0, cut_short, mark=recorded_mark)
-    restore(run)
+    handle(run)
+    with pytest.raises(gridlink.DataLost, match=r"as in a backup.*gridlink down"):
+        run.up().link("ocean")
+    run.down()
     assert run.up().link("ocean").next_time("out") == 30
     read(run.link("air"), 0, 10, 20)
+
+
+def test_a_new_run_from_logs_that_were_copied_before_their_marks_goes_on(story):
+    run, _ = crash(story, 0, cut_short, mark=recorded_mark)
+    branch = story(SYNCED, brokers=4, up=False)
+    subprocess.run(["cp", "-aT", run.dir, branch.dir], check=True)
+    assert branch.up().link("ocean").next_time("out") == 30
+    read(branch.link("air"), 0, 10, 20)
+
+
+def test_the_advice_to_rewind_gives_every_reader_one_history(story):
+    run, _ = crash(story, 0, cut_short)
+    with pytest.raises(gridlink.DataLost, match=r"cannot be compared.*gridlink rewind"):
+        run.up().link("ocean")
+    run.down(), run.up()
+    rewound = cli("rewind", "--dir", run.dir)
+    assert rewound.returncode == 0, rewound.stderr
+    ocean, air = run.link("ocean"), run.link("air")
+    ocean.put("out", 0, {"x": values(0) + 1})
+    assert (air.get("ocean", 0)["x"] == values(0) + 1).all()
 
 
 def test_the_mark_of_a_job_that_was_undone_counts_for_nothing(story):

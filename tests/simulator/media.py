@@ -16,7 +16,7 @@ class Marks:
         self._marks = {}
 
     def read(self):
-        return dict(self._marks), []
+        return dict(self._marks)
 
     def write(self, shard, mark, sync):
         self._marks[shard] = mark

@@ -68,7 +68,7 @@ class Node:
         self._env, self._card, self._disk, self._terms = env, card, disk, dict(terms or {})
         self.view, self._digests = ClusterMetadata(spec), digests
         self._marks = marks
-        self._old_marks, self._copied = marks.read() if marks else ({}, [])
+        self._old_marks = marks.read() if marks else {}
         self._context = Context(env, self.view, card.holder, card.cores)
         self._pipes = self._context.tunnels.pipes
         self._subscriptions = self._context.subscriptions
@@ -196,8 +196,8 @@ class Node:
         disks, health = self._disks(), self._health()
         states = [r.state for r in self.replicas.values() if r.role and r.state and self._terms]
         lives = [(c, rank, each.life) for state in states for c, rank, each in state.everyone()]
-        run, marks, copied = self._fingerprint, self._old_marks, self._copied
-        return m.RegisterBroker(card, disks, health, run, self._terms, heard, lives, marks, copied)
+        run, marks = self._fingerprint, self._old_marks
+        return m.RegisterBroker(card, disks, health, run, self._terms, heard, lives, marks)
 
     def _enlist_again(self) -> None:
         """So that the coordinator learns what the disk has."""

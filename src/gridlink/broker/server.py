@@ -147,7 +147,7 @@ class Server:
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
-        digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk, folder)
+        digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk)
         self.node = Node(
             self, self._manifest.run, card, self._disk, store, _carried, terms, digests, marks
         )

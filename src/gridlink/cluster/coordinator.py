@@ -44,6 +44,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.identity import Identity
 from gridlink.wire.records import NEVER, STOPPED, Placement, not_back
 from gridlink.wire.report import Failure
 
@@ -211,12 +212,18 @@ class Coordinator:
         if identity is None or not (self._agreement.confirmed or last_call):
             return
         if identity != recorded:
-            self._publish("run", replace(self.view.run, identity=identity))
+            self._take_identity(identity)
         held, self._held = self._held or [], None
         self._identity_alarm.cancel()
         self._tick_alarm.set(TICK)
         for peer, message in held:
             self.receive(peer, message)
+
+    def _take_identity(self, identity: Identity) -> None:
+        """If the records had another, all that their shards have served was that run's."""
+        run, placements = self.view.run, self.view.placements.values()
+        own = (placement.complete_in + 1 for placement in placements if run.identity.run)
+        self._publish("run", replace(run, identity=identity, branched_in=max(own, default=0)))
 
     def _leave_if_outvoted(self) -> None:
         if refusal := self._agreement.why_outvoted():
@@ -266,7 +273,7 @@ class Coordinator:
         recorded = self.view.run.identity
         identity = run_identity(recorded, self._card, enlist.card, first=not self._brokers.known)
         if identity != recorded:
-            self._publish("run", replace(self.view.run, identity=identity))
+            self._take_identity(identity)
         if foreign := why_foreign(enlist.card, identity):
             log.warning("broker %s is refused: its disk is another run's", enlist.card.name)
             return peer.send(m.Shutdown(refusal=foreign))

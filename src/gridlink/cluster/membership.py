@@ -80,8 +80,6 @@ class Broker:
     pace: Pace = "overdue"
     progress: ProgressSummary = field(default_factory=ProgressSummary)
     stored: bool = False
-    copied: list[str] = field(default_factory=list)
-    """The shards that it has from a copy of its whole folder."""
 
 
 class Membership:
@@ -142,7 +140,6 @@ class Membership:
             if earlier.peer is not peer:
                 earlier.peer.close()
         broker = Broker(card.holder, peer, enlist.disks, enlist.health, self.ticks)
-        broker.copied = enlist.copied
         self.by_peer[peer] = self.by_name[card.name] = broker
         self._unreachable.discard(card.life)
         self.changed = True

@@ -22,7 +22,11 @@ from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement, S
 MOVES_AT_ONCE = 4
 """The most shards that are moved at a time when nothing has failed."""
 
-_GO_BACK = "To go back to the checkpoints, stop the run with `gridlink down`, and start it again"
+_GO_BACK = (
+    "To go back to the checkpoints, stop the run with `gridlink down`, and start it again. The "
+    "lost steps cannot be compared with their replay, so unless the models restart to the same "
+    "bits, also use `gridlink rewind`"
+)
 
 Start = Literal["memory", "empty", "disk", "rollback"]
 
@@ -279,7 +283,8 @@ class Placer:
             if old.lost:  # The operator has been told, and has started the run again.
                 return "rollback", sources
             old_copy = (
-                f"the best disk that is left, {sources[0].name}'s, is an old copy or was cut short"
+                f"the best disk that is left, {sources[0].name}'s, is an old copy or was cut "
+                "short, as in a backup that was taken while the run went on"
             )
             return "disk", f"{old_copy}. {_GO_BACK}"
         # A lasting read error is taken as damage is, if the other holder's disk is sound.
@@ -304,13 +309,14 @@ class Placer:
     def _acked(self, old: Placement, copies: dict[Holder, Stamp]) -> Stamp:
         """The highest mark, on a disk or in the records. A copy that is behind it is not whole.
 
-        A backup of a running run is not of one moment, so its history ends with its newest log.
+        A copy of a running run is not of one moment. As a new run it has acknowledged nothing, and
+        begins with its newest log. Restored as the run itself, it cannot be told from bad disks.
         """
         brokers = self._brokers
         if mark := brokers.marks.by_shard.get(old.shard):
             old = marked(old, mark) or old
-        restored = {h.name for h in copies if old.shard in brokers.by_name[h.name].copied}
-        if all(holder.name in restored for holder in old.complete):
+        inherited = old.complete_in < self._view.run.branched_in
+        if inherited and {h.name for h in old.complete} <= {h.name for h in copies}:
             return min(old.acked, max(copies.values()))
         return old.acked
 

@@ -135,6 +135,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     failed: str = ""
     """The machine whose failure last stopped the run, if that did."""
     identity: Identity = Identity()
+    branched_in: int = 0
+    """If it began as a copy of another run, the first generation that is its own."""
     rewinds: tuple[int, ...] = ()
     """The cut at which each later history began. All that is stored says how many it has heeded."""
     finished: bool = False

@@ -2,7 +2,7 @@
 
 After a power cut a log may be unreadable, damaged, cut short or an old copy. One that is behind a
 mark lacks saved steps. A mark follows the answers, so no put waits for it, and it is never ahead of
-a sound disk. In a backup of a running run it can be, so it says in which folder it was written.
+a sound disk.
 """
 
 import logging
@@ -15,12 +15,11 @@ from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.util.durable import sync_folder
 from gridlink.wire.body import Body, SharedFile
 from gridlink.wire.env import Env, Timer
-from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import Mark, Placement
 
 log = logging.getLogger(__name__)
 
-_MARK = struct.Struct("<4Qq")
+_MARK = struct.Struct("<4Q")
 _SUFFIX = ".acked"
 _SYNC_AFTER = 1.0
 
@@ -28,8 +27,8 @@ _SYNC_AFTER = 1.0
 class Marks(Protocol):
     """Calls block."""
 
-    def read(self) -> tuple[dict[str, Mark], list[str]]:
-        """By shard, those that can be read; and the shards of those that came with a backup."""
+    def read(self) -> dict[str, Mark]:
+        """By shard, those that can be read."""
 
     def write(self, shard: str, mark: Mark, sync: bool) -> None: ...
 
@@ -37,22 +36,19 @@ class Marks(Protocol):
 class MarkFiles:
     """A small file for each shard, overwritten in place."""
 
-    def __init__(self, disk: OwnDisk, folder: RunFolder) -> None:
+    def __init__(self, disk: OwnDisk) -> None:
         self._disk = disk
-        self._home = folder.token_file.stat().st_ctime_ns
-        """The token is written once, and no copy can keep this time."""
         self._open: dict[str, tuple[int, SharedFile]] = {}
         """With the epoch in which it was opened. The file may since have been removed."""
 
-    def read(self) -> tuple[dict[str, Mark], list[str]]:
-        found, homes = {}, {}
+    def read(self) -> dict[str, Mark]:
+        found = {}
         for file in self._disk.path.glob(f"*{_SUFFIX}"):
             with suppress(OSError):
                 content = file.read_bytes()
                 if content == _with_digest(content[: _MARK.size]):
-                    *mark, homes[file.stem] = _MARK.unpack_from(content)
-                    found[file.stem] = Mark(*mark)
-        return found, [shard for shard, home in homes.items() if home != self._home]
+                    found[file.stem] = Mark(*_MARK.unpack_from(content))
+        return found
 
     def write(self, shard: str, mark: Mark, sync: bool) -> None:
         epoch, file = self._open.get(shard, (0, None))
@@ -61,7 +57,7 @@ class MarkFiles:
             path = self._disk.path / f"{shard}{_SUFFIX}"
             file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666))
             self._open[shard] = mark.epoch, file
-        os.pwrite(file.descriptor, _with_digest(_MARK.pack(*mark, self._home)), 0)
+        os.pwrite(file.descriptor, _with_digest(_MARK.pack(*mark)), 0)
         if sync:
             os.fdatasync(file.descriptor)
             sync_folder(self._disk.path)

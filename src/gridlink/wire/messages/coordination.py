@@ -70,8 +70,6 @@ class RegisterBroker(Message):
     """Likewise, the component, rank and last life of each rank of the shards that it serves."""
     marks: dict[str, Mark] = {}
     """Those that its disk had when it started."""
-    copied: list[str] = []
-    """The shards whose marks were written in a folder of which this one is a copy."""
 
 
 class Update(Message):
