@@ -40,6 +40,7 @@ CASES = [
     Case("mark", "mark_one_bad_disk", "BAD_DISKS=1 MARKS_LAG=true"),
     Case("roll", "roll", "FLAW=none"),
     Case("close", "close", "QUESTIONS=3"),
+    Case("trace", "trace", "BAD_DISKS=2"),
     # Rule 1
     flaw("put", "overwrite", TWO_VERSIONS),
     flaw("put", "direct_repeat", TWO_VERSIONS),
@@ -140,4 +141,12 @@ CASES = [
     flaw("roll", "copy_names_nothing", "overwrite"),
     flaw("roll", "copy_joins_any", "overwrite"),
     flaw("roll", "copy_names_itself", "no stranger"),
+    # Rule 18, and its limit
+    flaw("trace", "far_alone", TWO_VERSIONS, "BAD_DISKS=1"),
+    flaw("trace", "stop_waiting", TWO_VERSIONS, "BAD_DISKS=1"),
+    flaw("trace", "keep_failed_log", TWO_VERSIONS),
+    flaw("trace", "discard_counts_as_written", TWO_VERSIONS),
+    flaw("trace", "no_log_no_loss", TWO_VERSIONS),
+    flaw("trace", "needs_both_logs", "never refused", "BAD_DISKS=1"),
+    Case("trace", "stuck_and_lost", "STUCK_AND_LOST=true", TWO_VERSIONS),
 ]

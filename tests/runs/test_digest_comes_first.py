@@ -1,59 +1,193 @@
-"""Nobody sees a step before a power cut would leave its digest, unless the disk is at fault."""
+"""Nobody sees a step before a power cut would leave its digest, or show that it has not."""
 
+import shutil
 import time
 
 import pytest
 
+import gridlink
 from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.wire.segment import RankSegment
-from tests.runs.stories import exchange, pair, put
+from tests.harness import cli, wait_until
+from tests.runs.mishaps import cut_power
+from tests.runs.stories import Pending, exchange, pair, put, read
+from tests.runs.test_replays_after_a_power_cut import put_other_values
 
-_BEFORE_EACH_WRITE = """
-import errno, os, threading, time
+_FAULTS = """
+import errno, os, time
+
+def is_marked(path, fault):
+    return str(path).endswith(".digests") and os.path.exists(f"{os.path.dirname(path)}.{fault}")
 
 def pwritev(file, *more, real=os.pwritev):
-    if os.readlink(f"/proc/self/fd/{{file}}").endswith(".digests"):
-        {}
+    path = os.readlink(f"/proc/self/fd/{file}")
+    while is_marked(path, "stuck"):
+        time.sleep(0.05)
+    if is_marked(path, "slow"):
+        time.sleep(0.2)
+    if is_marked(path, "full") or is_marked(path, "broken"):
+        raise OSError(errno.ENOSPC, "cannot write")
     return real(file, *more)
 
-os.pwritev = pwritev
+def unlink(path, real=os.unlink, **more):
+    if is_marked(path, "broken"):
+        raise OSError(errno.EROFS, "cannot remove")
+    real(path, **more)
+
+os.pwritev, os.unlink = pwritev, unlink
 """
+EVERY_BROKER = ["b0", "b1", "b2", "b3"]
 
 
 @pytest.fixture
-def run_whose_disks(story, tmp_path, monkeypatch):
-    def start(statement):
-        (tmp_path / "sitecustomize.py").write_text(_BEFORE_EACH_WRITE.format(statement))
+def begin(story, tmp_path, monkeypatch):
+    """Gives the run, the ocean and the air, which are one step past a checkpoint."""
+
+    def start(**settings):
+        (tmp_path / "sitecustomize.py").write_text(_FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-        return story(pair(max_behind=20))
+        run = story(pair({"checkpoint_every": 20} | settings, max_behind=20), brokers=4)
+        ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+        exchange(ocean, air, 0, 10)
+        ocean.checkpoint(20)
+        exchange(ocean, air, 20)
+        return run, ocean, air
 
     return start
 
 
+def spoil(run, fault, *brokers):
+    for name in brokers:
+        (run.dir / "data" / f"{name}.{fault}").touch()
+
+
+def mend(run):
+    for file in run.dir.glob("data/b?.*"):
+        file.unlink()
+
+
+def restart(run, links, lost=()):
+    cut_power(run, links)
+    mend(run)
+    for name in lost:
+        shutil.rmtree(run.folder.data_dir(name))
+    return run.up().link("ocean", broker="b1")
+
+
+def assert_compared(ocean):
+    """A shard that leaves a bad disk writes the step itself."""
+    put(ocean, 20)
+    with pytest.raises(gridlink.ReplayMismatch, match="before a power cut|differ from those saved"):
+        put_other_values(ocean, 30)
+
+
+@pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])
 @pytest.mark.parametrize("by_the_log", [False, True])
-def test_a_put_returns_only_once_far_s_disk_has_its_digest(
-    run_whose_disks, monkeypatch, by_the_log
-):
+def test_a_put_returns_only_once_each_disk_has_its_digest(begin, monkeypatch, by_the_log, holder):
     monkeypatch.setattr(RankSegment, "throttled", by_the_log)
-    run = run_whose_disks("time.sleep(0.1)")
-    ocean, generation = run.link("ocean", broker="b1"), run.status().generation
-    log = DigestLog(
-        None, FolderDisk(run.folder.data_dir(run.holders("ocean")[1]), ".digests"), "b1"
-    )
+    run, ocean, _ = begin()
+    name, generation = run.holders("ocean")[holder], run.status().generation
+    spoil(run, "slow", name)
+    log = DigestLog(None, FolderDisk(run.folder.data_dir(name), ".digests"), "b1")
     began, was_slow = time.monotonic(), False
-    for t in range(0, 50, 10):
+    for t in range(30, 60, 10):
         put(ocean, t)
         was_slow |= time.monotonic() - began >= 1
-        assert t in log.read(generation, 0).get("ocean 0 out", ()) or was_slow
+        assert t in log.read(generation, 0).puts.get("ocean 0 out", ()) or was_slow
         began = time.monotonic()
 
 
-@pytest.mark.parametrize(
-    "fault",
-    ["threading.Event().wait()", "raise OSError(errno.ENOSPC, 'full')"],
-    ids=["stuck", "full"],
-)
-def test_puts_go_on_when_no_disk_takes_their_digests(run_whose_disks, fault):
-    run = run_whose_disks(fault)
+@pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])
+@pytest.mark.parametrize("fault", ["full", "stuck", "broken", "lost"])
+def test_beside_one_bad_disk_the_last_step_is_compared(begin, fault, holder):
+    run, ocean, air = begin()
+    holders = run.holders("ocean")
+    spoil(run, fault, holders[holder]), spoil(run, "slow", holders[1 - holder])
+    exchange(ocean, air, 30)
+    assert_compared(restart(run, [ocean, air], [holders[holder]] * (fault == "lost")))
+
+
+@pytest.mark.parametrize("fault", ["stuck", "broken"])
+def test_puts_go_on_elsewhere_when_neither_holder_s_disk_answers(begin, fault):
+    run, ocean, air = begin()
+    spoil(run, fault, *run.holders("ocean"))
+    exchange(ocean, air, 30)
+    assert_compared(restart(run, [ocean, air]))
+
+
+def test_after_a_power_cut_a_shard_gets_off_a_failing_disk_that_has_its_only_copy(begin):
+    run, ocean, air = begin()
+    exchange(ocean, air, 30)
+    near, far = run.holders("ocean")
+    cut_power(run, [ocean, air])
+    spoil(run, "broken", near), shutil.rmtree(run.folder.data_dir(far))
+    assert_compared(run.up().link("ocean", broker="b1"))
+
+
+def test_a_put_waits_while_every_disk_is_stuck(begin):
+    run, ocean, air = begin()
+    spoil(run, "stuck", *EVERY_BROKER)
+    held = Pending(put, ocean, 30)
+    wait_until(lambda: "cannot write to its disk" in cli("status", "--dir", run.dir).stdout)
+    held.still_waits()
+    mend(run)
+    held.result()
+    read(air, 30)
+
+
+def test_puts_go_on_when_every_disk_is_full(story, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(_FAULTS)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    spoil(run := story(pair(max_behind=20)), "full", *EVERY_BROKER)
     exchange(run.link("ocean"), run.link("air"), *range(0, 2000, 10))
+
+
+@pytest.fixture
+def untraced(begin):
+    run, ocean, air = begin()
+    spoil(run, "full", *EVERY_BROKER)
+    exchange(ocean, air, 30)
+    with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
+        restart(run, [ocean, air])
+    return run
+
+
+def test_a_replay_that_no_disk_can_check_is_refused_until_the_next_job(untraced):
+    with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
+        restart(untraced, [])
+    untraced.down()
+    put(untraced.up().link("ocean"), 20, 30, 40)
+
+
+def test_or_until_a_rewind(untraced):
+    wait_until(lambda: cli("rewind", "--dir", untraced.dir).returncode == 0)
+    put_other_values(ocean := untraced.link("ocean"), ocean.restart_time)
+
+
+def test_a_job_in_which_nobody_was_told_does_not_count(begin):
+    run, ocean, air = begin()
+    cut_power(run, [ocean, air])
+    for file in run.dir.glob("data/*/*.digests"):
+        file.unlink()
+    run.up().link("air")
+    run.down()
+    with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
+        run.up().link("ocean")
+
+
+def test_a_model_that_need_not_replay_exactly_is_not_refused(begin):
+    run, ocean, air = begin(replay="keep-first")
+    spoil(run, "full", *EVERY_BROKER)
+    exchange(ocean, air, 30)
+    put(restart(run, [ocean, air]), 20, 30, 40)
+
+
+def test_disks_that_have_room_again_catch_up(begin):
+    run, ocean, air = begin()
+    spoil(run, "full", *EVERY_BROKER)
+    exchange(ocean, air, 30)
+    mend(run)
+    log = DigestLog(None, FolderDisk(run.folder.data_dir("b1"), ".digests"), "b1")
+    wait_until(lambda: log.read(0, 0).whole)
+    assert_compared(restart(run, [ocean, air]))

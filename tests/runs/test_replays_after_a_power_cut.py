@@ -16,7 +16,7 @@ def cut_the_power(run, last, damage=lambda: None):
 
     def has_it(name):
         log = DigestLog(None, FolderDisk(run.folder.data_dir(name), ".digests"), "b1")
-        found = log.read(run.status().generation, 0)
+        found = log.read(run.status().generation, 0).puts
         return last in found.get("ocean 0 out", ())
 
     for name in run.holders("ocean"):

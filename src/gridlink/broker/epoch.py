@@ -55,10 +55,6 @@ class ShardEpoch:
         self.handlers: Handlers = {m.GetBlobs: self._lack, m.BlobData: self._fill}
         self.note_synced: Callable[[int], None] = lambda _: None
         """To be told the number of each write that is known to be on both disks."""
-        self.note_put: Callable[[str, int, str], None] = lambda *_: None
-        """To be told the component, rank and output of each put that this holder has taken."""
-        self.when_noted: Callable[[Callable[[], None]], None] = lambda action: action()
-        """Runs actions in order, once a power cut would leave a trace of those puts."""
         self.note_fold: Callable[[str, int], None] = lambda *_: None
         """To be told the coupling and rank of each batch of pieces that has been folded."""
         self._timers: list[Timer] = []

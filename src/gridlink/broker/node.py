@@ -350,7 +350,7 @@ class Node:
         return self._store.votes if self._store else None
 
     def _disk_error(self) -> str:
-        errors = (replica.store.trouble for replica in self.replicas.values())
+        errors = (replica.disk_error for replica in self.replicas.values())
         return next(filter(None, errors), self._disk_watch.error)
 
     def _answer_survey(self, round: int) -> None:

@@ -419,6 +419,7 @@ class Coordinator:
             complete_epoch=placement.epoch,
             complete_in=placement.generation,
             synced=placement.durable,
+            traced=not placement.durable,
             floor=(placement.epoch, 0) if stored else (0, 0),
             acked=(0, 0),
             written_off=(),

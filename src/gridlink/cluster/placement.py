@@ -56,15 +56,13 @@ class Placer:
             return None
         start, sources = self._sources(old)
         if isinstance(sources, str):
-            return replace(self._without_holders(old), lost=sources)
+            return replace(self._without_holders(old), lost=sources, traced=False)
         if not sources and (waiting := self.suspend(old)):
             return waiting
-        if (
-            start == "rollback"
-        ):  # Only the last holders have the digests of the steps that are lost.
-            for pair in product(sources, self._returned(old)):
-                if self._suit(*pair):
-                    return self._next(old, *pair, start)
+        # Only the last holders have the digests of the steps that are lost.
+        for pair in product(sources, self._returned(old)) if start == "rollback" else ():
+            if self._suit(*pair) and (not working or self._gains(old, *pair)):
+                return self._next(old, *pair, start)
         for source in sources:
             if partner := self._partner(old, source):
                 if working and not self._gains(old, source, partner):

@@ -82,6 +82,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     """The generation of that epoch."""
     synced: bool = False
     """Whether that epoch was durable."""
+    traced: bool = False
+    """Whether its puts' digests were kept on disk instead, and no loss has been told since."""
     floor: Stamp = (0, 0)
     """A state on disk that is older than this is out of date."""
     acked: Stamp = (0, 0)

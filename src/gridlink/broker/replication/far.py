@@ -9,10 +9,12 @@ from functools import partial
 
 from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.reduction import TimeReducer
+from gridlink.broker.replication.digest_gate import Action, DigestGate
 from gridlink.broker.sessions import RankSession, detached, vanished
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.carryover import registration_in
-from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.rank_state import DIGEST, RankState
+from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.plan import codec
 from gridlink.plan.registration import Registration
 from gridlink.wire import messages as m
@@ -23,7 +25,7 @@ from gridlink.wire.report import Failure
 
 
 class FarHolder:
-    def __init__(self, epoch: ShardEpoch) -> None:
+    def __init__(self, epoch: ShardEpoch, digests: DigestLog | None) -> None:
         self.epoch = epoch
         self._state, self._view = epoch.state, epoch.view
         self._sessions, self._memory = epoch.sessions.by_peer, epoch.context.memory
@@ -50,6 +52,9 @@ class FarHolder:
             m.Release: self._release,
             m.Synced: self._synced,
         }
+        self._gate = DigestGate(epoch, digests, self._near) if digests else None
+        if self._gate:
+            self.handlers[m.NoteDigestsReply] = self._gate.noted_by_near
         self.review()
 
     def review(self) -> None:
@@ -102,12 +107,15 @@ class FarHolder:
         sent = None if type(write) is m.Put and write.slot >= 0 else body
         self._unsent += 1
         if type(write) is m.Put or self._unsent > 1:
-            epoch.when_noted(partial(self._send, entry, sent))
+            self._when_traced(partial(self._send, entry, sent))
         else:
             self._send(entry, sent)
         if sync:
             synced = m.Synced(epoch.shard, epoch.number, entry.number)
             epoch.store.append(self._state, lambda: self._near.send(synced))
+
+    def _when_traced(self, action: Action) -> None:
+        self._gate.after(action) if self._gate else action()
 
     def _synced(self, _: Peer, synced: m.Synced, __: None) -> None:
         self.epoch.note_synced(synced.number)
@@ -175,11 +183,12 @@ class FarHolder:
         put.size, put.digest = len(piece.data), piece.digest
         sync = self._durable or memory.used > memory.budget
         is_new = put.time == stream.next and not self._state.has_lost(component, rank, put.output)
-        self.epoch.note_put(component, rank, put.output)
+        if self._gate and put.time == stream.next:
+            self._gate.note(((component, rank, put.output), put.time, put.digest[:DIGEST]))
         if put.commits and is_new and not sync:
             self._state.put(member, put, Blob(memory, put.digest, put.size, piece.data))
             self.pinned[component, rank, put.output] = put.time, piece
-            self.epoch.when_noted(partial(peer.send, m.Stored(put.ticket)))
+            self._when_traced(partial(peer.send, m.Stored(put.ticket)))
         else:
             self.pinned.pop((component, rank, put.output), None)
             self._order(put, session, piece, sync)

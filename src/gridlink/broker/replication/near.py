@@ -35,6 +35,11 @@ _UNCOMPARED = (
     "a crash of the brokers may have taken steps that others have read, so its replay could not be "
     "compared with them. `gridlink run` now rewinds; without it, use `gridlink rewind`."
 )
+_UNTRACED = (
+    "a power cut may have taken steps that others have read, and neither holder's disk has their "
+    "digests, so its replay could not be compared with them. Use `gridlink rewind`. Or, if the "
+    "model restarts to the same bits, stop the run with `gridlink down`, and start it again."
+)
 
 
 class NearHolder:
@@ -203,7 +208,6 @@ class NearHolder:
     def _show(self, component: str, rank: int, member: RankState, put: m.Put) -> None:
         """The piece is saved."""
         stream = member.streams[put.output]
-        self.epoch.note_put(component, rank, put.output)
         self.bundles.saved(component, rank, put, stream)
         self.flow.saved(rank, put, stream)
         self._reducer.notice(rank, stream)
@@ -326,7 +330,10 @@ class NearHolder:
             self._when_safe(entry, partial(session.peer.send, reply))
 
     def _joined(self, session: RankSession, ticket: int) -> m.Reply:
-        if self._state.needs_rewind(self.epoch.view.specs[session.component]):
+        spec = self.epoch.view.specs[session.component]
+        if self._state.cannot_compare(spec):
+            return m.Failed(ticket, Failure("ReplayMismatch", _UNTRACED, session.component))
+        if self._state.needs_rewind(spec):
             return m.Failed(ticket, Failure("ReplayMismatch", _UNCOMPARED, session.component))
         member = self._state.members[session.component][session.rank]
         readers = self._inputs.get(session.component, {})

@@ -19,9 +19,9 @@ from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Donor, Joiner, begin_epoch
 from gridlink.broker.sessions import Sessions, vanished
-from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze
+from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.ack_mark import AckMark
-from gridlink.broker.storage.digest_log import DigestLog
+from gridlink.broker.storage.digest_log import DigestLog, Digests
 from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -56,6 +56,10 @@ class Replica:
         self._epoch = 0
         self._early: list[tuple[Peer, m.ForShard, Body | None]] = []
         self._halted = self._unswept = False
+
+    @property
+    def disk_error(self) -> str:
+        return self.store.trouble or (self._digests.error if self._digests else "")
 
     def receive(self, peer: Peer, message: m.ForShard, body: Body | None) -> None:
         handler = self._handlers.get(type(message))
@@ -196,6 +200,12 @@ class Replica:
                     self._unwritten = None
                     context.tell(message, f"epoch/{placement.shard}")
 
+            def saved() -> None:
+                if self._digests and not placement.durable and self._epoch == placement.epoch:
+                    self._digests.begin(state, ready)
+                else:
+                    ready()
+
             if self.state is None or context.me not in placement.complete:
                 self.since = context.env.now()
                 self.sessions.forget_ended()
@@ -203,9 +213,9 @@ class Replica:
             if state.stored or store.disk_state or store.unread or store.busy:
                 if placement.source == context.me and placement.start == "memory":
                     self._unwritten = message
-                store.save(state, ready)
+                store.save(state, saved)
             else:
-                ready()
+                saved()
 
         self._handlers = {m.GetBlobs: self._lend}
         made = self._puts_before(placement)
@@ -218,15 +228,16 @@ class Replica:
             self._transfer = Joiner(context, placement, store, self.state, ahead, finished, made)
         self._handlers |= self._transfer.handlers
 
-    def _puts_before(self, placement: Placement) -> LostPuts | None:
-        """If the shard goes back after a power cut. None if this disk cannot tell."""
+    def _puts_before(self, placement: Placement) -> Digests | None:
+        """If the shard goes back after a power cut."""
         if self._digests is None or placement.start != "rollback":
-            return {}
+            return None
         try:
-            return self._digests.read(placement.complete_in, self._context.view.run.history)
+            history = self._context.view.run.history
+            return self._digests.read(placement.complete_in, history, placement.complete_epoch)
         except OSError as error:
             log.warning("cannot read the digests of %s's steps: %s", placement.shard, error)
-            return None
+            return Digests({}, whole=False)
 
     def _tell_lacking(self, state: ShardState, peer: Peer, _: m.GetLackingCuts, __: None) -> None:
         view = self._context.view
@@ -242,15 +253,16 @@ class Replica:
         assert self.state is not None
         self._unswept |= placement.epoch > 1
         epoch = ShardEpoch(self._context, placement, self.state, self.store, self.sessions)
-        if self._digests and not placement.durable:
-            self._digests.follow(self.state)
-            epoch.note_put, epoch.when_noted = self._digests.note, self._digests.after
+        if digests := None if placement.durable else self._digests:
+            digests.follow(self.state)
+            epoch.handlers[m.NoteDigests] = lambda far, note, _: digests.add(note, far.send)
         if self.mark and placement.durable:
             epoch.note_synced = partial(self.mark.advance, placement)
         if isinstance(self._transfer, Donor) and not self._transfer.mended:
             epoch.scrub()
         self._transfer = None
-        self.role = FarHolder(epoch) if placement.far == self._context.me else NearHolder(epoch)
+        is_far = placement.far == self._context.me
+        self.role = FarHolder(epoch, digests) if is_far else NearHolder(epoch)
         self._handlers = {
             **epoch.handlers,
             **self.role.handlers,

@@ -15,6 +15,7 @@ from gridlink.broker.context import Context
 from gridlink.broker.epoch import BLOBS_A_TURN, Handlers, at_hand, send_from
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze, thaw
+from gridlink.broker.storage.digest_log import Digests
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
 from gridlink.config.cuts import cut_period
 from gridlink.wire import messages as m
@@ -62,12 +63,12 @@ class Donor:
         store: ShardStore,
         state: ShardState,
         finished: Callable[[ShardState], None],
-        made: LostPuts | None,
+        made: Digests | None,
     ) -> None:
-        """`made` has the puts that this broker knew of before a power cut, if it can tell."""
+        """After a power cut, `made` has the puts that this broker knew of."""
         self._context, self._placement, self._state = context, placement, state
-        self._needs_digests = made is None
-        state.note_lost(made or {})
+        self._made = made
+        """Until the other holder has said which it knew of."""
         self._finished: Callable[[ShardState], None] | None = finished
         self._damaged: dict[bytes, list[Blob]] = {}
         self._peer: Peer | None = None
@@ -80,7 +81,8 @@ class Donor:
             m.GetBlobs: lambda peer, lack, _: send_from(context, store, peer, lack, known),
             m.BlobData: self._fill,
         }
-        if placement.start in ("disk", "rollback") or placement.last_resort:
+        self._checking = placement.start in ("disk", "rollback") or placement.last_resort
+        if self._checking:
             _find_unreadable(context, store, blobs, self._checked)
         else:
             self._finish()
@@ -96,20 +98,18 @@ class Donor:
         self._finished, self.handlers = None, {}
 
     def _send_snapshot(self, peer: Peer, request: m.GetSnapshot, made: Body | None) -> None:
-        if made is None and self._needs_digests:
-            cause = "the digests of its lost steps cannot be read"
-            failed = m.EpochFailed(request.shard, request.epoch, cause=cause)
-            return self._context.env.later(RETRY, partial(self._give_up, failed))
-        if made is not None:
-            self._state.note_lost(msgpack.decode(made.data.data, type=LostPuts))
-            self._frozen = freeze(self._state)[0]
+        if own := self._made:
+            self._state.note_lost(own.puts)
+            self._state.note_lost(msgpack.decode(made.data.data, type=LostPuts) if made else {})
+            if self._placement.traced and not (own.whole or request.whole):
+                log.error("%s: no disk has the digests of its lost steps", request.shard)
+                self._state.untraced = "untold"
+            self._made, self._frozen = None, freeze(self._state)[0]
+            self._finish()
         peer.send(m.Snapshot(request.shard, request.epoch), Body.of(self._frozen))
 
-    def _give_up(self, failed: m.EpochFailed) -> None:
-        if self.handlers:
-            self._context.end_epoch(failed)
-
     def _checked(self, unreadable: list[Blob]) -> None:
+        self._checking = False
         for blob in unreadable:
             self._damaged.setdefault(blob.digest, []).append(blob)
         if unreadable:
@@ -128,7 +128,7 @@ class Donor:
             self._finish()
 
     def _finish(self) -> None:
-        if self._finished and not self._damaged:
+        if self._finished and not (self._checking or self._damaged or self._made):
             finished, self._finished = self._finished, None
             finished(self._state)
 
@@ -142,10 +142,11 @@ class Joiner:
         old: ShardState | None,
         copied_ahead: dict[bytes, Blob],
         finished: Callable[[ShardState], None],
-        made: LostPuts | None,
+        made: Digests | None,
     ) -> None:
         self._context, self._placement, self._store = context, placement, store
-        self._made = Body.of(msgpack.encode(made)) if made else None
+        self._made = Body.of(msgpack.encode(made.puts)) if made else None
+        self._request = m.GetSnapshot(placement.shard, placement.epoch, not made or made.whole)
         self._finished: Callable[[ShardState], None] | None = finished
         self.whole = True
         """False if it has had to do without a blob."""
@@ -173,7 +174,7 @@ class Joiner:
         if self._finished and placement.source and (self._peer is None or self._peer.closed):
             self._peer = self._context.peer(placement.source)
             if self._state is None:
-                self._peer.send(m.GetSnapshot(placement.shard, placement.epoch), self._made)
+                self._peer.send(self._request, self._made)
             elif self._window:
                 self._peer.send(m.GetBlobs(placement.shard, placement.epoch, list(self._window)))
 

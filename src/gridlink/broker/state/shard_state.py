@@ -7,7 +7,7 @@ since a holder keeps a piece until it has folded it.
 
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -54,6 +54,8 @@ class ShardState(Struct):
     """Whether its cursors are on both disks before they are answered. Not so before 0.5.0."""
     lost: LostPuts = {}
     """The puts that a power cut has taken, and that have not been made again."""
+    untraced: Literal["", "untold", "told"] = ""
+    """Whether it may have taken others too, and whether a producer has been refused for that."""
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)
@@ -120,6 +122,8 @@ class ShardState(Struct):
         if member.life != entry.attachment[0]:
             member.marks = ()
         member.life, member.generation, member.closed = entry.attachment[0], self.generation, False
+        if self.cannot_compare(spec):
+            self.untraced = "told"
         member.host, member.pid, member.address = join.host, join.pid, join.address
 
     def _join_with_carryover(
@@ -261,6 +265,10 @@ class ShardState(Struct):
         lost = self.recovered_in == len(self.rewinds)
         return lost and spec.replay == "rewind" and bool(spec.outputs)
 
+    def cannot_compare(self, spec: ComponentSpec) -> bool:
+        """Whether the component relies on a comparison of its replay that cannot be made."""
+        return bool(self.untraced and spec.outputs) and spec.replay == "exact"
+
     def halt(self) -> None:
         """Puts that were answered directly are not counted. So a disk that was written before this,
         with as many entries, could otherwise pass for one that lacks nothing."""
@@ -277,6 +285,8 @@ class ShardState(Struct):
                 for cursor in member.cursors.values() if member.closed else ():
                     cursor.finished = cursor.unread
                 member.closed, member.address = False, ""  # It may live on, in another history.
+        if exact and self.untraced == "told":
+            self.untraced = ""
         self.generation = generation
         self.recovered |= not exact
 
@@ -285,6 +295,7 @@ class ShardState(Struct):
         for cut in rewinds[len(self.rewinds) :]:
             self.couplings = {key: couplings.get(key, old) for key, old in self.couplings.items()}
             self.rewinds, self.stored, self.lost = (*self.rewinds, cut), True, {}
+            self.untraced = ""
             for component, _, member in self.everyone():
                 cuts.rewind(self.couplings, component, member, cut)
 

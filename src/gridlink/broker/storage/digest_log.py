@@ -1,21 +1,25 @@
 """The digests of a shard's puts, on disk although the pieces are only in memory.
 
 A power cut takes the pieces, which some consumers may have read. A model that then puts other
-values for those steps must hear of it. So the far holder lets nobody see a piece until this log has
-its digest. A disk that fails or is very slow is not waited for, since the copies are in memory.
+values for those steps must hear of it. So nobody sees a piece until both holders' logs have its
+digest: see `replication/digest_gate.py`. A log that cannot be written is removed, as even a full
+disk allows, so that it does not pass for whole.
 """
 
 import logging
 import struct
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
 from gridlink.broker.disk import Disk
-from gridlink.broker.state.rank_state import DIGEST
+from gridlink.broker.state.rank_state import DIGEST, OutputState
 from gridlink.broker.state.shard_state import LostPuts, ShardState, output_name
+from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
 
@@ -25,8 +29,8 @@ _HEADER = struct.Struct("<I16s")
 """The length and the digest of the MessagePack that follows. A record is padded to a block."""
 _MOST_APPENDED = 1 << 17
 _RETRY = 5.0
-_PATIENCE = 1.0
-"""After a write that takes longer, nothing waits for the log until one has been quicker."""
+PATIENCE = 1.0
+"""Seconds for which one holder's log is waited for."""
 
 Output = tuple[str, int, str]
 
@@ -36,6 +40,12 @@ class _Record(Struct, array_like=True):
     history: int
     runs: list[tuple[str, int, int, bytes]]
     """An output's name, its first put here, its period, and the digests from there on."""
+    epoch: int = 0
+
+
+class Digests(NamedTuple):
+    puts: LostPuts
+    whole: bool
 
 
 class DigestLog:
@@ -47,108 +57,152 @@ class DigestLog:
         self._written: dict[Output, int] = {}
         """The first put of each that the file lacks."""
         self._changed: set[Output] = set()
+        self._ahead: dict[Output, dict[int, bytes]] = {}
+        """The near holder hears of a put before its state has it."""
         self._file = self._end = self._full_at = 0
-        self._busy = self._failed = self._unwanted = False
+        self._busy = self._discarded = self._unwanted = False
         self._timer = Timer(env, self._write)
-        self._after_this: list[Callable[[], None]] = []
-        self._after_next: list[Callable[[], None]] = []
-        """What waits for the write that is under way, and for the one after it."""
-        self._began, self._slow = 0.0, False
-        self._overdue = Timer(env, self._stop_waiting)
+        self._after_this: Callable[[bool], None] | None = None
+        self._after_next: Callable[[bool], None] | None = None
+        """The last to wait for the write that is under way, and for the one after it."""
+        self.error = ""
+        """Why the log can be neither written nor removed, if so."""
 
-    def read(self, generation: int, history: int) -> LostPuts:
-        """The puts that were made then. Raises OSError if a read fails."""
+    def read(self, generation: int, history: int, epoch: int = 0) -> Digests:
+        """The puts that were made from then on. Raises OSError if a read fails."""
         found: LostPuts = {}
-        for record in self._records():
-            if (record.generation, record.history) == (generation, history):
-                for name, first, period, digests in record.runs:
-                    for at in range(0, len(digests), DIGEST):
-                        time = first + at // DIGEST * period
-                        found.setdefault(name, {})[time] = digests[at : at + DIGEST]
-        return found
+        whole = False
+        for number, size in sorted(self._files().items()):
+            data = self._disk.read(self._shard, number, 0, size).tobytes()
+            sound, current = 0, False
+            for start, end, record in self._records(data):
+                sound, current = end if start == sound else sound, record.epoch >= epoch
+                if record.generation >= generation and record.history == history:
+                    for name, first, period, digests in record.runs:
+                        for at in range(0, len(digests), DIGEST):
+                            time = first + at // DIGEST * period
+                            found.setdefault(name, {})[time] = digests[at : at + DIGEST]
+                current &= sound == end
+            whole |= current
+        return Digests(found, whole)
 
     def follow(self, state: ShardState) -> None:
         """An epoch has begun, whose puts are not synced."""
-        self._state, self._full_at, self._unwanted = state, 0, False
-        if state.lost or any(member.streams for _, _, member in state.everyone()):
+        if self._state is not state:
+            self._state, self._full_at, self._unwanted = state, 0, False
             self._timer.set()
 
-    def note(self, component: str, rank: int, output: str) -> None:
-        if self._state is not None:
-            self._changed.add((component, rank, output))
-            self._timer.set(_RETRY if self._failed else 0)
+    def begin(self, state: ShardState, then: Callable[[], None]) -> None:
+        """Follow it, and call back once, when the disk has answered or has had its time."""
+        waiting = [then]
 
-    def after(self, action: Callable[[], None]) -> None:
-        """Once every put that has been noted is on disk. Actions keep their order."""
-        if self._failed or self._slow or not (self._changed or self._busy):
-            return action()
-        (self._after_next if self._changed else self._after_this).append(action)
-        self._overdue.set(_PATIENCE)
+        def go_on(_: bool = False) -> None:
+            if waiting:
+                waiting.pop()()
+
+        self.follow(state)
+        self._after_next = self._after_next or go_on
+        self._env.later(PATIENCE, go_on)
+
+    def add(self, note: m.NoteDigests, reply: Callable[[m.NoteDigestsReply], None]) -> None:
+        """Of notes that share a write, only the last is answered."""
+        for output, time, digest in note.puts:
+            unput, ahead = self._stream(output).next, self._ahead.get(output, {}) | {time: digest}
+            self._ahead[output] = {t: each for t, each in ahead.items() if t >= unput}
+            self._changed.add(output)
+
+        def answer(written: bool) -> None:
+            reply(m.NoteDigestsReply(note.shard, note.epoch, note.number, note.sent, written))
+
+        if self._discarded:
+            return answer(False)
+        self._after_next = answer
+        self._timer.set(_RETRY if self.error else 0)
 
     def seal(self) -> None:
-        self._state, self._changed = None, set()
-        self._after_this, self._after_next = [], []
+        self._state, self._changed, self._ahead = None, set(), {}
+        self._after_this = self._after_next = None
 
     def erase(self) -> None:
         """Other brokers have the shard now."""
+
+        def removed(_: None) -> None:
+            self.error = ""
+
+        def attempt() -> None:
+            if self._unwanted:
+                self._env.work("disk", self._remove_before, removed, again)
+
+        def again(_: Exception) -> None:
+            self._env.later(_RETRY, attempt)
+
         if not self._unwanted:
             self._unwanted = True
-            self._env.work("disk", self._remove_before, lambda _: None, lambda _: None)
+            attempt()
 
     def _write(self) -> None:
         if self._busy or (state := self._state) is None:
             return
         anew = self._end >= self._full_at
+        if not (anew or self._changed):
+            return
         if anew:
             self._written, self._end = {}, 0
             self._changed = {(c, r, o) for c, r, member in state.everyone() for o in member.streams}
-        runs = [self._run(state, output) for output in self._changed]
+        runs = [self._run(output) for output in self._changed]
+        for output in self._changed & self._ahead.keys():
+            runs += [(output_name(*output), t, 0, d) for t, d in self._ahead[output].items()]
         runs += [(n, t, 0, d) for n, puts in state.lost.items() if anew for t, d in puts.items()]
-        text = msgspec.msgpack.encode(_Record(state.generation, len(state.rewinds), runs))
+        history = len(state.rewinds)
+        text = msgspec.msgpack.encode(_Record(state.generation, history, runs, state.epoch))
         record = _HEADER.pack(len(text), Body.of(text).digest) + text
         record += bytes(-len(record) % self._disk.block)
         offset, self._end = self._end, self._end + len(record)
         if anew:
             self._full_at = 4 * self._end + _MOST_APPENDED
 
-        def write() -> None:
+        def write() -> OSError | None:
+            try:
+                if anew:
+                    self._file = max(self._files(), default=0) + 1
+                self._disk.write(self._shard, self._file, offset, [record])
+            except OSError as error:
+                self._remove_before()
+                return error
             if anew:
-                self._file = max(self._files(), default=0) + 1
-            self._disk.write(self._shard, self._file, offset, [record])
-            if anew:
-                self._remove_before(self._file)
+                with suppress(OSError):
+                    self._remove_before(self._file)
+            return None
 
-        self._busy, self._changed, self._began = True, set(), self._env.now()
-        self._after_this, self._after_next = self._after_next, []
-        self._env.work("disk", write, self._finished, self._finished)
+        self._busy, self._changed = True, set()
+        self._after_this, self._after_next = self._after_next, None
+        was_discarded, self._discarded = self._discarded, False
+        self._env.work("disk", write, partial(self._finished, was_discarded), self._failed)
 
-    def _finished(self, error: Exception | None) -> None:
-        if error and not self._failed:
+    def _finished(self, was_discarded: bool, error: OSError | None) -> None:
+        if error and not was_discarded:
             log.warning("cannot write the digests of %s's steps: %s", self._shard, error)
-        self._busy, self._failed = False, error is not None
+        self._busy, self._discarded, self.error = False, error is not None, ""
+        answer, self._after_this = self._after_this, None
         if error:
-            self._full_at = 0
-        if self._changed or not self._full_at:
-            self._timer.set(_RETRY if error else 0)
-        self._slow = self._env.now() - self._began >= _PATIENCE
-        self._let_go(everything=self._failed or self._slow)
+            answer, self._after_next, self._full_at = self._after_next or answer, None, 0
+        self._timer.set(_RETRY if error else 0)
+        if answer:
+            answer(not error)
 
-    def _stop_waiting(self) -> None:
-        if self._busy and (left := self._began + _PATIENCE - self._env.now()) <= 0:
-            self._slow = True
-            self._let_go(everything=True)
-        elif self._after_this or self._after_next:
-            self._overdue.set(left if self._busy else _PATIENCE)
+    def _failed(self, error: Exception) -> None:
+        if not self.error:
+            log.error("cannot write or remove the digests of %s's steps: %s", self._shard, error)
+        self._busy, self._full_at, self.error = False, 0, str(error) or repr(error)
+        self._after_this, self._after_next = None, self._after_next or self._after_this
+        self._timer.set(_RETRY)
 
-    def _let_go(self, everything: bool) -> None:
-        due, self._after_this = self._after_this, []
-        if everything:
-            due, self._after_next = due + self._after_next, []
-        for action in due:
-            action()
+    def _stream(self, output: Output) -> OutputState:
+        assert self._state is not None
+        return self._state.members[output[0]][output[1]].streams[output[2]]
 
-    def _run(self, state: ShardState, output: Output) -> tuple[str, int, int, bytes]:
-        stream = state.members[output[0]][output[1]].streams[output[2]]
+    def _run(self, output: Output) -> tuple[str, int, int, bytes]:
+        stream = self._stream(output)
         count = len(stream.digests) // DIGEST
         if output in self._written:
             count = min(count, (stream.next - self._written[output]) // stream.period)
@@ -163,15 +217,12 @@ class DigestLog:
         if old := [each for each in self._files() if number is None or each < number]:
             self._disk.remove(self._shard, old)
 
-    def _records(self) -> Iterator[_Record]:
-        """A record that is torn or has rotted is passed over."""
-        for number, size in sorted(self._files().items()):
-            data = self._disk.read(self._shard, number, 0, size).tobytes()
-            for at in range(0, len(data) - _HEADER.size, self._disk.block):
-                length, digest = _HEADER.unpack_from(data, at)
-                start = at + _HEADER.size
-                if 0 < length <= len(data) - start:
-                    text = data[start : start + length]
-                    with suppress(msgspec.DecodeError):
-                        if Body.of(text).digest == digest:
-                            yield msgspec.msgpack.decode(text, type=_Record)
+    def _records(self, data: bytes) -> Iterator[tuple[int, int, _Record]]:
+        """With the offsets of each and of the next. One that is torn or rotten is passed over."""
+        for at in range(0, len(data) - _HEADER.size, self._disk.block):
+            length, digest = _HEADER.unpack_from(data, at)
+            start, end = at + _HEADER.size, at + _HEADER.size + length
+            if length and end <= len(data) and Body.of(text := data[start:end]).digest == digest:
+                with suppress(msgspec.DecodeError):
+                    record = msgspec.msgpack.decode(text, type=_Record)
+                    yield at, end + -end % self._disk.block, record

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from gridlink.broker.disk import Chunk, FolderDisk
 from gridlink.errors import ConfigError
-from gridlink.util.durable import write_whole
+from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
@@ -72,6 +72,7 @@ class _Beside(FolderDisk):
     def __init__(self, own: OwnDisk, suffix: str) -> None:
         self._own = own
         super().__init__(own._path, suffix)
+        self._steps = own._steps
 
     @property
     def _path(self) -> Path:
@@ -83,5 +84,7 @@ class _Beside(FolderDisk):
         super().write(shard, number, offset, chunks)
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
+        """Durably, since it is a file's absence that tells of a failed write."""
         self._own.require_own()
         super().remove(shard, numbers)
+        sync_folder(self._path)

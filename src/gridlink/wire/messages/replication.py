@@ -74,6 +74,28 @@ class ConfirmEpochReply(ToShard):
     number: int
 
 
+PutDigest = tuple[tuple[str, int, str], int, bytes]
+"""A put's component, rank and output, its time, and the part of its digest that is kept."""
+
+
+class NoteDigests(ToShard):
+    """To the near holder: write these to disk. Their puts wait for the answer."""
+
+    number: int
+    sent: float
+    """By the far holder's clock."""
+    puts: list[PutDigest]
+
+
+class NoteDigestsReply(ToShard):
+    """It answers the earlier ones too."""
+
+    number: int
+    sent: float
+    written: bool
+    """If not, the disk has no digests of the shard at all."""
+
+
 class GetLackingCuts(ToShard):
     """From a command. The answer's body lists the cuts that the shard cannot go back to.
 
@@ -83,6 +105,9 @@ class GetLackingCuts(ToShard):
 
 class GetSnapshot(ToShard):
     """Asks the source for the shard. After a power cut, the body has the sender's digests."""
+
+    whole: bool = True
+    """Whether those are all that its disk was given."""
 
 
 class Snapshot(ToShard):

@@ -1,0 +1,83 @@
+"""The far holder lets nobody see a piece until a power cut would leave a trace of it.
+
+Both holders' disks should have its digest, so that either may be lost. A disk that has discarded
+its digests counts too, since it then shows that it cannot tell. One that is slow is done without,
+but only once the other has the digest.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.storage.digest_log import PATIENCE, DigestLog
+from gridlink.wire import messages as m
+from gridlink.wire.env import Peer
+
+Action = Callable[[], None]
+
+
+@dataclass(slots=True)
+class _Progress:
+    """Of one holder's disk."""
+
+    answered: int = 0
+    written: bool = False
+    slow: bool = False
+
+
+class DigestGate:
+    def __init__(self, epoch: ShardEpoch, log: DigestLog, near: Peer) -> None:
+        self._epoch, self._log, self._near = epoch, log, near
+        self._here, self._there = _Progress(), _Progress()
+        self._puts: list[m.PutDigest] = []
+        self._behind_puts: list[Action] = []
+        self._number = 0
+        self._sent: deque[tuple[m.NoteDigests, list[Action]]] = deque()
+        self._sender, self._overdue = epoch.timer(self._send), epoch.timer(self._let_go)
+
+    def note(self, put: m.PutDigest) -> None:
+        self._puts.append(put)
+        self._sender.set()
+
+    def after(self, action: Action) -> None:
+        """Once every put that has been noted is traced. Actions keep their order."""
+        if self._puts:
+            self._behind_puts.append(action)
+        elif self._sent:
+            self._sent[-1][1].append(action)
+        else:
+            action()
+
+    def noted_by_near(self, _: Peer, answer: m.NoteDigestsReply, __: None) -> None:
+        self._noted(self._there, answer)
+
+    def _send(self) -> None:
+        epoch = self._epoch
+        self._number += 1
+        note = m.NoteDigests(epoch.shard, epoch.number, self._number, epoch.env.now(), self._puts)
+        self._sent.append((note, self._behind_puts))
+        self._puts, self._behind_puts = [], []
+        self._near.send(note)
+        self._log.add(note, partial(self._noted, self._here))
+
+    def _noted(self, disk: _Progress, answer: m.NoteDigestsReply) -> None:
+        disk.answered, disk.written = answer.number, answer.written
+        disk.slow = self._epoch.env.now() - answer.sent >= PATIENCE
+        self._let_go()
+
+    def _let_go(self) -> None:
+        disks = self._here, self._there
+        while self._sent:
+            note, actions = self._sent[0]
+            if behind := [disk for disk in disks if disk.answered < note.number]:
+                if not any(disk.written and disk.answered >= note.number for disk in disks):
+                    return
+                left = note.sent + PATIENCE - self._epoch.env.now()
+                if left > 0 and not behind[0].slow:
+                    return self._overdue.set(left)
+                behind[0].slow = True
+            self._sent.popleft()
+            for action in actions:
+                action()
