@@ -40,7 +40,7 @@ ruleset h: Holder do
   ruleset f: Fate do
     rule "a disk goes bad"
       outcome = undecided & fate[h] = sound & f != sound & cut = (f = lost) & bad_disks() < BAD_DISKS
-      & (STUCK_AND_LOST | fate[1 - h] != stuck | f = stuck | (f = full & seen = 0)) ==>
+      & (STUCK_AND_LOST | taken = 0 | fate[1 - h] = sound | (f = stuck) = (fate[1 - h] = stuck)) ==>
     begin fate[h] := f; has_log[h] := f != lost; end;
   end;
 
