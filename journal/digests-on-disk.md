@@ -11,7 +11,10 @@
 | A put waits for its digest to be on disk, however long | No. A slow or full disk would then stop a run whose copies are in memory |
 | A file of digests on each holder, which no put waits for | Built first. It was one write behind, so a step put just before the cut passed with other values |
 | Near hides a piece until its digest is on disk | No. Packets go from the rank, and near cannot hold them |
-| **That file, and far answers a put only once it has the digest, or after a second** | Built, in `broker/storage/digest_log.py`. To the protocol it is only a slower network |
+| That file, and far answers a put only once it has the digest, or after a second | Built second. If far's disk was full, stuck or lost, the last steps passed in silence |
+| Refuse the replay whenever far's file is in doubt | No. A power cut and one lost disk must not need the operator |
+| Tell the coordinator when neither disk answers | No. Under Slurm its records are on the same file system |
+| **Far answers once both holders' files have the digest, or after a second once either has** | Built, in `broker/replication/digest_gate.py`, and checked by `protocol/trace.m` |
 
 The new bytes are saved, since the old ones are gone, and the put raises. It raises again in each life until the model goes on
 past those steps, or the run is rewound.
@@ -19,9 +22,15 @@ past those steps, or the run is rewound.
 The wait costs a put one or two synced writes. With one small rank on each side, on a busy machine, the median put went from
 0.6 ms to 1.8 ms (1,000 puts, one run each).
 
-What remains takes a second fault beside the power cut: far's disk is full, stuck or lost, or the shard has just moved. Near's own file
-then still has all but its last write. A model that drifts is still caught at an earlier step, unless all its steps since the
-checkpoint are among those. `replay = "rewind"` and `durability = "disk"` have no such gap.
+Near writes while far does, so the second disk adds two small messages and a round trip. On a very busy machine the median put took
+2.0 to 2.5 ms before and 2.0 to 2.2 ms after (2,000 puts, three runs each). A put now also waits up to a second for a frozen near.
+
+A disk that cannot write removes its file, which a full one still can, and then counts as having answered. So puts go on when every
+disk is full. If after a power cut neither holder has a whole file, a producer's join raises `ReplayMismatch`, until the run is
+rewound, or is stopped and started again. While both disks are stuck, or can neither write nor remove, puts wait and the shard moves.
+
+What remains takes two bad disks beside the power cut: one is stuck or an old copy, and the other is lost or fills up. The first then
+has the bytes of a sound disk and an earlier cut. Only a third disk could tell, and then three bad ones would do the same.
 
 The file is written anew after 128 KiB of appends. At 1 MiB, its rise and fall on two holders now and then failed the
 test that a long run's disk stays flat.

@@ -35,7 +35,10 @@ A mark is never ahead of a sound disk, so one bad disk alone recovers as before.
 
 **What no evidence tells.** A copy from within the last mark's lag: one write if processes die, about a second in a real power
 cut, and 5 s and a heartbeat if only the records have a mark. What is then left is byte for byte what one lost disk and a
-slightly earlier power cut leave, and that must recover by itself. Only a third synced write before each answer would tell.
+slightly earlier power cut leave, and that must recover by itself. Only a third synced write before each answer would tell. That
+write would have to be the coordinator's, so no synced put could return while the seeds are away, which is one ordinary fault. And it
+moves the limit without removing it: old seeds' disks would then hide the same loss. Marks that are synced before each answer would
+double a synced put's time, and help only if the lost log's own mark survives. Neither was built.
 
 **Cost.** For each synced write, one small message and one write to the page cache on each holder, which no put waits for. One
 more sync a second for each busy shard, and one write to the store every 5 s. Placements have two more optional fields.

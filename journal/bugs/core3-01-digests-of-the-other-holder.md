@@ -12,10 +12,11 @@ or for being beside the ranks, and may have no digests.
 
 **Fix.** The other holder sends its digests with its request for the shard, and the source merges them in before it
 answers.
-A source that cannot read its own goes by those alone. If there are none, the epoch fails and is tried again.
+A source that cannot read its own goes by those alone. If there are none, its producers are refused once.
 That still missed a holder that the new pair left out for the ranks' own broker (`core5/03`). So a shard now goes back on
 its last two holders, and only then moves home.
 
 **Cost.** One message of about 20 bytes for each step that is remembered, after a power cut.
 
-**Test.** `tests/runs/test_replays_after_a_power_cut.py`, `test_either_holder_s_digests_are_enough`.
+**Test.** `tests/runs/test_replays_after_a_power_cut.py`, `test_either_holder_s_digests_are_enough`. Its two cases of a read error
+were later run with that fix taken out, and both failed.

@@ -13,22 +13,10 @@ logs need none. But a log that opens can still turn out damaged, or lack its end
 **Fix.** Every holder hands in its mark, and the records' mark always counts. No copy that is behind one is preferred, or taken
 without `DataLost`. So a newer log with a rotten step now beats an old copy, and only that step is lost.
 
-**Backups.** `cp -a` of a running run reads the marks later than the logs, which gives the very bytes of a log that was cut
-short. So a mark also holds the `ctime` of the folder's token, which no copy keeps. If both holders have logs, and both marks
-were written in another folder, the history ends with the newest log.
+**Backups.** `cp -a` of a running run may read the marks later than the logs, which gives the very bytes of a log that was cut
+short. [No rule can tell the two apart](core5-02-backup-told-by-a-guess.md).
 
-| Other ways | Verdict |
-| --- | --- |
-| No exception | Most copies of a busy run would begin with `DataLost` |
-| A mark counts only as far as the log beside it | A log that was cut short would show only in the records, seconds late |
-| The run's identity | A backup that is restored in place keeps it |
-| An inode | One that is removed and restored may get its number again |
-
-**What is left.** A folder in which one log is cut short and the other old, and which is then copied whole, passes for such a
-backup. So it does after `chmod` or `chown` of the token.
-
-**Cost.** At a start after a crash or `down`, up to two more writes to the records for each synced shard. Marks have 16 more
-bytes. No release had them.
+**Cost.** At a start after a crash or `down`, up to two more writes to the records for each synced shard.
 
 **Test.** `tests/runs/test_old_disk_beside_a_bad_one.py`, from `test_beside_a_rotten_step_only_that_step_is_lost` on.
 

@@ -17,3 +17,23 @@ options, and what remains.
 steps again, its puts go by the log.
 
 **Test.** `tests/runs/test_replays_after_a_power_cut.py`. The simulator does not have these files.
+
+## Beside a bad disk
+
+Only far's file was waited for, and not if it failed or took a second. So one full, stuck or lost disk left the last steps
+uncompared, and no file at all passed for no lost steps. A put now waits for both disks, and a shard with no whole file refuses its
+producers once. A stuck write of digests now counts as a stuck disk, so the shard leaves it.
+
+**Cost.** Two messages for each batch of puts. Each epoch of a shard in memory begins with one synced write on each holder. Puts stop
+while every disk is stuck. Placements and shard files each have one more optional field.
+
+**Test.** `tests/runs/test_digest_comes_first.py`.
+
+**Changed test.** `test_puts_go_on_when_no_disk_takes_their_digests[stuck]` demanded that a step be seen of which no disk has a trace.
+In its place, puts must go on if both holders' disks are stuck, and must wait if every broker's is.
+
+**Found on the way.** After a power cut, a shard whose only copy was on a failing disk was given the same two holders anew at every
+review, and so never served. That placement now stands while it works.
+
+**After `DataLost`.** A synced shard keeps no digests beside its log, so steps that an old copy lacks cannot be compared. The error now
+says so, and advises `gridlink rewind`.

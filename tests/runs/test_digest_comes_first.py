@@ -78,7 +78,9 @@ def restart(run, links, lost=()):
 def assert_compared(ocean):
     """A shard that leaves a bad disk writes the step itself."""
     put(ocean, 20)
-    with pytest.raises(gridlink.ReplayMismatch, match="before a power cut|differ from those saved"):
+    with pytest.raises(
+        gridlink.ReplayMismatch, match=r"before a power cut|differ from those saved"
+    ):
         put_other_values(ocean, 30)
 
 
