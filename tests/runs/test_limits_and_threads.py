@@ -1,5 +1,6 @@
 """A batch system's limits on a process, and a rank whose threads share one link."""
 
+import errno
 import resource
 import subprocess
 import sys
@@ -63,6 +64,38 @@ def test_a_rank_at_its_limit_of_open_files_is_served_by_its_holders(story):
     for t in (0, 10, 20, 30):
         check(air.get("ocean", t, timeout=20), t)
         put(air, t + 10)
+
+
+@pytest.mark.parametrize("fault", ["folder", "memory"])
+def test_an_idle_rank_follows_a_failover_after_a_passing_fault(story, monkeypatch, fault):
+    run = story(pair(), brokers=4)
+    ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b3")
+    exchange(ocean, air, 0)
+    session, struck = air._session, []
+
+    def fail(*_):
+        struck.append(True)
+        raise OSError(errno.EIO, "the folder") if fault == "folder" else MemoryError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(session.bootstrap, "add", fail)
+        run.kill_broker("b3")
+        wait_until(lambda: struck)
+    wait_until(lambda: session.attached and session.placement.near.name != "b3")
+
+
+def test_a_rank_that_cannot_dial_for_its_limit_of_open_files_says_so(story):
+    run = story(table("timeouts", lost=3) + pair(), brokers=4)
+    ocean, air = run.puppet("ocean", broker="b3"), run.link("air")
+    exchange(ocean, air, 0)
+    process = psutil.Process(ocean.pid)
+    limits = process.rlimit(resource.RLIMIT_NOFILE)
+    process.rlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    run.kill_broker("b3")
+    with pytest.raises(gridlink.NotSaved, match="limit of open files"):
+        put(ocean, 10)
+    process.rlimit(resource.RLIMIT_NOFILE, limits)
+    exchange(ocean, air, 10)
 
 
 @pytest.fixture

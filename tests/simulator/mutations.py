@@ -137,7 +137,7 @@ def tunnels_lead_nowhere(real, tunnels, peer, tunnel):
 @around(wait_report, "_wait")
 def next_time_waits_for_ranks(real, *arguments):
     if wait := real(*arguments):
-        wait.asks_oldest_read = False
+        wait.only_asks = False
     return wait
 
 

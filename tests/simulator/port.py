@@ -63,6 +63,8 @@ class Channel:
 
 
 class Port:
+    at_file_limit = False
+
     def __init__(self, network, window):
         """`window` is how many unread messages a connection takes before it pushes back."""
         self._network, self._window = network, window

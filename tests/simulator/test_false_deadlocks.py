@@ -13,9 +13,12 @@ from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
 from tests.simulator.scripting import AIR, OCEAN, holding
 from tests.simulator.world import World
 
+SIBLING = "air", 1
+
 
 def play(ocean, air, story):
-    scenario = Scenario(RunSpec(components={"ocean": ocean, "air": air}), {OCEAN: "b3", AIR: "b1"})
+    homes = {OCEAN: "b3", AIR: "b1", SIBLING: "b1"}
+    scenario = Scenario(RunSpec(components={"ocean": ocean, "air": air}), homes)
     world = World(scenario, 0, model=Puppet)
     world.play(lambda _: story(world, joined(world, OCEAN), joined(world, AIR)))
 
@@ -56,3 +59,38 @@ def test_nor_is_a_put_that_is_held_while_another_is_on_its_way():
     ocean.outputs["deep"] = ocean.outputs[OUTPUT]
     air.inputs["deep"] = replace(air.inputs[INPUT], output="deep", lag=0, max_behind=4)
     play(ocean, air, story)
+
+
+def test_nor_is_a_rank_that_has_gone_past_the_checkpoint_that_it_withdrew():
+    def steps(first, last):
+        return lambda x: [(x.get(INPUT, t), x.checkpoint(t + 1)) for t in range(first, last + 1)]
+
+    def story(world, ocean, slow):
+        fast = joined(world, SIBLING)
+        result(ocean.put(0, 1, 2, 3)), result(fast.begin(steps(0, 0))), fast.kill()
+        fast = joined(world, SIBLING)
+        result(slow.begin(steps(0, 0)))
+        calls = fast.begin(steps(1, 4)), ocean.put(4)
+        sleep(5)
+        assert not any(call.done() for call in calls)
+        assert all(map(result, (slow.begin(steps(1, 4)), *calls)))
+
+    play(component(1), component(2, "ocean", produces=False, checkpoint_every=1), story)
+
+
+def test_nor_is_a_rank_that_asks_for_coverage_beside_one_that_waits_in_a_get():
+    def story(world, ocean, air):
+        sibling = joined(world, SIBLING)
+        for rank in (ocean, air, sibling):
+            result(rank.put(0))
+        for rank in (ocean, air, sibling):
+            result(rank.get(0))
+        result(air.put(1))
+        with holding(world, m.QueryReply) as held:
+            calls = ocean.get(1), air.get(1)
+            sleep(1.5)
+            coverage = sibling.begin(lambda link: link.coverage(INPUT))
+            sleep(3)
+        assert held and result(coverage).all() and not any(call.done() for call in calls)
+
+    play(component(1, "air"), component(2, "ocean"), story)

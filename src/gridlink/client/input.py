@@ -25,6 +25,7 @@ from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import AssemblyPlan, RankSchedule
+from gridlink.util.signals import suppress_os_errors
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.segment import RankSegment
@@ -254,7 +255,8 @@ class Input:
             self._direct.connect(reply.addresses)
         elif reply.board and session.inbox and attachment == session.attachment:
             every, word = self.coupling.input.every, self.cursor.word
-            self._source = BoardSource(session, session.inbox, reply.board, every, word)
+            with suppress_os_errors():  # At the process's limits, the holders deliver.
+                self._source = BoardSource(session, session.inbox, reply.board, every, word)
         return body.data if body else None
 
     def _await_delivery(

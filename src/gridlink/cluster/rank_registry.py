@@ -178,6 +178,8 @@ class RankRegistry:
             if (report := reports.get((component, rank))) and report.life == life
         }
         begun = {*ranks.marks, *(time for marks in taken.values() for time in marks)}
+        for marks in set(taken.values()):  # A new life may go on past one that it has withdrawn.
+            begun -= {time for time in begun if time not in marks and time < max(marks, default=0)}
         time = min((time for time in begun if time > complete), default=0)
         untold: dict[str, list[int]] = {}
         for rank, shard in enumerate(ranks.shards):

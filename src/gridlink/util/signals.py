@@ -3,7 +3,8 @@
 import errno
 import logging
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from traceback import walk_tb
 
 
@@ -21,13 +22,21 @@ def is_foreign(error: BaseException) -> bool:
     """Whether the model's code has raised it, as a signal handler may at any point of a call."""
     frames = [frame for frame, _ in walk_tb(error.__traceback__)]
     module = frames[-1].f_globals.get("__name__", "") if frames else "gridlink"
-    return module.partition(".")[0] not in ("gridlink", "socket")
+    return module.partition(".")[0] not in ("gridlink", "socket", "pathlib", "glob")
 
 
 def pass_on_interrupt(error: OSError) -> None:
     """A watchdog's TimeoutError is an OSError too, and says nothing of the system."""
     if not isinstance(error, ConnectionError) and error.errno != errno.ENOMEM and is_foreign(error):
         raise error
+
+
+@contextmanager
+def suppress_os_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        pass_on_interrupt(error)
 
 
 def warn(text: str, *values: object) -> None:

@@ -37,8 +37,8 @@ class Wait(Struct, array_like=True):
     seconds: float
     shards: list[str] = []
     """The shards that have not answered for it."""
-    asks_oldest_read: bool = False
-    """It only asks those shards what they keep, and so waits for no rank."""
+    only_asks: bool = False
+    """It asks those shards what they keep or cover, and so waits for no put."""
     unasked: float = 0.0
     """Of a poll's seconds, those since its last get. It may have been given up."""
 

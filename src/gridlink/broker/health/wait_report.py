@@ -102,7 +102,7 @@ def _wait(
     if (reader := role.readers.get(f"{session.component}.{waiting.name}")) is None:
         return None
     wait.shards, planned = reader.awaited(session, waiting.time)
-    wait.asks_oldest_read = planned and reader.oldest_reads.missing(session.rank) is not None
+    wait.only_asks = waiting.only_asks
     if not planned:
         wait_edges.append(WaitEdge(reader.coupling.key, "get", waiting.time, [session.rank], []))
     return wait

@@ -5,6 +5,7 @@ import socket
 from dataclasses import dataclass
 
 from gridlink.errors import ConfigError
+from gridlink.util.signals import suppress_os_errors
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest, local_address
 
 RunPlace = str | os.PathLike[str] | RunFolder | None
@@ -122,11 +123,21 @@ class RunLocator:
 
     def machine(self) -> str | None:
         """Brokers on this machine are reached through shared memory."""
-        card = self.home_card()
+        card = None
+        with suppress_os_errors():
+            card = self.home_card()
         return card.machine if card and card.host == socket.gethostname() else None
 
     def address(self, attempt: int) -> str | None:
-        """Its own broker's first, then the seeds', then the rest in turn."""
+        """Its own broker's first, then the seeds', then the rest in turn.
+
+        A folder that cannot be read just now has none, and is looked at again by the next attempt.
+        """
+        with suppress_os_errors():
+            return self._address(attempt)
+        return None
+
+    def _address(self, attempt: int) -> str | None:
         home = self.home_card()
         if self.manifest.outer_seed and attempt % 2 and self.machine() is None:
             return self.manifest.outer_seed
@@ -143,7 +154,9 @@ class RunLocator:
         return card.address if card else None
 
     def stopped(self) -> bool:
-        return self.folder.stopped_file.exists()
+        with suppress_os_errors():
+            return self.folder.stopped_file.exists()
+        return False
 
 
 def _refuse_other_host(folder: RunFolder, card: BrokerInfo) -> None:

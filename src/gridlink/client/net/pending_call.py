@@ -36,7 +36,12 @@ class PendingCall(Generic[R]):
         self.answered: Callable[[], None] | None = None
 
     def unserved(
-        self, seconds: float, who: tuple[str, int], placement: Placement | None, folder: Path
+        self,
+        seconds: float,
+        who: tuple[str, int],
+        placement: Placement | None,
+        folder: Path,
+        at_file_limit: bool,
     ) -> Failure:
         """Why the rank gives it up, when no broker has taken it in hand."""
         message = self.message
@@ -52,6 +57,8 @@ class PendingCall(Generic[R]):
         )
         if placement and placement.awaits:
             text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."
+        elif at_file_limit:
+            text = "this process is at its limit of open files, and cannot dial its brokers."
         reads = isinstance(message, m.Get | m.GetOldestRead | m.GetCoverage | m.ConfirmLife)
         kind = "PeerLost" if reads else "NotSaved"
         return Failure(kind, text, *who, getattr(message, "time", None))

@@ -1,5 +1,6 @@
 """A rank's sockets. Nothing here blocks but `wait`, which serves them all."""
 
+import errno
 import socket
 import time
 from collections.abc import Callable
@@ -131,6 +132,8 @@ class Poller:
         self._callers: list[Connection] = []
         self.backlogs: set[int] = set()
         self._waker: Waker | None = None
+        self.at_file_limit = False
+        """Whether the last dial failed for that."""
 
     def waker(self) -> Waker:
         """It rings when `wait` has something to do, unless a thread waits there already."""
@@ -146,8 +149,9 @@ class Poller:
             channel = self._channel_of(sockets.dial(address, watchful=not callee), reuse=True)
         except OSError as error:
             pass_on_interrupt(error)
+            self.at_file_limit = error.errno == errno.EMFILE
             return Connection(self, None, handler)
-        connection = self._add(channel, handler)
+        connection, self.at_file_limit = self._add(channel, handler), False
         if not share:
             connection.congestion = Congestion(channel.sock)
             connection.send(hello)

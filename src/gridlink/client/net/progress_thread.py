@@ -65,5 +65,8 @@ class ProgressThread:
                     session.tend()
                 self._build()
                 self.mind()
+            except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.
+                session.torn, self.minding = True, False
+                self._waker.arm(False)
             finally:
                 self.lock.release()

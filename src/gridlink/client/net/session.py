@@ -195,7 +195,8 @@ class Session:
                     unserved = 0 if taken and not self._uneasy else unserved + 1
                     if self._is_forsaken(call, unserved * TICK, patience or self.patience):
                         who, folder = (self.component, self.rank), self._locator.folder.path
-                        raise call.unserved(unserved * TICK, who, self.placement, folder).error()
+                        where = self.placement, folder, poller.at_file_limit
+                        raise call.unserved(unserved * TICK, who, *where).error()
         except GridlinkError as error:
             if poll and type(error) is Timeout:
                 poll.tick_at, poll.ticks, poll.unserved = tick_at, ticks, unserved

@@ -96,7 +96,7 @@ class WaitForGraph:
             for rank in edge.waiters
             if (wait := self._waits.get((component, rank)))
             and (wait.call, wait.name, wait.time) == call
-            and not wait.asks_oldest_read
+            and not (wait.only_asks and edge.blockers)
         ]
         if not waiters:
             return
