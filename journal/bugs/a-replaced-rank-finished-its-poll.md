@@ -25,3 +25,7 @@ long that waited. No safe get can return then, so it now withholds only the near
 
 **What failed.** Two earlier fixes starved polls: an age limit on confirmations, and a fresh confirmation within the
 timeout. Both assumed that the timeout could not give way. But only a wait can tell a slow holder from a lost one.
+
+**A second reading.** A developer (a model) who had not written the change found that test as strict as before about what it is for: the
+delivery still comes only after its poll has ended, and must be sent once. The old mock could be satisfied only by the unsafe rule, which
+`get.m` now has as the variant `poll_keeps_answer`. The rewritten mutation `get_does_not_wait_for_the_last_cursor` removes the same two waits.

@@ -20,3 +20,6 @@ its last two holders, and only then moves home.
 
 **Test.** `tests/runs/test_replays_after_a_power_cut.py`, `test_either_holder_s_digests_are_enough`. Its two cases of a read error
 were later run with that fix taken out, and both failed.
+
+With the other holder's digests left out, its case `none-near's disk` fails. With the choice of holders undone, so does
+`test_so_they_are_if_the_shard_had_left_its_ranks_broker[none-far]`. The cases with checkpoints and an emptied disk pass either way.

@@ -18,3 +18,5 @@ its ranks' lives when it enlists, and records that lack one take it from there.
 **Cost.** A few bytes for each rank when a broker enlists, where machines share no folder.
 
 **Test.** That test, `tests/simulator/test_old_records.py`, and `tests/cluster/test_a_life_that_is_given_twice.py`.
+
+With either half of the fix taken out, its own test of those last two fails.
