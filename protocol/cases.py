@@ -41,6 +41,7 @@ CASES = [
     Case("roll", "roll", "FLAW=none"),
     Case("close", "close", "QUESTIONS=3"),
     Case("trace", "trace", "BAD_DISKS=2"),
+    Case("take_back", "take_back", "LIVES=3 INTERRUPTS=2"),
     # Rule 1
     flaw("put", "overwrite", TWO_VERSIONS),
     flaw("put", "direct_repeat", TWO_VERSIONS),
@@ -74,6 +75,7 @@ CASES = [
     flaw("get", "no_wait_for_cursor", MISLED),
     flaw("get", "get_ignores_word", ZOMBIE),
     flaw("get", "far_unasked", ZOMBIE),
+    flaw("get", "poll_keeps_answer", ZOMBIE),
     flaw("get", "wordless_unlogged", REFUSED),
     flaw("get", "get_before_okay", REFUSED),
     # Rule 9
@@ -106,6 +108,13 @@ CASES = [
     flaw("get", "no_advance", REFUSED),
     flaw("get", "trust_any_word", REFUSED, "READS=2 LIVES=3 RETRIES=0"),
     flaw("get", "note_in_new_word", REFUSED),
+    flaw("take_back", "no_receipt", "max_behind"),
+    flaw("take_back", "credit_by_note", "max_behind"),
+    flaw("take_back", "dead_rank_heard", "max_behind"),
+    flaw("take_back", "seal_keeps_note", "max_behind"),
+    flaw("take_back", "successor_silent", "max_behind"),
+    flaw("take_back", "interrupt_untold", "max_behind"),
+    Case("take_back", "receipt_lost", "EXACT=true", MISLED),
     # Rule 13
     flaw("slots", "reuse_on_return", OVERWRITTEN),
     flaw("slots", "reuse_abandoned", OVERWRITTEN),

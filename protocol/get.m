@@ -5,7 +5,7 @@
 
 type Flaw: enum {
   none, no_wait_for_cursor, get_ignores_word, attach_keeps_words, close_commits_only, seal_drops_note,
-  far_unasked, wordless_unlogged, get_before_okay, get_unfenced, no_advance,
+  far_unasked, poll_keeps_answer, wordless_unlogged, get_before_okay, get_unfenced, no_advance,
   trust_any_word, note_in_new_word, release_last_read, release_by_word };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
@@ -171,6 +171,10 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
     & (r.carrier = SAVED | FLAW = no_wait_for_cursor)
     & ((r.phase = ATTACHED & far.attached = l) | FLAW = far_unasked)
   ==> begin r.get := CLEARED; r.too_late := l < started; end;
+
+  rule "a poll times out, and the next begins" r.get = CLEARED | r.get = RECORDED ==> begin
+    if FLAW = poll_keeps_answer then r.too_late := l < started; else r.get := NOT_BEGUN; end;
+  end;
 
   rule "far logs a get"
     r.get = NOT_BEGUN & r.next < READS

@@ -70,6 +70,8 @@ class CursorReporter:
         return renewed
 
     def heard(self, session: RankSession, unread: int) -> None:
+        if session.ended is not None:  # Its last call has come by way of the far holder.
+            return
         self._heard[session.rank] = session.attachment[0]
         self._ended.pop(session.rank, None)
         if session.segment is not None:

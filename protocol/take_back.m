@@ -1,0 +1,217 @@
+-- A get that tells of its read, and is then interrupted or killed before it returns.
+-- Lives do not overlap here, since get.m checks zombies. A failover is one step.
+
+type Flaw: enum {
+  none, no_receipt, successor_silent, interrupt_untold, seal_keeps_note,
+  dead_rank_heard, credit_by_note };
+
+const FLAW: none; READS: 3; LIVES: 3; FAILOVERS: 1; INTERRUPTS: 1; POLLS: 1;
+  EXACT: false;   -- hold next_time to the truth even where no holder can know it
+  DEPTH: 3;
+
+type
+  Count: 0..READS + 1;  Life: 0..LIVES;  Attachment: 0..LIVES + FAILOVERS + INTERRUPTS;
+  Cursor: record kept, unread, reach: Count; end;
+  Kind: enum {EMPTY, JOIN, GET, READ_DONE, TAKE_BACK};
+  Entry: record kind: Kind; time: Count; notes: boolean; author: Attachment; end;
+  Queue: array [0..DEPTH] of Entry;
+
+var
+  rank: record
+    phase: enum {DEAD, JOINING, IDLE, ASKED, FETCHED, NOTED, TOLD};
+    attached, cursor_saved: boolean;
+    next: Count;  has_read: boolean;
+    taken_back: Count;                 -- that read plus one, or 0
+  end;
+  life: Life;  attachment: Attachment;
+  words: array [Attachment] of record shared: boolean; noted, returned: Count; end;
+  wire, log: Queue;                    -- from the rank to far, and from far to near
+  far, near: Cursor;
+  session, watched: Attachment;        -- near's
+  ended: boolean;                      -- near has seen the watched attachment's connection end
+  heard: Life;
+  returned: Count;                     -- the referee: how many reads have returned
+  in_doubt: boolean;                   -- a read is told that has not returned, and is not yet taken back
+  unknowable: boolean;                 -- and the word that showed so is lost, or there was none
+  failovers: 0..FAILOVERS;  interrupts: 0..INTERRUPTS;  polls: 0..POLLS;  finished: boolean;
+
+function most(a, b: Count): Count; begin return a > b ? a : b; end;
+function before(a: Count): Count; begin return a > 0 ? a - 1 : 0; end;
+function noted(): Count; begin return words[watched].noted; end;
+function unreturned(): boolean; begin return noted() > words[watched].returned; end;
+function died_in_it(): boolean; begin return ended & unreturned(); end;
+function at_rest(): boolean; begin
+  return rank.phase = IDLE & rank.attached & wire[0].kind = EMPTY & log[0].kind = EMPTY;
+end;
+
+-- The first read for which the producer waits.
+function awaited(): Count; var known: Count; begin
+  known := noted() > near.unread ? near.unread + 1 : near.unread;
+  if FLAW != credit_by_note & (heard = life ? unreturned() : died_in_it()) & noted() <= known then
+    return noted() - 1;
+  end;
+  return known;
+end;
+
+procedure push(var q: Queue; e: Entry); begin
+  for i: 0..DEPTH do if q[i].kind = EMPTY then q[i] := e; return; end; end;
+  error "DEPTH is too small";
+end;
+
+procedure pop(var q: Queue; var e: Entry); begin
+  e := q[0];
+  for i: 1..DEPTH do q[i - 1] := q[i]; end;
+  clear q[DEPTH];
+end;
+
+procedure send(kind: Kind; time: Count; notes: boolean); var e: Entry; begin
+  e.kind := kind; e.time := time; e.notes := notes; e.author := attachment;
+  if rank.attached then push(wire, e); end;
+end;
+
+procedure pass(var c: Cursor; unread: Count); begin
+  if unread > c.unread then c.unread := unread; c.kept := most(c.kept, unread - 1); c.reach := c.kept + 1; end;
+end;
+
+procedure take_back(var c: Cursor; time: Count); begin
+  if c.kept <= time & time < c.unread then c.unread := time; end;
+end;
+
+procedure apply(var c: Cursor; e: Entry); begin
+  if e.kind = READ_DONE then pass(c, e.time);
+  elsif e.kind = TAKE_BACK then take_back(c, e.time);
+  elsif e.kind = GET then
+    c.kept := most(c.kept, e.time); c.reach := c.kept + 1;
+    if e.time = c.kept then c.unread := e.time; end;
+  end;
+end;
+
+procedure end_session(); begin ended := ended | (session > 0 & watched = session); session := 0; end;
+
+startstate begin
+  clear rank; clear words; clear wire; clear log; clear far; clear near;
+  life := 0; attachment := 0; session := 0; watched := 0; ended := false; heard := 0;
+  returned := 0; in_doubt := false; unknowable := false; finished := false;
+  failovers := FAILOVERS; interrupts := INTERRUPTS; polls := POLLS;
+end;
+
+---------------------------------------------------------------------------------- The rank
+
+ruleset beside_near: boolean do
+  rule "the rank attaches" !rank.attached & (rank.phase = DEAD | rank.phase = IDLE) ==> begin
+    end_session(); clear wire;
+    attachment := attachment + 1; session := attachment;
+    for a: Attachment do if a != watched then clear words[a]; end; end;
+    rank.attached := true; words[attachment].shared := beside_near; rank.cursor_saved := false;
+    if rank.phase = DEAD then rank.phase := JOINING; send(JOIN, 0, false); return; end;
+    if rank.taken_back > 0 & FLAW != interrupt_untold
+      & (!rank.has_read | rank.next = rank.taken_back - 1)
+    then send(TAKE_BACK, rank.taken_back - 1, false); end;
+    if rank.has_read then send(READ_DONE, rank.next, beside_near); end;
+  end;
+end;
+
+rule "a get finds its cursor saved"
+  rank.phase = IDLE & rank.attached & rank.next < READS & rank.cursor_saved & words[attachment].shared
+==> begin rank.phase := FETCHED; end;
+
+rule "a get is sent" rank.phase = IDLE & rank.attached & rank.next < READS & wire[DEPTH].kind = EMPTY
+==> begin send(GET, rank.next, false); rank.phase := ASKED; end;
+
+rule "a poll times out" rank.phase = ASKED & polls > 0 ==> begin polls := polls - 1; rank.phase := IDLE; end;
+
+rule "a get finds its attachment over" (rank.phase = ASKED | rank.phase = FETCHED) & !rank.attached
+==> begin rank.phase := IDLE; end;
+
+rule "a get notes its read" rank.phase = FETCHED & rank.attached & wire[DEPTH].kind = EMPTY ==> begin
+  rank.phase := NOTED; in_doubt := true;
+  if words[attachment].shared then words[attachment].noted := rank.next + 1; else unknowable := true; end;
+  if FLAW = no_receipt then words[attachment].returned := rank.next + 1; end;
+end;
+
+rule "a get sends its cursor" rank.phase = NOTED ==> begin
+  rank.phase := TOLD; rank.next := rank.next + 1; rank.has_read := true; rank.cursor_saved := false;
+  send(READ_DONE, rank.next, words[attachment].shared);
+end;
+
+rule "a get returns" rank.phase = TOLD ==> begin
+  rank.phase := IDLE; words[attachment].returned := rank.next;
+  returned := most(returned, rank.next); in_doubt := false; unknowable := false;
+end;
+
+rule "a get is interrupted"
+  interrupts > 0 & rank.phase != DEAD & rank.phase != JOINING & rank.phase != IDLE
+==> begin
+  interrupts := interrupts - 1;
+  if rank.phase = TOLD then rank.next := rank.next - 1; end;
+  rank.taken_back := rank.next + 1; rank.phase := IDLE; rank.attached := false;
+end;
+
+rule "the rank is killed" rank.phase != DEAD & rank.phase != JOINING & life < LIVES ==> begin clear rank; end;
+
+------------------------------------------------------------------------------- The holders
+
+rule "near sees the connection end" session > 0 & rank.phase = DEAD ==> begin end_session(); end;
+
+rule "far takes a call" wire[0].kind != EMPTY & log[DEPTH].kind = EMPTY ==> var e: Entry; begin
+  pop(wire, e); apply(far, e); push(log, e);
+end;
+
+procedure join(trusts: boolean); var kept, told, reach: Count; begin
+  life := life + 1;
+  told := most(near.unread, noted()); reach := most(near.reach, told); kept := most(near.kept, before(told));
+  if died_in_it() & noted() = kept + 1 then told := kept; end;
+  assert told <= returned | (unknowable & !EXACT) "next_time skips a read";
+  assert told + 1 >= returned "next_time repeats more than one read";
+  if told > 0 then send(READ_DONE, told, false); end;
+  if kept = told & told < reach & FLAW != successor_silent then
+    rank.taken_back := told + 1; send(TAKE_BACK, told, false);
+  end;
+  rank.phase := IDLE; rank.next := trusts ? told : returned; returned := most(returned, rank.next);
+end;
+
+ruleset trusts: boolean do
+  rule "near applies an entry" log[0].kind != EMPTY & (trusts | log[0].kind = JOIN) ==> var e: Entry; begin
+    pop(log, e); apply(near, e);
+    if e.kind = TAKE_BACK then
+      if noted() = e.time + 1 then watched := 0; ended := false; end;
+      if e.time = returned & e.author = attachment then in_doubt := false; unknowable := false; end;
+    end;
+    if FLAW = dead_rank_heard & e.author = attachment & e.notes & died_in_it() then watched := 0; end;
+    if e.author != session then return; end;
+    if e.kind = GET | e.notes then
+      heard := life; ended := false;
+      if words[session].shared then watched := session; elsif unreturned() then watched := 0; end;
+    end;
+    if !rank.attached then return; end;
+    if e.kind = JOIN then join(trusts);
+    elsif e.kind = GET & rank.phase = ASKED & e.time = rank.next then rank.phase := FETCHED;
+    elsif e.kind = READ_DONE & rank.has_read & e.time = rank.next then rank.cursor_saved := true;
+    end;
+  end;
+end;
+
+ruleset from_near: boolean do
+  rule "the shard fails over" failovers > 0 ==> begin
+    failovers := failovers - 1;
+    unknowable := unknowable | (in_doubt & !at_rest() & !(from_near & ended));
+    if from_near then
+      pass(near, noted());
+      if died_in_it() & FLAW != seal_keeps_note then take_back(near, noted() - 1); end;
+      far := near;
+    else near := far;
+    end;
+    clear wire; clear log; session := 0; watched := 0; ended := false; heard := 0;
+    rank.attached := false;
+    if rank.phase = JOINING then rank.phase := DEAD; end;
+  end;
+end;
+
+invariant "what a life needs is kept" near.kept <= returned & far.kept <= returned;
+
+invariant "no put passes max_behind" awaited() <= returned | unknowable;
+
+invariant "no producer waits for a read that has returned"
+  at_rest() & rank.has_read -> awaited() >= rank.next;
+
+rule "the run is over" rank.phase = IDLE & rank.next = READS ==> begin finished := !finished; end;
