@@ -143,6 +143,13 @@ class Peer:
     def probe_rarely(self, seconds):
         self._end.watchful = False  # A cut is then not noticed before it has healed.
 
+    outlast = probe_rarely
+
+    def silence(self):
+        end = self._end
+        cut = end._network.severed(end.machine, end.other.machine)
+        return float("inf") if self.closed or cut else 0.0
+
     def is_stopped(self):
         return False
 

@@ -79,10 +79,12 @@ class Port:
         self._bell = _Bell(self)
         return self._bell
 
-    def dial(self, address, handler, callee="", share=False):
+    def dial(self, address, handler, callee="", share=False, watchful=True):
         memory = Memory() if share else None
         segment = memory and RankSegment(memory)
         end = self._network.dial(self._process, address, callee, memory)
+        if end and not watchful:
+            end.watchful = False
         return self._add(handler, end, segment) if end else Connection(self, None, handler)
 
     def map_inbox(self, file):

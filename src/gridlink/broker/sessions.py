@@ -12,6 +12,7 @@ from gridlink.wire.env import Env, Peer
 from gridlink.wire.records import FENCED
 from gridlink.wire.report import Failure
 from gridlink.wire.segment import Segment
+from gridlink.wire.sockets import SILENCE
 from gridlink.wire.status import Timing
 
 
@@ -74,6 +75,7 @@ class RankSession:
     """The rank's state, once this is known to be its present life."""
     segment: Segment | None = None
     ended: float | None = None
+    lifeline: Peer | None = None
     waiting: Waiting | None = None
     asked: dict[str, Asked] = field(default_factory=dict)
     delivered: dict[str, int] = field(default_factory=dict)
@@ -84,6 +86,15 @@ class RankSession:
     timing: Timing | None = None
     speed: float | None = None
     reason: str = ""
+
+    def away(self, now: float) -> float:
+        """For how long there has been no sign of its process. 0 while there is."""
+        if self.ended is None:
+            return 0.0
+        if self.lifeline and (silence := self.lifeline.silence()) < SILENCE:
+            self.ended = max(self.ended, now - silence)
+            return 0.0
+        return max(now - self.ended, 1e-9)
 
     def begin_wait(self, ticket: int, call: Literal["put", "get"], name: str, time: int) -> Waiting:
         self.waiting = Waiting(ticket, call, name, time, self.env.now())
@@ -202,6 +213,9 @@ class Sessions:
         if session := self.by_peer.pop(peer, None):
             session.ended = self._env.now() - peer.silent_for
             session.retire()
+        for session in self.by_rank.values():
+            if session.lifeline is peer and session.ended is not None and not peer.silent_for:
+                session.ended = self._env.now()
 
     def forget(self, has_left: Callable[[str], bool]) -> None:
         """The ended sessions of guests that have left."""

@@ -34,6 +34,12 @@ class Peer(Protocol):
         The connection then outlasts a silence that is longer by as much.
         """
 
+    def outlast(self, seconds: float) -> None:
+        """Go on probing through a silence of so long."""
+
+    def silence(self) -> float:
+        """Seconds since the other machine last answered. Infinite once it has closed."""
+
     def is_stopped(self) -> bool:
         """Whether it is a process of this host that a signal or a debugger has stopped."""
 

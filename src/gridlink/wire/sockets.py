@@ -10,6 +10,8 @@ SILENCE = 4
 On an idle connection one lost probe is enough. A frozen process counts only once more is sent to
 it than its kernel will take in.
 """
+_LAST_ACK = struct.Struct("56xI")
+"""`tcpi_last_ack_recv` of Linux's `struct tcp_info`, in milliseconds."""
 
 
 def listen(address: str) -> socket.socket:
@@ -47,6 +49,16 @@ def probe_rarely(sock: socket.socket, seconds: int) -> None:
     idle = min(max(seconds, SILENCE - 1), 32767)  # Linux refuses more.
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, (idle + SILENCE) * 1000)
+
+
+def outlast(sock: socket.socket, seconds: float) -> None:
+    milliseconds = int(min(1000 * (seconds + 2 * SILENCE), 2**31 - 1))
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
+
+
+def silence(sock: socket.socket) -> float:
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_ACK.size)
+    return float(_LAST_ACK.unpack(info)[0] / 1000)
 
 
 def address_of(sock: socket.socket) -> str:

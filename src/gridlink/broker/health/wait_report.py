@@ -54,7 +54,7 @@ def report(
             found.unplanned = {c.name: why for c, why in abandoned if c.consumer == component}
         if session:
             found.life, found.idle = session.attachment[0], now - session.last_call
-            found.away = 0.0 if session.ended is None else max(now - session.ended, 1e-9)
+            found.away = session.away(now)
             found.parting, found.timing = session.parting, session.timing
             found.speed = session.speed
             if session.waiting and not _is_brief_poll(session, session.waiting, now):

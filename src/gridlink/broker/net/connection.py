@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 from select import EPOLLIN, EPOLLOUT
 from time import monotonic
 from typing import Any, Protocol
@@ -142,6 +143,13 @@ class Connection:
     def probe_rarely(self, seconds: int) -> None:
         if self._network and not self.closed:
             sockets.probe_rarely(self._channel.sock, seconds)
+
+    def outlast(self, seconds: float) -> None:
+        if self._network and not self.closed:
+            sockets.outlast(self._channel.sock, seconds)
+
+    def silence(self) -> float:
+        return sockets.silence(self._channel.sock) if self._network and not self.closed else inf
 
     def is_stopped(self) -> bool:
         if self.closed or self._network:

@@ -1,5 +1,7 @@
 """A connection that could not even be begun. It has no socket, since none may be left."""
 
+from math import inf
+
 from gridlink.wire.body import Body
 from gridlink.wire.messages import Message
 from gridlink.wire.segment import Segment
@@ -18,6 +20,12 @@ class FailedDial:
 
     def probe_rarely(self, seconds: int) -> None:
         pass
+
+    def outlast(self, seconds: float) -> None:
+        pass
+
+    def silence(self) -> float:
+        return inf
 
     def is_stopped(self) -> bool:
         return False

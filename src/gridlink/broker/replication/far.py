@@ -44,6 +44,7 @@ class FarHolder:
             m.Get: self._read,
             m.ReadDone: self._read,
             m.ConfirmLife: self._confirm_life,
+            m.Lifeline: self._lifeline,
             m.ConfirmEpoch: self._confirm_epoch,
             m.Checkpoint: self._checkpoint,
             m.GetUnsaved: self._get_unsaved,
@@ -207,6 +208,12 @@ class FarHolder:
     def _confirm_life(self, peer: Peer, call: m.ConfirmLife, _: None) -> None:
         if self._caller(peer):
             peer.send(m.Okay(call.ticket))
+
+    def _lifeline(self, peer: Peer, call: m.Lifeline, _: None) -> None:
+        session = self.epoch.sessions.by_rank.get((call.component, call.rank))
+        if session is not None and session.attachment == (call.life, call.attachment):
+            session.lifeline = peer
+            peer.outlast(self._view.spec.lost)
 
     def _confirm_epoch(self, peer: Peer, query: m.ConfirmEpoch, _: None) -> None:
         peer.send(m.ConfirmEpochReply(query.shard, query.epoch, query.number))

@@ -141,12 +141,17 @@ class Poller:
         return self._waker
 
     def dial(
-        self, address: str, handler: Handler, callee: str = "", share: bool = False
+        self,
+        address: str,
+        handler: Handler,
+        callee: str = "",
+        share: bool = False,
+        watchful: bool = True,
     ) -> Connection:
         """With `share`, the connection brings a new segment to a broker on this machine."""
         hello = Hello(PROTOCOL, self._token, callee, self.run_id)
         try:
-            channel = self._channel_of(sockets.dial(address, watchful=not callee), reuse=True)
+            channel = self._channel_of(sockets.dial(address, watchful and not callee), reuse=True)
         except OSError as error:
             pass_on_interrupt(error)
             self.at_file_limit = error.errno == errno.EMFILE

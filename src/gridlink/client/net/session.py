@@ -325,6 +325,11 @@ class Session:
         self.inbox = holders[0].inbox
         self.segment = holders[0].segment if self.inbox is not None else None
         self._doorbell = m.Committed(shard=self.shard, epoch=self._epoch)
+        if holders[0].segment is None and placement.far is not None:
+            lifeline = self.poller.dial(placement.far.address, lambda *_: None, watchful=False)
+            self._former += (lifeline,)
+            who = self.component, self.rank, self.life, self.attachment
+            lifeline.send(self._addressed(m.Lifeline(*who)))
         for ticket, call in list(self.calls.items()):
             if type(message := call.message) is m.Put:  # Its slot is in another segment.
                 call.message = m.Put(message.output, message.time, ticket=ticket)

@@ -79,6 +79,18 @@ class ConfirmLife(Call):
     """The far holder answers if it still serves this life. A near one may be frozen or cut off."""
 
 
+class Lifeline(Call):
+    """The only message of a connection to the far holder, by which a rank's kernel vouches for it.
+
+    A short outage ends its other two, and a frozen rank cannot dial again.
+    """
+
+    component: str
+    rank: int
+    life: int
+    attachment: int
+
+
 class ReadDone(Call):
     input: str
     unread: Time
