@@ -1,6 +1,6 @@
 # A first poll, or a put on its way, completed a deadlock
 
-`core6/01`, `core6/03`
+`core6/01`, `core6/03`, `core6/12`
 
 **Found by** an independent tester (a model) of the core.
 
@@ -17,3 +17,7 @@ answered.
 **Cost.** A true deadlock is named up to a second later.
 
 **Test.** `tests/simulator/test_false_deadlocks.py`.
+
+**What failed.** That left a get behind such a put, whose answer far held back for a stalled disk (`core6/12`). A get cannot
+wait for its rank's puts, since only reading makes room on a full disk. So a piece that far has counts as put while its rank
+waits in a call, where it will commit it.

@@ -94,3 +94,21 @@ def test_nor_is_a_rank_that_asks_for_coverage_beside_one_that_waits_in_a_get():
         assert held and result(coverage).all() and not any(call.done() for call in calls)
 
     play(component(1, "air"), component(2, "ocean"), story)
+
+
+def test_nor_is_a_get_behind_a_put_that_far_has_yet_to_answer():
+    def story(world, ocean, air):
+        fields = {FIELD: np.ones(ocean.link.cell_shapes[""])}
+        for time in range(4):
+            with holding(world, m.Stored, lambda *_, last=time == 3: last) as held:
+                calls = (
+                    ocean.begin(
+                        lambda x, t=time: [x.put(OUTPUT, t, fields, False), x.get(INPUT, t)]
+                    ),
+                    air.get(time),
+                )
+                sleep(3)
+            result(calls[1]), result(air.put(time)), result(calls[0])
+        assert held
+
+    play(component(1, "air"), component(1, "ocean"), story)

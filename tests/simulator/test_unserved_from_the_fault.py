@@ -1,9 +1,17 @@
 """`lost` counts from a shard's fault, not from its start a moment before."""
 
+from contextlib import suppress
+
+import pytest
+
+from gridlink import PeerLost, Timeout
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
+from tests.simulator.puppet import Puppet, joined, result
+from tests.simulator.scenario import INPUT
 from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way, play
+from tests.simulator.world import World
 
 
 def test_a_shard_that_has_served_between_two_looks_begins_its_wait_anew():
@@ -49,3 +57,27 @@ def test_so_does_a_call_whose_new_holders_have_answered_a_moment_before():
         assert 6 <= errors[0] - fault < 8
 
     play(one_way(run={"lost": 6.0}, brokers=7, hiccups=0), story)
+
+
+@pytest.mark.parametrize("pause", [0.01, 0.4, 5])
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_the_time_between_polls_counts_once_towards_lost(fault, pause):
+    def polls(link):
+        while True:
+            with suppress(Timeout):
+                return link.get(INPUT, 1, 0)
+            sleep(pause)
+
+    def script(world):
+        ocean, air = joined(world, OCEAN), joined(world, AIR)
+        result(ocean.put(0)), result(air.get(0))
+        polling = air.begin(polls)
+        sleep(8)
+        for broker in world.brokers.values():
+            getattr(broker, fault)()
+        began = world.clock.now
+        with pytest.raises(PeerLost):
+            result(polling)
+        assert 6 <= world.clock.now - began < 9 + pause
+
+    World(one_way(run={"lost": 6.0}), 0, model=Puppet).play(script)

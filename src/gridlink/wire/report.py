@@ -75,6 +75,8 @@ class RankReport(Struct, array_like=True):
     """Its readers may have been told of its close, even if that is void now."""
     poll: Wait | None = None
     """A read that it polls for, unless it waits in a call."""
+    uncommitted: dict[str, int] = {}
+    """By output, a put that far has. The rank commits it in any call, if it has not yet."""
 
 
 class WaitEdge(Struct, array_like=True):

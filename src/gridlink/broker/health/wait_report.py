@@ -47,6 +47,9 @@ def report(
                 name: unsure.get((component, rank, name), (stream.next,))[0]
                 for name, stream in member.streams.items()
             }
+            found.uncommitted = {
+                n: t for n, t in found.outputs.items() if (component, rank, n) in unsure
+            }
             found.inputs = {
                 name: unread.get(f"{component}.{name}", {}).get(rank, cursor.unread)
                 for name, cursor in member.cursors.items()

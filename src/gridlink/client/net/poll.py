@@ -25,6 +25,8 @@ class Poll:
     tick_at: float | None = None
     ticks: int = 0
     unserved: int = 0
+    between: float = 0.0
+    """For how long the progress thread has found the holders silent."""
     heard: bool = False
     """Whether a broker has had one of its gets in hand since the last tick."""
     why: str = ""

@@ -62,7 +62,7 @@ class ProgressThread:
                 poller.wait(0)
                 if poller.now() >= tend_at:
                     tend_at = poller.now() + _ROUND
-                    session.tend()
+                    session.tend_after(_ROUND)
                 self._build()
                 self.mind()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.

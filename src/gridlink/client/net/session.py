@@ -193,17 +193,18 @@ class Session:
                     if poll:
                         taken, poll.heard = taken or poll.heard, False
                     unserved = 0 if taken and not self._uneasy else unserved + 1
-                    if self._is_forsaken(call, unserved * TICK, patience or self.patience):
+                    seconds = max(unserved * TICK, poll.between if poll else 0)
+                    if self._is_forsaken(call, seconds, patience or self.patience):
                         who, folder = (self.component, self.rank), self._locator.folder.path
                         where = self.placement, folder, poller.at_file_limit
-                        raise call.unserved(unserved * TICK, who, *where).error()
+                        raise call.unserved(seconds, who, *where).error()
         except GridlinkError as error:
             if poll and type(error) is Timeout:
                 poll.tick_at, poll.ticks, poll.unserved = tick_at, ticks, unserved
                 poll.heard, poll.why = poll.heard or call.taken, call.why
                 poll.given_up.append(call.message.ticket)
             elif poll:
-                poll.tick_at, poll.why = None, ""
+                poll.tick_at, poll.why, poll.between = None, "", 0.0
             if not keeps:
                 self.drop(call)
             raise
@@ -230,6 +231,8 @@ class Session:
                 holder.send(m.Ping())
         if self.attached and all(holder.unanswered < 2 for holder in holders):
             self._uneasy = 0
+            for poll in self.polls.values():
+                poll.between = 0.0
             if self.bootstrap.dismiss():
                 self._send_unsent()
             return
@@ -247,6 +250,13 @@ class Session:
         if any(holder.closed for holder in holders) or not (self.attached or self._unconfirmed):
             self._attach()
         self._send_unsent()
+
+    def tend_after(self, idle: float) -> None:
+        """For the progress thread, whose rounds also count the time between polls."""
+        polls = [poll for poll in self.polls.values() if poll.tick_at is not None]
+        for poll in polls:
+            poll.between += idle
+        self.tend(ping=bool(polls))
 
     def _report_late_put(self, near: Connection, waited: float) -> None:
         now = self.poller.now()

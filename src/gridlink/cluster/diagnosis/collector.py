@@ -226,6 +226,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
         first.closed |= report.closed
         first.ended |= report.ended
         first.unplanned |= report.unplanned
+        first.uncommitted |= report.uncommitted
         first.reason = first.reason or report.reason
         first.parting, first.timing = first.parting or report.parting, first.timing or report.timing
         first.poll = first.poll or report.poll

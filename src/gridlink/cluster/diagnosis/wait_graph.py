@@ -131,13 +131,8 @@ class WaitForGraph:
             unplanned = self._missing(producer) + self._missing(consumer)
             return unplanned + (self._absconded(coupling) if edge.call == "put" else [])
         if edge.call == "get":
-            output = coupling.input.output
-            return [
-                (producer, rank)
-                for rank in edge.blockers
-                if not (report := self._ranks.get((producer, rank)))
-                or report.outputs.get(output, 0) <= time
-            ]
+            keys = ((producer, rank) for rank in edge.blockers)
+            return [key for key in keys if not self._has_put(key, coupling.input.output, time)]
         behind = [
             (consumer, rank)
             for rank in edge.blockers
@@ -148,6 +143,12 @@ class WaitForGraph:
             unmarked = [(consumer, rank) for rank in self._registry.unmarked(consumer, self._ranks)]
             behind += [key for key in unmarked if not self._has_gone_on(key)] or unmarked
         return behind
+
+    def _has_put(self, key: Rank, output: str, time: int) -> bool:
+        if (report := self._ranks.get(key)) is None:
+            return False
+        coming = key in self._blocked and report.uncommitted.get(output) == time
+        return coming or report.outputs.get(output, 0) > time
 
     def _has_gone_on(self, key: Rank) -> bool:
         """It has returned from a checkpoint, of which another rank of its shard was to tell."""
