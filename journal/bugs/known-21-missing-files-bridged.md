@@ -19,6 +19,11 @@ from a real change of frequency, which an existing test requires to be read.
 or 24 hours) or over four and a half times as long. So every second day or hour can no longer be missing at the end,
 whether in one file or many. Any other slowing needs `--max-gap`. Test: tests/bindings/test_each_record_as_meant.py.
 
-**What is left.** Gaps that give exactly a forecast's spacing, and even gaps from the very first record. Both are, time
-for time, ordinary files: GFS's, and NSIDC's sea ice, which was every second day until 1987. Refusing all changes of
-frequency was the first fix's effect on single files, and was reported as `values2/08`.
+**A third fix.** Long steps from the first record are now judged like those at the end, and a forecast's spacings are believed only
+of a forecast: a file that says so, or a series that goes from one hour to three. So every second record can be missing nowhere else.
+It costs `--max-gap 2d` for NSIDC's sea ice across 1987, whose days really are missing, and `--max-gap 6h` for a forecast that goes from
+three hours to six and has lost its labels. The case "a new frequency" of `test_uneven_steps_are_not_gaps` was this very bug, and is now weekly and then daily.
+Test: `test_every_second_record_is_made_up_only_on_request`.
+
+**What is left.** Gaps that mimic a forecast, and those of four or more records in five. Both are, time for time, ordinary files. Refusing all
+changes of frequency was the first fix's effect on single files, and was reported as `values2/08`.

@@ -14,3 +14,7 @@ who calls `coverage`.
 **Cost.** A later job whose ice reaches further needs `--redecompose`, unless the grid has `mask = false` (`user/02`).
 
 **Test.** `test_land_is_masked_though_another_missing_cell_moves` in `tests/bindings/test_stand_in_rejoins.py`.
+
+**A second reading.** A developer (a model) who had not written the change found that it also removed the case `((1, 2), (0, 0))` from
+`test_files_with_other_missing_cells_do_not_lock_it_out`. That case was right, so the test became weaker, not corrected. The expected failure of
+`user/02` stands for it, but checks only the job's status.

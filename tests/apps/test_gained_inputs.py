@@ -45,6 +45,19 @@ def test_a_second_input_is_read_on_the_grid_of_the_first(start_run, command, oce
     assert len(list(run.dir.glob("archive/ice_*.nc"))) == 2 * (command == "archive")
 
 
+def test_a_viewer_keeps_its_map_when_the_model_that_gave_it_is_removed(start_run):
+    tool = '[components.tool]\nranks = 1\ninputs.{0} = "{0}.out"\n'
+    run = start_run(MODELS + tool.format("ocean"))
+    for day, grids in enumerate([{"ocean": Grid.rectilinear(LON, LAT)}, {}]):
+        viewer = run.start(gridlink_command("view", "--component", "tool"))
+        for name, grid in (grids | {"ice": GLOBE}).items():
+            with run.join(name, grid=grid) as link:
+                link.put("out", day * 86400, {"x": np.zeros((4, 8))})
+        viewer.result()
+        run.down()
+        edit(run, MODELS.partition("\n")[2] + tool.format("ice")).up()
+
+
 def test_an_archiver_that_was_left_out_after_a_rewind_heeds_it_when_it_returns(start_run):
     run = start_run(text := DAILY.format(ranks=1, archiver=SEA))
     daily_job(run, range(4)).result()

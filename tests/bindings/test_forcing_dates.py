@@ -179,3 +179,23 @@ def test_a_file_may_grow_during_the_run_but_its_records_may_not_move(tmp_path):
     saved([uniform([1, 2, 3], [1, 2, 3])], tmp_path)
     with pytest.raises(ConfigError, match="has changed"):
         put(data, [2])
+
+
+@pytest.mark.parametrize("split", [False, True])
+@pytest.mark.parametrize(
+    ("hours", "gap"),
+    [([*range(0, 384, 48), 384, 408, 432], 48), ([*range(0, 12, 3), *range(12, 60, 6)], 6)],
+    ids=["at the start", "at a forecast's spacing"],
+)
+def test_every_second_record_is_made_up_only_on_request(hours, gap, split, tmp_path):
+    data = uniform(hours, np.array(hours) / 24)
+    files = [data.isel(time=[n]) for n in range(len(hours))] if split else [data]
+    refused("has a gap.*--max-gap", run_file(), files, tmp_path)
+    assert put(opened(files, tmp_path, max_gap=gap * 3600), [0.625]) == [15]
+
+
+def test_a_file_that_says_it_is_a_forecast_may_halve_its_frequency(tmp_path):
+    hours = np.array([*range(0, 12, 3), *range(12, 60, 6)])
+    labels = {"standard_name": "forecast_reference_time", "units": "days since 2030-01-01"}
+    data = uniform(hours, hours / 24).assign_coords(reftime=((), 0, labels))
+    assert put(opened([data], tmp_path), [0.625]) == [15]

@@ -118,3 +118,15 @@ def test_eastward_winds_are_not_turned_though_no_pair_names_them(fields, read, t
     grid = f'grid = {{ file = "{saved([data], tmp_path)[0]}", angle = "angle" }}'
     grids = opened([data], tmp_path, run_file(fields, grid=grid, read=read)).grids
     assert [each.cells().angle for each in grids.values()] == [None]
+
+
+@pytest.mark.parametrize("is_dimension", [False, True])
+def test_a_single_level_is_compared_too(is_dimension, tmp_path):
+    def at(height):
+        data = dataset(np.ones((2, 4))).assign_coords(height=((), height, {"units": "m"}))
+        text = run_file('{ x = { levels = { values = [10], units = "m" } } }')
+        return opened([data.expand_dims("height") if is_dimension else data], tmp_path, text)
+
+    assert put(at(10.1), [0]) == [1]
+    with pytest.raises(ConfigError, match="is on the levels"):
+        at(100)

@@ -90,7 +90,7 @@ def test_a_mean_without_bounds_is_placed_by_its_stamp(stamps, stamped, days, tmp
         MONTHS,
         [0, 10, 20, 31, 41, 51, 59, 69],
         [0, 0.5, 1.5, 2.5, 3.5],
-        [0, 2, 4, 6, 7, 8, 9],
+        [0, 7, 14, 21, 22, 23, 24],
         [0, 9],
     ],
     ids=["months", "thirds of months", "a first half step", "a new frequency", "two records"],

@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
+import xarray
 
-from gridlink import ConfigError, UsageError
+from gridlink import ConfigError, Grid, UsageError
 from gridlink.client.offline.initial import initial_frame
 from gridlink.config.coupling import couplings
 from gridlink.config.runfile import parse
@@ -19,10 +20,10 @@ inputs.in = {{ from = "a.out", fields.y = "x", lag = 120, initial = "{file}" }}
 VALUES = np.arange(8.0).reshape(2, 4)
 
 
-def first_frame(data, folder, levels=0, t=0, **options):
+def first_frame(data, folder, levels=0, t=0, grid=None, **options):
     data.to_netcdf(folder / "first.nc", **options)
     run = parse(RUN.format(file=folder / "first.nc", levels=levels))
-    grid = grid_of(4)
+    grid = grid or grid_of(4)
     share = register(run.components["b"], {"": grid}, {}, {}).grids[""]
     return initial_frame(couplings(run.components)["b.in"], grid, share, t)
 
@@ -120,3 +121,23 @@ def test_early_reads_are_counted_from_the_runs_beginning(start_run, tmp_path):
     run = start_run("run.begin = 600\n" + RUN.format(file=tmp_path / "first.nc", levels=0))
     with run.join("b", grid=grid_of(4)) as b:
         assert [b.get("in", t)["y"][0, 0] for t in (600, 660)] == [0, 10]
+
+
+SQUARE = Grid.rectilinear([0, 10, 20], [0, 10, 20])
+
+
+@pytest.mark.parametrize("names", [("nlon", "nlat"), ("ni", "nj"), ("xi_rho", "eta_rho")])
+def test_on_a_square_grid_the_dimensions_names_say_which_are_the_rows(names, tmp_path):
+    data = xarray.Dataset({"y": (names, 1.0 + SQUARE.index.T)})
+    for each in (data, data.transpose()):
+        assert first_frame(each, tmp_path, grid=SQUARE)["y"].tolist() == [[1, 2], [3, 4]]
+
+
+def test_names_that_may_mislead_transpose_no_square_field(tmp_path):
+    j, i = np.indices((2, 2))[..., None]
+    curved = Grid.polygons(10.0 * np.add(i, [0, 1, 1, 0]), 10.0 * np.add(j, [0, 0, 1, 1]))
+    for names, grid in ((("i", "j"), SQUARE), (("ni", "nj"), curved)):
+        data = xarray.Dataset({"y": (names, 1.0 + grid.index.T)})
+        assert first_frame(data.transpose(), tmp_path, grid=grid)["y"].tolist() == [[1, 2], [3, 4]]
+        with pytest.raises(ConfigError, match="the grid is square"):
+            first_frame(data, tmp_path, grid=grid)

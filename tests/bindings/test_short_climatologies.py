@@ -51,14 +51,16 @@ def test_the_months_of_one_year_stand_at_their_middles(history, method, tmp_path
 
 
 @pytest.mark.parametrize("half", [0, 0.5], ids=["no bounds", "bounds"])
-def test_29_february_may_be_dated_in_an_earlier_year(half, tmp_path):
+@pytest.mark.parametrize("split", [False, True])
+def test_29_february_may_be_dated_in_an_earlier_year(half, split, tmp_path):
     firsts, lasts = (
         np.insert(days(np.datetime64(f"{year}-01-01") + np.arange(365)), 59, days(leap)) + 0.5
         for year, leap in ((2001, np.datetime64("2004-02-29")), (2010, np.datetime64("2008-02-29")))
     )
     bounds = np.column_stack([firsts - half, lasts + half]) if half else None
     data = uniform(np.arange(366), lasts, bounds, "time: mean", since="2000-01-01")
-    data = opened([data], tmp_path, run_file(start="2032-01-01"), cycle=Years(1))
+    files = [data.isel(time=part) for part in np.split(np.arange(366), [31, 60] if split else 1)]
+    data = opened(files, tmp_path, run_file(start="2032-01-01"), cycle=Years(1))
     assert put(data, np.arange(366) + 0.5) == list(range(366))
 
 
@@ -92,3 +94,18 @@ def test_a_series_of_two_years_is_no_climatology_whatever_its_history(tmp_path):
     data = uniform(ends, ends, np.column_stack([ends - 1, ends]), "time: point")
     data = opened([data.assign_attrs(history="cdo merge x.nc ymonmean.nc y.nc")], tmp_path)
     assert put(data, [0, 2, 4]) == [0, 2, 4]
+
+
+@pytest.mark.parametrize(("operator", "ends"), [("ymon", MONTHS), ("yday", np.arange(366))])
+def test_means_without_bounds_are_not_taken_for_their_last_snapshots(operator, ends, tmp_path):
+    data = uniform((ends[1:] + ends[:-1]) / 2, ends[1:] - 1 / 24, since="2001-01-01")
+    files = [data.assign_attrs(history=f"cdo setyear,2001 -{operator}mean hours.nc mean.nc")]
+    refused("--stamped", run_file(), files, tmp_path, cycle=Years(1), until=0)
+    data = opened(files, tmp_path, cycle=Years(1), stamped="end")
+    assert data.at("out", 200 * DAY)["x"].mean() == pytest.approx(200, abs=0.05)
+
+
+@pytest.mark.parametrize(("operator", "dates"), [("ymon", MONTHS[:12] + 15), ("yday", range(365))])
+def test_a_climatology_of_one_snapshot_a_month_or_day_keeps_its_dates(operator, dates, tmp_path):
+    data = uniform(dates, dates, since="2001-01-01").assign_attrs(history=f"cdo {operator}mean a b")
+    assert put(opened([data], tmp_path, cycle=Years(1)), [200]) == [200]

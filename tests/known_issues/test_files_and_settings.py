@@ -12,10 +12,10 @@ from tests.plan.test_maps_keep_their_word import Exchange, couple, globe, second
 
 
 @open_bug("known/21")
-def test_records_that_are_missing_at_the_start_of_a_file_are_a_gap(tmp_path):
-    days = [0, 2, 4, 6, 7, 8, 9]
+def test_four_of_five_records_that_are_missing_at_an_end_are_a_gap(tmp_path):
+    days = [0, 5, 10, 15, 16, 17, 18]
     data = outcome(opened, [uniform(days, days)], tmp_path, until=9 * DAY)
-    promised(isinstance(data, ConfigError), "days 1, 3 and 5 are interpolated")
+    promised(isinstance(data, ConfigError), "they pass for another frequency")
 
 
 @open_bug("user/02")

@@ -17,9 +17,9 @@ def test_a_record_that_is_held_past_the_end_of_its_file_is_refused_at_once(start
 
 @open_bug("values2/08")
 def test_files_that_are_missing_at_a_forecasts_spacing_are_a_gap(tmp_path):
-    files = [uniform([hour], [hour / 24]) for hour in [*range(0, 12, 3), *range(12, 60, 6)]]
+    files = [uniform([hour], [hour / 24]) for hour in [*range(6), *range(6, 30, 3)]]
     got = outcome(opened, files, tmp_path)
-    promised(isinstance(got, ConfigError), "every second record is interpolated")
+    promised(isinstance(got, ConfigError), "two of three records are interpolated")
 
 
 @open_bug("values4/04")

@@ -196,6 +196,7 @@ class FrameAssembler:
         """Budgets are of the values before their conversion, which are then made again."""
         fields, budgets, plain = self._no_fields.copy(), {}, not self._coupling.input.budget
         masks: list[Masks] = []
+        shares: dict[str, Callable[[], Floats]] = {}
         assemblers, field_group_of = self._field_groups, self._field_group_of
 
         def fraction(name: str) -> Floats:
@@ -215,7 +216,10 @@ class FrameAssembler:
             received = integrals(self._coupling, self._areas, fields, share, kinds)
             for name, planes in assembler.planes.items():
                 budgets[name] = budget(self._specs[name], sent[planes], received[name])
+                shares[name] = partial(share, name)
         for assembler, inbox in () if plain else zip(assemblers, inboxes, strict=True):
             if assembler.conversion:
                 assembler.fill(layout, inbox, fields)
-        return Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)
+        frame = Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)
+        frame._counted = shares
+        return frame

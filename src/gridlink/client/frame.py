@@ -53,6 +53,8 @@ class Frame(Mapping[str, Field]):
         self._budgets = budgets
         self._specs = specs
         self._parts = parts
+        self._counted: dict[str, Callable[[], Floats]] = {}
+        """For each field with a budget, the share of each cell that counted in it."""
         self._tile: Callable[[], Tile] | None = None
         """Which way the rank's cells run. The link says so, as it hands the frame over."""
 

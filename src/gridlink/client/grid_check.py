@@ -5,12 +5,12 @@ from pathlib import Path
 import numpy as np
 
 from gridlink.grids.arrays import Floats
+from gridlink.grids.dimensions import is_doubtful, role_of
 from gridlink.grids.files.coordinates import Survey, is_rotated
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.files.values import fitting_dimensions, points_of, spread
 from gridlink.grids.grid import Grid
-from gridlink.grids.labelled import is_across, is_up
 from gridlink.grids.placement import axis_of, is_mirrored, misplacement
 
 Dimensions = tuple[str, ...]
@@ -53,7 +53,7 @@ class GridCheck:
             if (found := points_of(file, variable, pair, dimensions, self._index))
         ]
         if not located:
-            return self._problem_of_axes(file, survey, dimensions)
+            return self._problem_of_axes(file, variable, survey, dimensions)
         problem = ""
         for points in located:
             lon, lat = points if self._index is not None else (each[cells.index] for each in points)
@@ -64,7 +64,9 @@ class GridCheck:
                 return ""
         return problem
 
-    def _problem_of_axes(self, file: File, survey: Survey, dimensions: Dimensions) -> str:
+    def _problem_of_axes(
+        self, file: File, variable: str, survey: Survey, dimensions: Dimensions
+    ) -> str:
         """With only a longitude or a latitude, or only the axes of a projection."""
         cells, places = self._cells, np.arange(len(self._cells))
         points = list(cells.centres())
@@ -77,7 +79,21 @@ class GridCheck:
             x, y = (spread(file, axes[axis], dimensions).reshape(self._shape) for axis in "xy")
             if is_mirrored(cells, places.reshape(self._shape), x, y):
                 return f'"{axes["x"]}" or "{axes["y"]}" runs the other way'
+        elif self._is_unclear(file, variable, dimensions):
+            raise file.error(
+                f'the grid is square, and nothing shows whether "{variable}" has its rows or its '
+                f"columns first in {dimensions[::-1]}. Give it longitudes and latitudes, or name "
+                'the dimension of the grid\'s rows "y", and put it before the other, "x".'
+            )
         return misplacement(cells, places, *points)
+
+    def _is_unclear(self, file: File, variable: str, dimensions: Dimensions) -> bool:
+        """Whether only names transpose it, and they may mislead: a curvilinear grid's rows are
+        just the first dimension of its corners, and `i` may count either."""
+        stored = tuple(d for d in file.dimensions(variable) if d in dimensions)
+        if len(self._shape) != 2 or self._shape[0] != self._shape[1] or stored == dimensions:
+            return False
+        return not self._cells.rectilinear or any(map(is_doubtful, dimensions))
 
 
 class NoGrid(GridCheck):
@@ -100,7 +116,14 @@ def _orders(file: File, variable: str, shape: tuple[int, ...]) -> list[Dimension
         return [found]
     if Survey(file).grids_of(variable):
         return [found, found[::-1]]
-    return [found[::-1] if is_across(found[0]) or is_up(found[1]) else found]
+    first, second = (role_in(file, d) for d in found)
+    return [found[::-1] if first == "x" or second == "y" else found]
+
+
+def role_in(file: File, name: str) -> str:
+    """Of a dimension or a coordinate, as `role_of` gives it."""
+    keys = ("axis", "standard_name", "positive") if name in file else ()
+    return role_of(name, {key: text for key in keys if (text := file.text(name, key))})
 
 
 def dimensions_over(file: File, variable: str, shape: tuple[int, ...]) -> Dimensions:

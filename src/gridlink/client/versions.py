@@ -37,6 +37,7 @@ def of_its_time(whole: Frame, read: InputSpec, out: Out | None) -> Frame:
         {name: specs[own] for name, own in names.items()},
         {part: partial(served, share) for part, share in (whole._parts or {}).items()},
     )
+    frame._counted = {name: whole._counted[own] for name, own in names.items() if own in budgets}
     if not (out and version):
         return copy_out(frame, out)
     out = viewed_out(out)

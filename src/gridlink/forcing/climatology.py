@@ -40,7 +40,19 @@ def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years, files: in
         axis = _in_one_cycle(file, axis, axis.bounds, units, cycle)
     elif records == 4:
         axis = _seasons(file, axis, units)
-    return _in_its_leap_year(axis, units) if cycle == Years(1) else axis
+    elif axis.method in ("", "point") and _is_dated_by_its_last(file, axis, units):
+        axis = replace(axis, method="mean")
+    return axis
+
+
+def _is_dated_by_its_last(file: File, axis: TimeAxis, units: str) -> bool:
+    """Whether CDO made it of several snapshots a month or a day. It may leave out the bounds."""
+    last = _CDO_OPERATOR.search(file.text(None, "history"))
+    if last is None or last["groups"] not in ("ymon", "yday"):
+        return False
+    with any_year():
+        dates = cftime.num2date(axis.stamps, units, axis.calendar)
+    return all(d.day >= 28 if last["groups"] == "ymon" else d.hour > 12 for d in dates)
 
 
 def _in_one_cycle(
@@ -98,21 +110,32 @@ def _span_their_snapshots(axis: TimeAxis, bounds: Ints) -> bool:
     return bool(are_close and (axis.stamps == bounds[:, 1]).all())
 
 
-def _in_its_leap_year(axis: TimeAxis, units: str) -> TimeAxis:
-    """CDO dates each day in the last year that has it, so 29 February may be years earlier."""
-    if np.ptp(axis.stamps) < 366 * DAY:
-        return axis
+def in_their_leap_year(axes: list[TimeAxis], units: str) -> list[TimeAxis]:
+    """CDO dates each day in the last year that has it, so 29 February may be years earlier.
+
+    The axes are those of one series' files.
+    """
+    if len({axis.calendar for axis in axes}) != 1:
+        return axes
+    stamps, calendar = np.concatenate([axis.stamps for axis in axes]), axes[0].calendar
+    if np.ptp(stamps) < 366 * DAY:
+        return axes
     with any_year():
-        dates = cftime.num2date(axis.stamps, units, axis.calendar)
+        dates = cftime.num2date(stamps, units, calendar)
         is_leap_day = np.array([(date.month, date.day) == (2, 29) for date in dates])
-        others = axis.stamps[~is_leap_day]
+        others = stamps[~is_leap_day]
         if not 0 < len(others) < len(dates) or np.ptp(others) >= 366 * DAY:
-            return axis
+            return axes
         year = dates[is_leap_day][0].year
-        moved = cftime.date2num([date.replace(year=year) for date in dates], units, axis.calendar)
-    stamps = np.asarray(np.rint(moved), np.int64)
-    bounds = None if axis.bounds is None else axis.bounds + (stamps - axis.stamps)[:, None]
-    return replace(axis, stamps=stamps, bounds=bounds)
+        moved = cftime.date2num([date.replace(year=year) for date in dates], units, calendar)
+    ends = np.cumsum([len(axis.stamps) for axis in axes])
+    shifts = np.split(np.asarray(np.rint(moved), np.int64) - stamps, ends[:-1])
+    return list(map(_shifted, axes, shifts))
+
+
+def _shifted(axis: TimeAxis, by: Ints) -> TimeAxis:
+    bounds = None if axis.bounds is None else axis.bounds + by[:, None]
+    return replace(axis, stamps=axis.stamps + by, bounds=bounds)
 
 
 def _seasons(file: File, axis: TimeAxis, units: str) -> TimeAxis:

@@ -18,8 +18,10 @@ Stamped = Literal["start", "middle", "end"]
 _DAY = 86400
 _ALIKE = 1.4
 """Steps within this ratio are of one frequency, as months are, or thirds of months."""
+_UNLIKE = 4.5
+"""Steps beyond this ratio are of two frequencies."""
 _FORECASTS = (3600, 3 * 3600, 6 * 3600, 12 * 3600, _DAY)
-"""The spacings to which forecasts widen."""
+"""The spacings to which forecasts widen. Lost records hardly ever mimic the first two."""
 
 
 @dataclass(frozen=True)
@@ -204,7 +206,9 @@ def first_gap(records: Sequence[Record], allowed: int) -> tuple[Record, Record] 
     """The first two neighbours with records missing between them, more than `allowed` apart."""
     pairs = list(pairwise(records))
     inside = {n for n, (one, other) in enumerate(pairs) if one.field is other.field}
-    odd = _odd_steps([other.time - one.time for one, other in pairs], inside)
+    steps = [other.time - one.time for one, other in pairs]
+    is_forecast = _FORECASTS[:2] in pairwise(steps) or records[0].field.is_forecast()
+    odd = _odd_steps(steps, inside, _FORECASTS if is_forecast else ())
     for n, (one, other) in enumerate(pairs):
         width = min(one.end - one.begin, other.end - other.begin)
         is_gap = other.begin - one.end > width // 2 if width else n in odd
@@ -213,12 +217,12 @@ def first_gap(records: Sequence[Record], allowed: int) -> tuple[Record, Record] 
     return None
 
 
-def _odd_steps(steps: list[int], inside: set[int]) -> set[int]:
+def _odd_steps(steps: list[int], inside: set[int], widens_to: tuple[int, ...]) -> set[int]:
     """Long steps, unless enough of them in a row show that the frequency has changed.
 
     Between files, others may have been left out. So one must be `inside` a file, or if every file
-    has a single record, there must be more of them. Once a series has shown its frequency, it may
-    only slow down as a forecast does, or by more than lost records would explain.
+    has a single record, there must be more of them. Unless a forecast `widens_to` them, they
+    must differ from the frequency beside them by more than lost records would explain.
     """
     runs: list[list[int]] = []
     for n, step in enumerate(steps):
@@ -232,7 +236,10 @@ def _odd_steps(steps: list[int], inside: set[int]) -> set[int]:
         is_frequency = len(run) >= 3 and not inside.isdisjoint(run) if inside else len(run) >= 6
         if k and len(runs[k - 1]) > 1:
             step, before = steps[run[0]], steps[run[0] - 1]
-            is_frequency &= step in _FORECASTS or not before < step < 4.5 * before
+            is_frequency &= step in widens_to or not before < step < _UNLIKE * before
+        if k + 1 < len(runs) and len(runs[k + 1]) > 1:
+            step, after = steps[run[-1]], steps[run[-1] + 1]
+            is_frequency &= not after < step < _UNLIKE * after
         if (shorter and not is_frequency) or sum(len(other) > 1 for other in shorter) == 2:
             odd.update(run)
     return odd

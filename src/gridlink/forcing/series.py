@@ -15,7 +15,7 @@ from gridlink.config.quantities import duration_text
 from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.dates import time_units
 from gridlink.errors import ConfigError
-from gridlink.forcing.climatology import folded, refuse_unfolded
+from gridlink.forcing.climatology import folded, in_their_leap_year, refuse_unfolded
 from gridlink.forcing.cycle import FixedCycle, Marks, YearlyCycle, Years
 from gridlink.forcing.records import (
     Record,
@@ -59,12 +59,14 @@ def find_records(
     """In order of time, which counts in `record_units`."""
     yearly = isinstance(cycle, Years)
     records: list[Record] = []
-    axes = []
+    fields: list[StoredField] = []
+    dated, axes = [], []
     for path in paths:
         with open_file(path) as file:
             field = StoredField(file, variable, spec, grid)
-            if records:
-                field.check_like(records[0].field)
+            if fields:
+                field.check_like(fields[0])
+            fields.append(field)
             if field.time_dimension and not field.time_coordinate:
                 raise file.error(
                     f'"{field.time_dimension}" needs a coordinate with units like '
@@ -76,9 +78,13 @@ def find_records(
                     shared = read_axis(run, file, variable, field.shared_time, yearly)
                     axis = own_or_shared(file, field, axis, shared)
                 axes.append(folded(file, axis, record_units(run, cycle), cycle, len(paths)))
-                records += records_of(field, axes[-1])
+                dated.append(field)
             else:
                 records.append(Record(0, 0, 0, field, 0))
+    if cycle == Years(1):
+        axes = in_their_leap_year(axes, record_units(run, cycle))
+    for field, axis in zip(dated, axes, strict=True):
+        records += records_of(field, axis)
     records.sort(key=lambda record: record.time)
     refuse_unfolded(records[0].field, axes)
     refuse_repeats(records)

@@ -3,7 +3,6 @@
 import math
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import chain, combinations, islice
 
 import numpy as np
 
@@ -11,12 +10,11 @@ from gridlink import Grid
 from gridlink.apps.choices import regular_grid
 from gridlink.apps.consumer import Consumer
 from gridlink.geometry import Bools
-from gridlink.spec import SCALARS, Coupling
+from gridlink.spec import Coupling
 
 COLUMNS, ROWS = 360, 180
 _MOST_OWN_CELLS = 1 << 18
 _PATIENCE = 30.0
-_MOST_EARLIER_MAPS = 256
 
 Source = tuple[str, str]
 """A component, and the name of one of its grids."""
@@ -39,18 +37,12 @@ class Regions:
         self._deadline = time.monotonic() + patience
 
     def maps_for(self, couplings: Sequence[Coupling]) -> Iterator[Grid]:
-        """The map for these inputs, and then those for the inputs of before an edit."""
+        """The map for these inputs, and then the one that the viewer had before an edit."""
         sources = list(dict.fromkeys((each.producer, each.output.grid) for each in couplings))
         yield self._present_map((self._component, couplings[0].input.grid), sources)
-        yield globe()
-        components = self._handle.spec().components.items()
-        outputs = ((name, out.grid) for name, spec in components for out in spec.outputs.values())
-        every = [each for each in dict.fromkeys([*sources, *outputs]) if each[1] != SCALARS]
-        sets = (combinations(pool, k + 1) for pool in (sources, every) for k in range(len(pool)))
-        for earlier in islice(chain.from_iterable(sets), _MOST_EARLIER_MAPS):
-            while not (covers := self._handle.covers()).keys() >= set(earlier):
-                time.sleep(0.2)
-            yield self._map_of(earlier, covers)
+        stored = self._handle.stored_cells(self._component).get(couplings[0].input.grid)
+        if stored is not None and stored.rectilinear:
+            yield Grid.rectilinear(stored.lon, stored.lat)
 
     def _present_map(self, own: Source, sources: Sequence[Source]) -> Grid:
         handle = self._handle

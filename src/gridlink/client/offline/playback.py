@@ -8,7 +8,15 @@ from numpy.typing import NDArray
 
 from gridlink.client.budgets import from_storage
 from gridlink.client.frame import Field, Frame
-from gridlink.client.offline.reels import PARTS, Sent, Track, frame_layout
+from gridlink.client.offline.recording import read_label
+from gridlink.client.offline.reels import (
+    PARTS,
+    Sent,
+    Track,
+    frame_layout,
+    of_counted,
+    with_recorded_repeats,
+)
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError, DataLost, EndOfStream
 from gridlink.grids.arrays import Floats, locate
@@ -22,7 +30,7 @@ class Playback:
 
     def __init__(self, root: Path, coupling: Coupling, share: LocalCells, rank: int) -> None:
         self._rank, self._sent = rank, Sent(root, coupling)
-        self._areas = budget_areas(coupling, share)
+        self._areas = budget_areas(coupling, with_recorded_repeats(root, coupling, share))
         self.coupling, self._shape = coupling, share.places.shape
         self._layout = frame_layout(coupling, share.places.size)
         self._index = share.cells.index[share.places.ravel()]
@@ -30,9 +38,10 @@ class Playback:
         self._sources = []
         """Each track, which of our cells it has, and where."""
         recorded, sourceless = self._absent.copy(), self._absent.copy()
-        for track in Track.find(root, coupling, share):
+        for track, gives in Track.find(root, coupling, share):
             order = track.index.argsort()
             place, found = locate(track.index[order], self._index)
+            found &= gives[share.places.ravel()]
             self._sources.append((track, np.flatnonzero(found), order[place[found]]))
             recorded |= found
             sourceless[found] |= track.sourceless()[order[place[found]]]
@@ -45,6 +54,10 @@ class Playback:
                 f'{root} never recorded cell {self._index[~recorded][0]} of "{coupling.name}". '
                 "Record every rank, into a folder that all of them share."
             )
+        self._counts_all = read_label(root).format > 1
+        counted, self._counted = of_counted(coupling), None
+        if counted and (root / counted.name).exists():  # 0.4.0 counted by the fractions.
+            self._counted = Playback(root, counted, share, rank)
 
     def has(self, t: int) -> bool:
         return any(track.read(t) is not None for track, _, _ in self._sources)
@@ -69,8 +82,12 @@ class Playback:
             values, mask, fractions[name] = (whole[name][p].reshape(shape).copy() for p in PARTS)
             fields[name] = np.ma.MaskedArray(values, mask)
         sent = self._sent.share(t, self._rank) if t >= self.coupling.first else None
+        shares = fractions
+        if self._counted and (self._counts_all or self._counted.has(t)):
+            counted = self._counted.frame(t)
+            shares = fractions | {name: counted.fraction(name) for name in counted}
         budgets = from_storage(
-            self.coupling, self._areas, self._unfilled(t, fields, fractions), fractions, sent
+            self.coupling, self._areas, self._unfilled(t, fields, fractions), shares, sent
         )
         if t >= self.coupling.first:  # It may begin before an edit.
             specs |= self.coupling.at(t).fields

@@ -6,6 +6,7 @@
     INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
     INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
     INPUT/HASH.sourceless   a bit for each of those cells, set if no producer cell reached it
+    INPUT+counted/          with a budget of extremes, the shares of the cells that counted in it
     INPUT/sent              with a budget, what the producer sent
 
 Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
@@ -33,6 +34,7 @@ from gridlink.grids.arrays import Bools, Floats, Ints, locate
 from gridlink.grids.cells import Cells
 from gridlink.plan import codec
 from gridlink.plan.cell_query import BUDGET_RANK
+from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import LocalCells
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.exclusive import exclusively, unused
@@ -56,15 +58,34 @@ def _read_cells(file: Path) -> _Cells:
     return msgspec.msgpack.decode(content, type=_Cells)
 
 
-def _agree(geometry: bytes, own: Cells) -> bool:
-    """Whether the cells that both have are the same."""
-    if not geometry:
-        return True
-    theirs = codec.decode(geometry, Cells)
-    _, *places = np.intersect1d(own.index, theirs.index, return_indices=True)
-    return not len(places[0]) or codec.encode(own.take(places[0])) == codec.encode(
-        theirs.take(places[1])
-    )
+def _geometry(header: _Cells) -> Cells | None:
+    return codec.decode(header.geometry, Cells) if header.geometry else None
+
+
+def _differing(theirs: Cells | None, own: Cells) -> Bools:
+    """For each of our cells, whether they have it with other corners or another mask."""
+    differs = np.zeros(len(own), bool)
+    if theirs is not None:
+        _, here, there = np.intersect1d(own.index, theirs.index, return_indices=True)
+        differs[here] = True
+        if len(here) and _kind(own) == _kind(theirs):
+            _, (ours, others) = Cells.versions([own.take(here), theirs.take(there)])
+            differs[here] = ours != others
+    return differs
+
+
+def _kind(cells: Cells) -> list[bool]:
+    extras = cells.lon_centres, cells.model_area, cells.angle
+    return [cells.rectilinear, cells.boxed, *(each is None for each in extras)]
+
+
+def of_counted(coupling: Coupling) -> Coupling | None:
+    """For the tracks of what counted in a budget, if a frame's fractions do not say that."""
+    if not (
+        coupling.input.budget and any(each.budgeted_extreme for each in field_groups(coupling))
+    ):
+        return None
+    return msgspec.structs.replace(coupling, name=f"{coupling.name}+counted")
 
 
 def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) -> None:
@@ -82,6 +103,8 @@ def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) ->
             reels += Track.every(root, coupling)
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
                 reels += Track.every(root, part)
+            if counted := of_counted(coupling):
+                reels += Track.every(root, counted)
             for reel in reels:
                 reel.cut_off(coupling.first_abandoned(min(unheeded)))
         write_whole(note, b"%d" % len(rewinds), BY_UMASK)
@@ -197,7 +220,7 @@ class Track(Reel):
                 cells = np.frombuffer(header.index, "<i8")
                 _, ours, theirs = np.intersect1d(index, cells, return_indices=True)
                 is_other = len(ours) and file.stem != path.stem and header.grid == share.digest
-                if is_other and _agree(header.geometry, share.cells):
+                if is_other and not _differing(_geometry(header), share.cells).any():
                     other = cls(file.with_suffix(".frames"), coupling, cells)
                     track._overlaps.append((other, ours, theirs))
         return track
@@ -209,20 +232,31 @@ class Track(Reel):
             yield cls(path.with_suffix(".frames"), coupling, index)
 
     @classmethod
-    def find(cls, root: Path, coupling: Coupling, share: LocalCells) -> list["Track"]:
-        """Those that hold any of a rank's cells, the closest match first."""
-        found = []
+    def find(cls, root: Path, coupling: Coupling, share: LocalCells) -> list[tuple["Track", Bools]]:
+        """Those that hold any of a rank's cells, the closest match first, with the cells they give.
+
+        A halo's copy of a cell may differ from its owner's. It then gives only an equal copy, or
+        else, if it is unmasked, a halo cell that no rank recorded in just that form.
+        """
+        own, found = share.cells, []
+        refusal = ConfigError(
+            f'"{coupling.name}" was recorded on another grid or mask than this one.'
+        )
+        recorded, equalled = np.zeros((2, len(own)), bool)
         for path in sorted((root / coupling.name).glob("*.cells")):
-            header = _read_cells(path)
-            if header.grid != share.digest or not _agree(header.geometry, share.cells):
-                raise ConfigError(
-                    f'"{coupling.name}" was recorded on another grid or mask than this one.'
-                )
+            if (header := _read_cells(path)).grid != share.digest:
+                raise refusal
             index = np.frombuffer(header.index, "<i8")
-            if shared := int(locate(share.cells.index, index)[1].sum()):
-                track = cls(path.with_suffix(".frames"), coupling, index)
-                found.append((shared / index.size, track))
-        return [track for _, track in sorted(found, key=lambda pair: -pair[0])]
+            if (has := np.isin(own.index, index)).any():
+                theirs = _geometry(header)
+                equal = has & ~_differing(theirs, own)
+                unmasked = has if theirs is None else np.isin(own.index, theirs.unmasked().index)
+                recorded, equalled = recorded | has, equalled | equal
+                found.append((cls(path.with_suffix(".frames"), coupling, index), equal, unmasked))
+        if (recorded & ~equalled)[share.places.ravel()[share.owned]].any():
+            raise refusal
+        found.sort(key=lambda each: -locate(own.index, each[0].index)[1].mean())
+        return [(track, equal | (unmasked & ~equalled)) for track, equal, unmasked in found]
 
     def sourceless(self) -> Bools:
         """For each cell. 0.4.0 did not record this."""
@@ -257,6 +291,29 @@ class Track(Reel):
             elif _values(found, theirs) != _values(record, ours):
                 contradicted.append(track)
         return [*contradicted, *later] if contradicted else []
+
+
+class CountedTrack(Track):
+    """In place of its fractions, each field has the shares that counted in its budget."""
+
+    def write(self, frame: Frame) -> None:
+        def share(name: str) -> Floats:
+            return frame._counted[name]() if name in frame._counted else frame.fraction(name)
+
+        super().write(Frame(frame.time, frame.window, dict(frame), share))
+
+
+def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells:
+    """A rank that knows only its own cells learns from the others' which of them are copies."""
+    if not (share.partial and coupling.input.budget):
+        return share
+    others = (
+        _geometry(_read_cells(path)) for path in sorted((root / coupling.name).glob("*.cells"))
+    )
+    unmasked = [each.unmasked() for each in (share.cells, *others) if each is not None]
+    around = Cells.merge([*unmasked, share.cells])
+    repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
+    return msgspec.structs.replace(share, repeats=repeats)
 
 
 def _values(record: NDArray[np.void], places: Ints) -> list[bytes]:

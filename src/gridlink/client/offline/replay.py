@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from gridlink.client.backup import Backup
 from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.labels import Labels
 from gridlink.client.link import Keep, Link, Receipt, unchanged
@@ -26,7 +27,7 @@ from gridlink.client.offline.merges import (
 )
 from gridlink.client.offline.playback import Playback
 from gridlink.client.offline.recording import adopt, read_label, write_label
-from gridlink.client.offline.reels import Sent, Track, take_back
+from gridlink.client.offline.reels import CountedTrack, Sent, Track, of_counted, take_back
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
@@ -86,6 +87,8 @@ class RecordingLink(Link):
                 reels.append(Sent(root, coupling))
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
                 reels.append(PartTrack.create(root, part, share))
+            if counted := of_counted(coupling):
+                reels.append(CountedTrack.create(root, counted, share))
             self._tracks[name] = track = Track.create(root, coupling, share)
             self._reels[name] = [*reels, track]  # The last vouches for the others.
 
@@ -112,9 +115,11 @@ class RecordingLink(Link):
                 self._noted.add(input)
             for reel in self._reels[input]:
                 self._write(partial(reel.write, frame), deadline)
+            backup.take(out)
             return keep(copy_out(frame, out))  # Only now, since its arrays may overlap.
 
-        return super().get(input, t, timeout, keep=record)
+        with Backup() as backup:
+            return super().get(input, t, timeout, keep=record)
 
     def _write(self, write: Callable[[], None], deadline: float = inf) -> None:
         with _writing(self._root, deadline):
@@ -179,7 +184,11 @@ class ReplayLink(Link):
         *,
         keep: Keep = unchanged,
     ) -> Frame:
-        with self._step("get", input, t, self._inputs, "input") as (playback, time):
+        with (
+            Backup() as backup,
+            self._step("get", input, t, self._inputs, "input") as (playback, time),
+        ):
+            backup.take(out)
             frame = keep(copy_out(playback.frame(time), out))
             return self._labels.named(frame, self.couplings[input].input.grid)
 

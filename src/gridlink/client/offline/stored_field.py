@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.grid_check import GridCheck as GridCheck
+from gridlink.client.grid_check import role_in
 from gridlink.client.level_check import REORDERED, is_reordered
 from gridlink.config.meaning import component_of, disagreement
 from gridlink.config.spec import FieldSpec, Levels
@@ -65,11 +66,16 @@ class StoredField:
         labels = (file.text(axis, key) for key in ("units", "positive"))
         if spec.coordinate and axis and is_reordered(spec.coordinate, self._heights, *labels):
             raise file.error(f'"{variable}" {REORDERED}')
-        if spec.coordinate and axis:
-            _refuse_other_levels(file, variable, axis, spec.coordinate)
+        if spec.coordinate:
+            for each in filter(None, [axis] if stacked else _single_levels(file, variable)):
+                _refuse_other_levels(file, variable, each, spec.coordinate)
 
     def __str__(self) -> str:
         return f'"{self.variable}" in {self.path}'
+
+    def is_forecast(self) -> bool:
+        with open_file(self.path) as file:
+            return any(_is_of_a_forecast(file, name) for name in file.names)
 
     def check_like(self, other: "StoredField") -> None:
         """Refuses another file of the same series, if it holds something else."""
@@ -189,7 +195,8 @@ def _refuse_other_levels(file: File, variable: str, axis: str, levels: Levels) -
     with suppress(ValueError):
         factor = 1 if same_units(units, levels.units) else conversion(units, levels.units)[0]
         theirs = abs(file.numbers(axis)) * factor
-        rounding = np.maximum(abs(np.gradient(ours)) / 10, ours / 1000)
+        slack = abs(np.gradient(ours)) / 10 if len(ours) > 1 else ours / 50
+        rounding = np.maximum(slack, ours / 1000)
         if (abs(theirs - ours) > rounding).any():
             has, wanted = (np.array2string(each, threshold=6) for each in (theirs, ours))
             raise file.error(
@@ -215,6 +222,12 @@ def _times(file: File, variable: str, dimension: str) -> tuple[str, str]:
     return first, ""
 
 
+def _is_of_a_forecast(file: File, name: str) -> bool:
+    """As CF marks one, or wgrib2."""
+    is_named = file.text(name, "standard_name") in ("forecast_reference_time", "forecast_period")
+    return is_named or file.attribute(name, "reference_time") is not None
+
+
 def _is_valid_time(file: File, name: str) -> bool:
     """Whether a coordinate says that it dates the values, and not, say, their forecast's start."""
     words = f"{name} {file.text(name, 'long_name')}".lower()
@@ -231,6 +244,18 @@ def _level_coordinate(file: File, variable: str, dimension: str) -> str:
         if name in file and file.dimensions(name) == (dimension,) and file.is_numeric(name):
             return name
     return ""
+
+
+def _single_levels(file: File, variable: str) -> list[str]:
+    """Its vertical coordinates that have one value, as a dimension or a scalar."""
+    return [
+        name
+        for name in (*file.dimensions(variable), *file.text(variable, "coordinates").split())
+        if name in file
+        and file.is_numeric(name)
+        and file.shape(name) in ((), (1,))
+        and role_in(file, name) == "z"
+    ]
 
 
 def _close(one: Floats, other: Floats) -> bool:

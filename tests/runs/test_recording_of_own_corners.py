@@ -1,0 +1,75 @@
+"""Replays of ranks that give only their own corners, and of budgets that fractions do not give."""
+
+import numpy as np
+import pytest
+
+from gridlink import ConfigError, Grid
+from tests.harness import PATIENCE
+from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, put
+from tests.runs.test_recording_is_faithful import tape
+
+__all__ = ["tape"]
+
+
+def columns(start, stop, halo="", width=12, west=0):
+    """The arguments of a join. With a `width` over 12, the last columns repeat the first."""
+    j, i = np.mgrid[0:6, start - bool(halo) : stop + bool(halo)]
+    outside, cells = (i < start) | (i >= stop), j * width + i % width
+    x = i if halo == "wrapped" else i % 12
+    lon = west + 30.0 * (x[..., None] + [0, 1, 1, 0])
+    lat = -90 + 30.0 * (j[..., None] + [0, 0, 1, 1])
+    mask = ~outside if halo == "masked" else None
+    grid = Grid.polygons(lon, lat, mask, cells=cells, shape=(6, width))
+    return {"grid": grid, "cells": cells, "halo": outside}
+
+
+def first_frames(links, t=0):
+    return [link.get("ocean", t, timeout=PATIENCE) for link in list(links)]
+
+
+@pytest.mark.parametrize("halo", ["masked", "wrapped"])
+def test_a_halo_may_differ_from_its_owners_cells(story, tape, halo):
+    run = story(pair(air={"ranks": 2}))
+    put(run.link("ocean"), 0)
+    halves = [columns(0, 6, halo), columns(6, 12, halo)]
+    live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
+    again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
+    assert [each["x"].tolist() for each in again] == [each["x"].tolist() for each in live]
+    owned = np.ma.hstack([each["x"][:, 1:-1] for each in live])
+    for start, stop in ((0, 12), (3, 9)):
+        (other,) = first_frames([tape.replay(**columns(start, stop, halo))])
+        assert other["x"][:, 1:-1].tolist() == owned[:, start:stop].tolist()
+    with pytest.raises(ConfigError, match="another grid"):
+        tape.replay(**columns(0, 6, halo, west=5))
+
+
+def test_a_cell_that_another_rank_repeats_counts_once(story, tape):
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
+    live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
+    again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
+    assert np.allclose([each.budget("x") for each in again], [each.budget("x") for each in live])
+
+
+@pytest.mark.parametrize("reduce", ["max", "min"])
+def test_a_cell_that_was_valid_at_any_put_counts_in_full(story, tape, reduce):
+    run = story(pair(budget=True, reduce=reduce, every=20))
+    ocean = run.link("ocean")
+    for t in (0, 10, 20):
+        ocean.put("out", t, {"x": np.ma.masked_array(1.0 + INDEX, (INDEX > 5) & (t == 10))})
+    (live,) = first_frames([tape.record(run)], 20)
+    again = first_frames((tape.replay(rank=r, cells=c) for r, c in enumerate((SOUTH, NORTH))), 20)
+    assert np.sum([each.budget("x") for each in again], 0) == pytest.approx([*live.budget("x")])
+
+
+def test_a_get_that_raises_leaves_out_as_it_was(story, tape):
+    def interrupted(frame):
+        raise KeyboardInterrupt
+
+    run, out = story(pair()), {"x": np.full(GRID.shape, -1.0)}
+    put(run.link("ocean"), 0)
+    for make in (lambda: tape.record(run), tape.replay):
+        with pytest.raises(KeyboardInterrupt):
+            make().get("ocean", 0, out=out, keep=interrupted)
+        assert (out["x"] == -1).all()
