@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 import xarray
 
-from gridlink import ConfigError
+from gridlink import ConfigError, Grid
 from gridlink.config.runfile import load
 from tests.apps import test_archiver_started_by_hand as by_hand
-from tests.apps.ocean import DAY
+from tests.apps.ocean import DAY, LAT, LON
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import (
     DAILY,
@@ -70,11 +70,11 @@ def test_a_recorded_model_repeats_no_read_on_other_cells(start_run, tmp_path, mo
         link.abort()
 
 
-def half_written(start_run, text, behind):
+def half_written(start_run, text, behind, grid=NO_LAND):
     """Gives a run that is down, and in which one of two ranks has yet to write days 1 to 3."""
     run = start_run(text)
     ranks = [start_archiver(run, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=NO_LAND) as ocean:
+    with run.join("ocean", grid=grid) as ocean:
         put_daily(ocean, [0])
         wait_until(lambda: names(run.dir / "archive"))
         ranks[behind].kill()
@@ -84,24 +84,27 @@ def half_written(start_run, text, behind):
     return run
 
 
-def job(run, days):
+def job(run, days, grid=NO_LAND):
     ranks = [start_archiver(run, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=NO_LAND) as ocean:
+    with run.join("ocean", grid=grid) as ocean:
         put_daily(ocean, days)
     results(ranks)
 
 
 ROOMY = 'inputs.sea = { from = "ocean.surface", max_behind = 9 }'
 TWO_RANKS = DAILY.format(ranks=1, archiver=ROOMY).replace("r]\nranks = 1", "r]\nranks = 2")
+COASTAL = Grid.rectilinear(LON, LAT, NO_LAND.index % 12 >= 4)
+"""Each rank has land and sea. On `NORTHERN`, the first has only land."""
 
 
+@pytest.mark.parametrize("grid", [NO_LAND, COASTAL, NORTHERN], ids=["sea", "coast", "land"])
 @pytest.mark.parametrize("behind", [0, 1])
-def test_drafts_of_a_release_that_kept_no_headers_outlive_an_edit(start_run, behind):
-    run = half_written(start_run, TWO_RANKS, behind)
+def test_drafts_of_a_release_that_kept_no_headers_outlive_an_edit(start_run, behind, grid):
+    run = half_written(start_run, TWO_RANKS, behind, grid)
     (header,) = run.dir.glob("archive/.gridlink/*/*.header")
     header.unlink()
     edit(run, TWO_RANKS.replace('["x"]', '{ x.long_name = "A label that needs more room" }'))
-    job(run.up(), range(4, 6))
+    job(run.up(), range(4, 6), grid)
     assert means(run.dir / "archive") == list(range(6))
 
 
@@ -115,16 +118,21 @@ def test_they_are_finished_without_labels_if_no_file_has_their_header(start_run)
     assert "long_name" not in xarray.load_dataset(run.dir / "archive/sea_1980-01-03.nc").x.attrs
 
 
-def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run):
+@pytest.mark.parametrize(
+    "grid, behind, written",
+    [(NO_LAND, 0, [0]), (COASTAL, 0, [0]), (NORTHERN, 1, [0]), (NORTHERN, 0, [0, 1, 2, 3])],
+    ids=["sea", "coast", "land is ahead", "no file waits for land"],
+)
+def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run, grid, behind, written):
     other = '\n[components.other]\nranks = 1\ninputs.sea = { from = "ocean.surface", every = "9d" }'
-    run = half_written(start_run, TWO_RANKS + other, 0)
+    run = half_written(start_run, TWO_RANKS + other, behind, grid)
     edit(run, TWO_RANKS.partition("[components.archiver]")[0] + other)
-    with run.up().join("ocean", grid=NO_LAND) as ocean:
+    with run.up().join("ocean", grid=grid) as ocean:
         put_daily(ocean, range(4, 6))
     run.down()
     edit(run, TWO_RANKS + other)
-    job(run.up(), range(6, 8))
-    assert means(run.dir / "archive") == [0, 6, 7]
+    job(run.up(), range(6, 8), grid)
+    assert means(run.dir / "archive") == [*written, 6, 7]
 
 
 def test_the_read_at_a_cut_keeps_its_file_though_an_edit_changes_its_values(start_run):

@@ -281,7 +281,7 @@ def heirs(folder):
 
     def rank_carryover(place, cells):
         registration = register(ocean, {"": GRID}, {"": cells}, {})
-        return inherit(place / "ocean", spec, "ocean", 0, registration).data.tobytes()
+        return inherit(place / "ocean", spec, "ocean", 0, registration, lambda: 0).data.tobytes()
 
     return run.inheritance_dir, rank_carryover
 

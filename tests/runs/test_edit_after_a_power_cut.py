@@ -3,7 +3,7 @@
 import pytest
 
 import gridlink
-from tests.runs.stories import exchange, pair, put
+from tests.runs.stories import NORTH, SOUTH, exchange, pair, put
 from tests.runs.test_redecompose import resume
 from tests.runs.test_replays_after_a_power_cut import cut_the_power, put_other_values
 from tests.runs.test_rewind import rewind
@@ -12,7 +12,7 @@ CUTS = {"checkpoint_every": 20}
 
 
 @pytest.fixture
-def edited(story):
+def stopped(story):
     run = story(pair(CUTS, CUTS, max_behind=20), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     exchange(ocean, air, 0, 10)
@@ -21,7 +21,12 @@ def edited(story):
     assert cut_the_power(run, 40).next_time("out") == 20
     run.link("air", broker="b2")
     run.down()
-    return resume(run, pair(CUTS, CUTS | {"ranks": 2}, max_behind=20))
+    return run
+
+
+@pytest.fixture
+def edited(stopped):
+    return resume(stopped, pair(CUTS, CUTS | {"ranks": 2}, max_behind=20))
 
 
 @pytest.mark.parametrize("again", [False, True])
@@ -33,6 +38,34 @@ def test_the_lost_steps_are_still_compared(edited, again):
     put(ocean := edited.link("ocean"), 20)
     with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
         put_other_values(ocean, 30)
+
+
+TWO_RANKS = pair(CUTS | {"ranks": 2}, CUTS, max_behind=20)
+
+
+@pytest.mark.parametrize("again", [False, True])
+def test_other_ranks_must_wait_for_the_replay(stopped, again):
+    if again:
+        resume(stopped, pair(CUTS, CUTS, max_behind=20), redecompose=True).down()
+    with pytest.raises(gridlink.ConfigError, match=r"a power cut took .* at t=40"):
+        resume(stopped, TWO_RANKS)
+    resume(stopped, pair(CUTS, CUTS, max_behind=20))
+    put(stopped.link("ocean"), 20, 30, 40)
+    stopped.down()
+    assert resume(stopped, TWO_RANKS).link("ocean", cells=SOUTH).next_time("out") == 50
+
+
+def test_or_for_a_rewind(stopped):
+    rewind(stopped, "--to", 20)
+    assert resume(stopped, TWO_RANKS).link("ocean", cells=SOUTH).next_time("out") == 20
+
+
+def test_so_must_other_cells(edited):
+    with pytest.raises(gridlink.ConfigError, match="on other cells its replay"):
+        edited.link("ocean", cells=NORTH)
+    edited.down()
+    rewind(edited, "--to", 20)
+    assert edited.up().link("ocean", cells=NORTH).next_time("out") == 20
 
 
 def test_but_not_after_a_rewind(edited):

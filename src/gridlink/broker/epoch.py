@@ -47,8 +47,7 @@ class ShardEpoch:
         self.context, self.env, self.view = context, context.env, context.view
         self.placement, self.shard, self.number = placement, placement.shard, placement.epoch
         self.state, self.store, self.sessions = state, store, sessions
-        for key in state.couplings.keys() & self.view.couplings.keys():
-            state.couplings[key] = self.view.couplings[key]  # Its fields may have gained keys.
+        state.adopt(self.view.couplings)
         self.partner = next(holder for holder in placement.holders if holder != context.me)
         self.sealed = False
         self.brief = ALONE if context.cores < 2 else SHARED

@@ -17,6 +17,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints
 from gridlink.plan import codec
 from gridlink.plan.carryover import Cut, Parts, cut_piece, cut_total
+from gridlink.plan.field_groups import gained_pairs
 from gridlink.plan.registration import LocalCells, Registration, grid_label
 from gridlink.wire.body import Body
 from gridlink.wire.carryover import (
@@ -30,6 +31,7 @@ from gridlink.wire.carryover import (
     buffer,
     load,
     load_component,
+    uncomparable,
     unreadable,
 )
 
@@ -58,9 +60,17 @@ class _OldRank(NamedTuple):
 
 
 def inherit(
-    place: Path, run: RunSpec, component: str, rank: int, registration: Registration
+    place: Path,
+    run: RunSpec,
+    component: str,
+    rank: int,
+    registration: Registration,
+    history: Callable[[], int],
 ) -> Body:
-    """The body of a `Join`, from the component's folder of carryovers."""
+    """The body of a `Join`, from the component's folder of carryovers.
+
+    Asking for the run's `history` ends the rank's last life, so it is put off if it can be.
+    """
     carried, spec = load_component(place, run, component), run.components[component]
     before = carried.components or run.components
     if component not in before or carried.streams.keys() != before[component].outputs.keys():
@@ -91,12 +101,17 @@ def inherit(
                 if name in old.ahead:
                     source, outline = old.ahead[name], _own_outline(old.ahead[name], outline)
                 digests = source.digests
+            elif source.lost and carried.must_compare(history()):
+                raise ConfigError(uncomparable(component, name, source, "on other cells"))
             sources.append((source, Cut(*rows)))
         stream = KeptStream(outline.next, b"", {})
         for key, wanted in outline.feeds.items():
             if key in wired:
                 feeds = [(old.feeds[key], cut) for old, cut in sources]
                 stream.feeds[key] = _cut_feed(were[key], wired[key], wanted, len(index), feeds)
+                stream.feeds[key].paired_from = wanted.paired_from | gained_pairs(
+                    were[key], wired[key], max(outline.next, carried.furthest.get(name, 0))
+                )
         if output.fields.keys() == outputs[name].fields.keys():
             stream.lost = lost
             stream.digests = (

@@ -5,7 +5,7 @@ import socket
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from functools import partial
+from functools import cache, partial
 from math import ceil
 from pathlib import Path
 from typing import Any, TypeVar
@@ -208,8 +208,15 @@ def enter(
         patience = max(session.patience, _START_PATIENCE)
         if locator.stopped():
             raise STOPPED.error()
+
+        @cache
+        def claim() -> int:
+            """Gives the run's history."""
+            session.claim(component, rank, patience)
+            return len(session.rewinds)
+
         rank_carryover = (
-            inherit(component_carryover, run, component, rank, registration)
+            inherit(component_carryover, run, component, rank, registration, claim)
             if component_carryover
             else None
         )
@@ -218,7 +225,7 @@ def enter(
             wish = m.AttachGuest(0, component, spec, rank, registered.digest)
             component = _claim_as_guest(session, wish, patience)
         else:
-            session.claim(component, rank, patience)
+            claim()
         run = in_history(run, session.rewinds)
         if not (guest or _archiving.get()):
             run = for_a_model(run, component)

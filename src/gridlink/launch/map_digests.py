@@ -49,6 +49,11 @@ def record(run: RunSpec, folder: RunFolder) -> None:
         write_whole(folder.path / _FILE, msgspec.json.encode(new))
 
 
+def copy(parent: RunFolder, branch: RunFolder) -> None:
+    if known := _recorded(parent):
+        write_whole(branch.path / _FILE, msgspec.json.encode(known))
+
+
 def digests(folder: RunFolder) -> dict[str, str]:
     """By input, as they were when the job began."""
     return {key: each.digest for key, each in _recorded(folder).items()}

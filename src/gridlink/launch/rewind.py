@@ -11,7 +11,7 @@ from gridlink.cluster.rewinding import account, choose_cut
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.launch import locks, map_digests
 from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
 from gridlink.launch.redecompose.draft import prepare
@@ -69,6 +69,7 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
             shutil.rmtree(draft.path, ignore_errors=True)
             run = prepare(run, stored_run, draft, new_cells=False)
             draft.create(replace(manifest, run=run, seeds=[]))
+            map_digests.copy(parent, draft)
             draft.stopped_file.touch()
             draft.path.rename(place)
             sync_folder(place.parent)

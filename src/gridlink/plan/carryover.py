@@ -83,12 +83,15 @@ def fold_grafting(
     total: Buffer | None,
     pieces: Mapping[int, Buffer],
     grafts: Mapping[int, Buffer],
+    paired_from: Mapping[str, int] = {},
 ) -> Buffer:
     """As `fold`, with both pieces and grafts by the time of their put."""
+    read = coupling.round_up(min(pieces, default=0) + coupling.input.lag)
+    apart = [pair for pair, first in paired_from.items() if read < first]
     if not grafts:
-        return fold(coupling, total, list(pieces.values()))
+        return fold(coupling, total, list(pieces.values()), apart)
     for time, piece in pieces.items():
-        total = fold(coupling, total, [piece])
+        total = fold(coupling, total, [piece], apart)
         if time in grafts:
             flags = columns(grafts[time])[-1].values
             own, taken = np.flatnonzero(flags == 0), np.flatnonzero(flags)

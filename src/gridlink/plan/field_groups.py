@@ -87,6 +87,10 @@ class Totals(NamedTuple):
     names: tuple[tuple[str, str, int], ...]
     """What each plane is a total of: a field or expression, any field that weights it, a level."""
 
+    def pair(self, x: int, y: int) -> str:
+        """The name of a vector, which no edit changes."""
+        return f"{self.names[x][0]}; {self.names[y][0]}"
+
 
 _recent: dict[int, tuple[Coupling, list[FieldGroup], Totals]] = {}
 
@@ -97,6 +101,14 @@ def field_groups(coupling: Coupling) -> list[FieldGroup]:
 
 def totals(coupling: Coupling) -> Totals:
     return _sorted(coupling)[2]
+
+
+def gained_pairs(old: Coupling, new: Coupling, unput: int) -> dict[str, int]:
+    """For `Retention.paired_from`, if the puts before `unput` were made for `old`."""
+    if not new.reduced or not new.vectors or old == new:
+        return {}
+    had, has = ({each.pair(*xy) for xy in each.vectors} for each in map(totals, (old, new)))
+    return dict.fromkeys(sorted(has - had), new.first_from(unput))
 
 
 def _sorted(coupling: Coupling) -> tuple[Coupling, list[FieldGroup], Totals]:

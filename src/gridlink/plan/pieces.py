@@ -1,6 +1,6 @@
 """Pieces: one rank's owned, unmasked cells of one step, and their totals over a window."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from operator import itemgetter
 from typing import Any
 
@@ -122,20 +122,26 @@ class PieceWriter:
         return UsageError(f'field "{missing}" is missing. A put takes all of {listed}.')
 
 
-def fold(coupling: Coupling, total: Buffer | None, pieces: Sequence[Buffer]) -> Buffer:
-    """A new total that also holds these pieces, which come next in one rank's window."""
+def fold(
+    coupling: Coupling, total: Buffer | None, pieces: Sequence[Buffer], apart: Collection[str] = ()
+) -> Buffer:
+    """A new total that also holds these pieces, which come next in one rank's window.
+
+    The vectors that are `apart` were two scalars when the window began, and end it so.
+    """
     if not pieces and total is not None:
         return total.copy()
     planes = totals(coupling)
     if planes.derivation:
         pieces = [derive(planes.derivation, piece) for piece in pieces]
-    vectors = planes.vectors if total is None else _begun_together(planes.vectors, total)
+    vectors = [each for each in planes.vectors if not apart or planes.pair(*each) not in apart]
+    vectors = vectors if total is None else _begun_together(vectors, total)
     sources, pieces = valid_together(planes.sources, vectors, pieces)
     return fold_planes(sources, coupling.input.reduce, total, pieces)
 
 
 def _begun_together(vectors: Sequence[tuple[int, int]], total: Buffer) -> list[tuple[int, int]]:
-    """Two fields that became a vector within a window, with other valid puts, end it apart.
+    """Gridlink 0.4.0 kept no note of a gain, so only the total can show that they began apart.
 
     Planes of a total share a mask only if they did at every put. Equal counts do not show that.
     """

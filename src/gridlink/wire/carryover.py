@@ -41,6 +41,8 @@ class KeptFeed(Struct):
     cuts: dict[Time, "KeptFeed"] = {}
     whole_from: Time = 0
     """Reads before this lack the cells of some old rank, which had released them."""
+    paired_from: dict[str, Time] = {}
+    """For each vector that the input has gained, the first read whose window began with it."""
 
     def release(self, floor: int, first_put: int) -> None:
         """Keep only the reads from `floor`, whose window begins at `first_put`."""
@@ -117,6 +119,10 @@ class ComponentCarryover(Struct):
         nexts = [stream.next for stream in self.streams.values()]
         return first_put(spec, output, self.standing.checkpoint, nexts or [self.standing.time or 0])
 
+    def must_compare(self, history: int) -> bool:
+        """Whether the puts that a power cut took are still this history's, and stay so."""
+        return history <= self.standing.history and not self.standing.uncompared
+
     def owners_of(self, grid: str) -> Ints:
         return np.frombuffer(zlib.decompress(self.owners[grid]), np.int32)
 
@@ -171,6 +177,14 @@ def _load(path: Path, kind: type[T], digest: bytes | None) -> T:
         return msgspec.msgpack.decode(stored[_DIGEST:].data, type=kind)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise unreadable(path, error) from None
+
+
+def uncomparable(component: str, output: str, stream: KeptStream, change: str) -> str:
+    return (
+        f'a power cut took {component}\'s put of "{output}" at t={max(stream.lost)}, which others '
+        f"may have read, and {change} its replay could not be compared with it. First run it as it "
+        "was past that put, or go back with `gridlink rewind`."
+    )
 
 
 def unreadable(path: Path, cause: object) -> DataLost:

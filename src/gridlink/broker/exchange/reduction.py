@@ -84,7 +84,8 @@ class TimeReducer:
         def job(buffers: list[Buffer]) -> Body:
             puts = dict(zip(times, buffers, strict=False))
             ahead = dict(zip(grafts, buffers[len(times) :], strict=False))
-            return Body(fold_grafting(coupling, buffers[-1] if total else None, puts, ahead))
+            begun = buffers[-1] if total else None
+            return Body(fold_grafting(coupling, begun, puts, ahead, feed.paired_from))
 
         def finish(result: Blob) -> None:
             self._busy.discard(name)

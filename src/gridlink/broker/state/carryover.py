@@ -53,7 +53,7 @@ class Carryover:
 
 
 def retention(kept: carryover.KeptFeed, blob: Callable[[memoryview], Blob]) -> Retention:
-    feed = Retention(kept.floor, whole_from=kept.whole_from)
+    feed = Retention(kept.floor, whole_from=kept.whole_from, paired_from=kept.paired_from)
     feed.reads = {time: blob(view) for time, view in kept.reads.items()}
     feed.grafts = {time: blob(view) for time, view in kept.grafts.items()}
     for time, view in kept.totals.items():

@@ -109,6 +109,7 @@ def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
     else:  # Its consumer is told that the reads are gone, and is never given a part of a window.
         new = Retention(coupling.first_from(cut))
     new.whole_from = min(feed.whole_from, first)
+    new.paired_from = {k: min(t, coupling.first_from(cut)) for k, t in feed.paired_from.items()}
     new.cuts = {put: copy for put, copy in feed.cuts.items() if put <= first_put(coupling, cut)}
     return new
 

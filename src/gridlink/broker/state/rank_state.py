@@ -34,6 +34,8 @@ class Retention(Struct):
     """By the first put that each lacks: the feed as it was at a cut."""
     whole_from: int = 0
     """Reads before this may lack cells or planes, which were gone when the run was edited."""
+    paired_from: dict[str, int] = {}
+    """For each vector that the input has gained, the first read whose window began with it."""
 
     def folded(self, coupling: Coupling, times: list[int], total: Blob) -> int | None:
         """The total now holds these puts too. Gives its read, if they end that read's window."""

@@ -18,6 +18,7 @@ from gridlink.broker.state.carryover import Carryover
 from gridlink.broker.state.rank_state import DIGEST, Cursor, OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
+from gridlink.plan.field_groups import gained_pairs
 from gridlink.wire import messages as m
 from gridlink.wire.records import DiskState
 
@@ -290,10 +291,20 @@ class ShardState(Struct):
         self.generation = generation
         self.recovered |= not exact
 
+    def adopt(self, couplings: Mapping[str, Coupling]) -> None:
+        """Take the run's version of each coupling. Its fields may have gained keys."""
+        for key, old in self.couplings.items():
+            new = couplings.get(key, old)
+            for member in self.members.get(old.producer, {}).values():
+                stream = member.streams[old.input.output]
+                if pairs := gained_pairs(old, new, stream.next):
+                    stream.feeds[key].paired_from = stream.feeds[key].paired_from | pairs
+        self.couplings = {key: couplings.get(key, old) for key, old in self.couplings.items()}
+
     def follow(self, rewinds: tuple[int, ...], couplings: Mapping[str, Coupling]) -> None:
         """Drop what the run's later histories have abandoned. An input may now begin earlier."""
         for cut in rewinds[len(self.rewinds) :]:
-            self.couplings = {key: couplings.get(key, old) for key, old in self.couplings.items()}
+            self.adopt(couplings)
             self.rewinds, self.stored, self.lost = (*self.rewinds, cut), True, {}
             self.untraced = ""
             for component, _, member in self.everyone():

@@ -114,6 +114,7 @@ def _write(
             dropped = (stream.next - common.next) // stream.period * len(UNCHECKED)
             digests = bytes(stream.digests[: -dropped or None])
             lost = _lost_puts(stored_run, component, rank, name)
+            common.lost |= dict.fromkeys(lost, b"")
             streams[name] = KeptStream(common.next, digests, {}, lost)
             for key, union in common.feeds.items():
                 feed, coupling = stream.feeds[key], view.couplings[key]
@@ -150,7 +151,9 @@ def _write(
 
 def _lost_puts(stored_run: StoredRun, component: str, rank: int, output: str) -> dict[int, bytes]:
     state = next(each for each in stored_run.states.values() if each.member(component, rank))
-    return state.lost.get(output_name(component, rank, output), {})
+    lost = state.lost.get(output_name(component, rank, output), {})
+    unput = state.members[component][rank].streams[output].next
+    return {time: digest for time, digest in lost.items() if time >= unput}
 
 
 def _whole(stored_run: StoredRun, stream: OutputState, common: KeptStream) -> KeptStream:
@@ -195,18 +198,18 @@ def _add(
     union.reads |= dict.fromkeys(kept.reads, _EMPTY)
     union.totals |= dict.fromkeys(kept.totals, _EMPTY)
     union.grafts |= dict.fromkeys(kept.grafts, _EMPTY)
+    for pair, read in kept.paired_from.items():
+        union.paired_from[pair] = max(read, union.paired_from.get(pair, 0))
     if kept.grafts:
         union.totals[end - coupling.output.every] = _EMPTY
     for put, common in union.cuts.items():
-        kept.cuts[put] = _add(stored_run, coupling, feed.cuts[put], common, put)
+        copy = replace(feed.cuts[put], paired_from=feed.paired_from)
+        kept.cuts[put] = _add(stored_run, coupling, copy, common, put)
     return kept
 
 
 def _fed(stored_run: StoredRun, component: str) -> list[Coupling]:
-    """Guests do not outlive a job."""
-    view = stored_run.view
-    couplings = (c for c in view.couplings.values() if c.consumer in view.spec.components)
-    return [coupling for coupling in couplings if coupling.producer == component]
+    return [each for each in stored_run.view.couplings.values() if each.producer == component]
 
 
 def _nexts(members: dict[int, RankState], output: str) -> list[int]:
@@ -232,7 +235,7 @@ def _keep(
     stored_run: StoredRun, coupling: Coupling, feed: Retention, floor: int, end: int
 ) -> KeptFeed:
     """One rank's reads from `floor`, with all its puts before `end` folded in."""
-    kept, last_put = KeptFeed(floor), end - coupling.output.every
+    kept, last_put = KeptFeed(floor, paired_from=feed.paired_from), end - coupling.output.every
     totals = {coupling.window(read)[1]: blob for read, blob in feed.reads.items()}
     if feed.total:
         totals[feed.through] = feed.total
@@ -246,7 +249,7 @@ def _keep(
         if through < stop:
             times = range(through + step, stop + 1, step)
             pieces = {time: stored_run.read(feed.unfolded[time]) for time in times}
-            block = fold_grafting(coupling, block, pieces, grafts)
+            block = fold_grafting(coupling, block, pieces, grafts, feed.paired_from)
         assert block is not None
         if stop == last:
             kept.reads[read] = block.data

@@ -66,6 +66,7 @@ class _Change:
     ) -> None:
         view = stored_run.view
         self._stored_run, self._view = stored_run, view
+        view.couplings = {k: c for k, c in view.couplings.items() if not view.is_guest(c.consumer)}
         self._lacking = stored_run.lacking_cuts()
         reached = progress(stored_run, run)
         map_digests.refuse_if_repeated(maps, reached.past_restart)
@@ -118,6 +119,7 @@ class _Change:
             place = draft.inheritance_dir / name if draft else None
             if found := bequeath(stored_run, name, self._readings, inexact, place):
                 refusals.refuse_uneven(name, found, name in self._same_ranks, name in self._gained)
+                refusals.refuse_uncompared(name, found, self.run, view.run.history)
                 carried[name] = found
         for key in self._needing_more:
             old, new = view.couplings[key], self._wired[key]

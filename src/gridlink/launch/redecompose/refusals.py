@@ -16,7 +16,7 @@ from gridlink.launch.redecompose.outline import outline
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.progress import next_puts
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.wire.carryover import ComponentCarryover
+from gridlink.wire.carryover import ComponentCarryover, uncomparable
 
 _CATCH_UP = "First run it as it was, until all its ranks have made the same reads and closed."
 
@@ -63,6 +63,17 @@ def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, gain
             f'the ranks of {name} stopped at different reads of "{carried.uneven[0]}", which are '
             f"kept only for their own cells. {_CATCH_UP}"
         )
+
+
+def refuse_uncompared(name: str, carried: ComponentCarryover, run: RunSpec, history: int) -> None:
+    """Only a digest is left of a piece that a power cut took. A rank checks its own cells."""
+    for output, stream in carried.streams.items() if carried.must_compare(history) else ():
+        new = run.components[name]
+        if stream.lost and output in new.outputs:
+            old = carried.components[name]
+            same_fields = old.outputs[output].fields.keys() == new.outputs[output].fields.keys()
+            if old.ranks != new.ranks or not same_fields:
+                raise ConfigError(uncomparable(name, output, stream, "with other ranks or fields"))
 
 
 def recall_cut(stored_run: StoredRun, old: Coupling) -> None:

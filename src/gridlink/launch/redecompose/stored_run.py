@@ -192,6 +192,7 @@ class StoredRun:
 
     def _replayed(self, log: list[Record]) -> ShardState:
         state = replay(log, partial(Blob, MemoryBudget(0)))
+        state.adopt(self.view.couplings)
         state.follow(self.view.run.rewinds, self.view.couplings)
         return state
 
