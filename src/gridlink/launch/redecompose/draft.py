@@ -121,6 +121,9 @@ class _Change:
                 refusals.refuse_uneven(name, found, name in self._same_ranks, name in self._gained)
                 refusals.refuse_uncompared(name, found, self.run, view.run.history)
                 carried[name] = found
+        for old in view.couplings.values():
+            if producer := carried.get(old.producer):
+                earlier_carryovers.note_lacking(stored_run, old, producer)
         for key in self._needing_more:
             old, new = view.couplings[key], self._wired[key]
             restart = self._gained.get(new.consumer, view.components[new.consumer].checkpoint)

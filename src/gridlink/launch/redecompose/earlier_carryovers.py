@@ -15,6 +15,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks
 from gridlink.launch.redecompose.earlier_plans import (
+    carried_ranks,
     goes_by_one,
     planned,
     planned_needs,
@@ -22,11 +23,9 @@ from gridlink.launch.redecompose.earlier_plans import (
 )
 from gridlink.launch.redecompose.positions import unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.plan import codec
-from gridlink.plan.registration import Registration
 from gridlink.plan.succession import reads_other_cells
 from gridlink.regrid.blocks import columns, steps_of
-from gridlink.wire.carryover import RankCarryover, load
+from gridlink.wire.carryover import ComponentCarryover
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import ANY
 
@@ -53,6 +52,13 @@ def note_filled_in(stored_run: StoredRun, coupling: Coupling) -> None:
         for rank, read in _last_filled_in(stored_run, coupling).items():
             feed = members[rank].streams[coupling.input.output].feeds[coupling.key]
             feed.whole_from = max(feed.whole_from, read + coupling.input.every)
+
+
+def note_lacking(stored_run: StoredRun, coupling: Coupling, carried: ComponentCarryover) -> None:
+    """The same for the producer's next carryover, if that is still the one of 0.4.0."""
+    if not carried.files and (lacking := _last_lacking(stored_run, coupling)):
+        feed = carried.streams[coupling.input.output].feeds[coupling.key]
+        feed.whole_from = max(lacking.values()) + coupling.input.every
 
 
 def refuse_other_cells(stored_run: StoredRun, old: Coupling, today: Iterable[Coupling]) -> None:
@@ -89,13 +95,13 @@ def _may_lack_cells(stored_run: StoredRun, coupling: Coupling, edited: Coupling)
     except DataLost:  # No rank can take a damaged carryover, and each says so.
         return False
     if lacking:
-        producers = _old_ranks(stored_run, coupling.producer)
+        producers = carried_ranks(stored_run, coupling.producer)
     elif _was_taken_unplanned(stored_run, coupling):
         lacking = _last_filled_in(stored_run, coupling)
         producers = registrations(stored_run, stored_run.members(coupling.producer))
     if not lacking:
         return False
-    if not (consumers := _old_ranks(stored_run, coupling.consumer)):
+    if not (consumers := carried_ranks(stored_run, coupling.consumer)):
         _open(stored_run)
         consumers = registrations(stored_run, stored_run.members(coupling.consumer))
     for each in (coupling, edited) if consumers else ():
@@ -118,7 +124,7 @@ def _last_lacking(stored_run: StoredRun, coupling: Coupling) -> dict[int, int]:
     if not (union and is_same_input(was, coupling)):
         return {}
     found = {}
-    for rank, old in _files(stored_run, coupling.producer).items():
+    for rank, old in stored_run.old_ranks(coupling.producer).items():
         feed = old.streams[output].feeds[coupling.key]
         reads = union.reads.keys() - feed.reads.keys()
         if not (feed.totals or feed.grafts):
@@ -189,14 +195,3 @@ def _first_wanted(stored_run: StoredRun, coupling: Coupling, rank: int) -> int:
     position = (carried.standing.cursors | own).get(coupling.name)
     kept, unread, _ = position or (coupling.first,) * 3
     return unread if carried.standing.has_closed else kept
-
-
-def _old_ranks(stored_run: StoredRun, component: str) -> dict[int, Registration]:
-    files = _files(stored_run, component).items()
-    return {rank: codec.decode(old.registration, Registration) for rank, old in files}
-
-
-def _files(stored_run: StoredRun, component: str) -> dict[int, RankCarryover]:
-    place = stored_run.folder.inheritance_dir / component
-    ranks = sorted(int(file.name) for file in place.glob("*") if file.name.isdigit())
-    return {rank: load(place / str(rank), RankCarryover) for rank in ranks}

@@ -21,7 +21,7 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.succession import needs_in
+from gridlink.plan.succession import needs_in, reads_other_cells
 from gridlink.plan.vectors_and_totals import plan_name
 
 
@@ -50,6 +50,8 @@ def lack_producers(stored_run: StoredRun, old: Coupling, gained: Coupling, new: 
     today = [gained, new] if alike else [new]
     if plan_name(today[0]) == plan_name(old) and not goes_by_one(stored_run, old):
         return False
+    if _may_read_filled_in_cells(stored_run, old, today):
+        return True
     stale, output = [stored_run.states[shard] for shard in stored_run.plans(old)], old.input.output
     if not stale:
         return False
@@ -65,6 +67,20 @@ def lack_producers(stored_run: StoredRun, old: Coupling, gained: Coupling, new: 
             targets = (registrations(stored_run, state.members[old.consumer]) for state in stale)
             needs = planned_needs(stored_run, coupling, sources, targets)
             return any(not kept[rank].issuperset(ranks) for rank, ranks in needs)
+    return True
+
+
+def _may_read_filled_in_cells(stored_run: StoredRun, old: Coupling, today: list[Coupling]) -> bool:
+    """An earlier edit has given some reads invalid cells, in place of those that nobody needed."""
+    streams = (m.streams.get(old.input.output) for m in stored_run.ranks_of(old.producer))
+    feeds = (stream.feeds.get(old.key) for stream in streams if stream)
+    if not any(feed and feed.floor < feed.whole_from for feed in feeds):
+        return False
+    sources, targets = (last_ranks(stored_run, name) for name in (old.producer, old.consumer))
+    for coupling in today if sources and targets else ():
+        with suppress(ConfigError):
+            were, are = (planned(stored_run, each, sources, [targets]) for each in (old, coupling))
+            return reads_other_cells(were, are)
     return True
 
 
@@ -94,6 +110,19 @@ def has_one(stored_run: StoredRun, coupling: Coupling) -> bool:
 
 def goes_by_one(stored_run: StoredRun, coupling: Coupling) -> bool:
     return not stored_run.has_replaced_weights(coupling) and has_one(stored_run, coupling)
+
+
+def last_ranks(stored_run: StoredRun, component: str) -> Ranks:
+    """The last that all joined."""
+    members = stored_run.members(component)
+    if len(members) == stored_run.view.specs[component].ranks:
+        return registrations(stored_run, members)
+    return carried_ranks(stored_run, component)
+
+
+def carried_ranks(stored_run: StoredRun, component: str) -> Ranks:
+    files = stored_run.old_ranks(component).items()
+    return {rank: codec.decode(old.registration, Registration) for rank, old in files}
 
 
 def registrations(stored_run: StoredRun, ranks: dict[int, RankState]) -> Ranks:

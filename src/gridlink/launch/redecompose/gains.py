@@ -20,8 +20,7 @@ def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bo
         key
         for key, old in were.items()
         if plan_name(old) != plan_name(now[key])
-        if stored.components[old.producer].ranks > 1
-        or records[old.consumer].was_edited_earlier(old.name)
+        if stored.components[old.producer].ranks > 1 or old.name in records[old.consumer].whole_from
     ]
     if replanned:
         stored_run.open_states(after_a_crash=True)

@@ -48,8 +48,11 @@ def reading(
     needed = {p for rank in members for p in needs.get(rank, floors)} & floors.keys()
     kept = [floors[producer] for producer in needed or floors] or [0]
     whole_from = max(*kept, record.whole_from.get(coupling.name, 0))
-    if len(members) < stored_run.view.specs[coupling.consumer].ranks:  # So none has read anything.
-        return Reading(max(kept), whole_from, None, {})
+    if len(members) < stored_run.view.specs[coupling.consumer].ranks:
+        if not any(coupling.name in m.cursors for m in stored_run.ranks_of(coupling.consumer)):
+            return Reading(max(kept), whole_from, None, {})
+        # It is where the last edit left it. A producer rank that keeps less is not needed there.
+        return Reading(min(kept), max(min(kept), record.whole_from.get(coupling.name, 0)), None, {})
     own, sourced, undone = {}, [], []
     for rank, member in members.items():
         own[rank] = position = position_of(member, coupling.name)

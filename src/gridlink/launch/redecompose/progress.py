@@ -102,22 +102,31 @@ def next_puts(stored_run: StoredRun, component: str) -> dict[str, list[int]]:
 
 
 def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
-    """Of a component that takes checkpoints, and is new or took none before."""
+    """Of a component that takes checkpoints, and is new or took none before.
+
+    It may have stopped between two puts, and its reads then say where.
+    """
     old = couplings(stored_run.view.spec.components)
     puts = next_puts(stored_run, component) if component in stored_run.view.spec.components else {}
-    times = [min(each) for each in puts.values()]
-    for key, coupling in couplings(run.components).items() if not times else ():
+    unread, firsts = [], []
+    for key, coupling in couplings(run.components).items():
         if coupling.consumer == component and is_same_input(old.get(key), coupling):
-            times += _unread(stored_run, old[key])
+            unread += _unread(stored_run, old[key])
         elif coupling.consumer == component:
-            times.append(coupling.first)
-    return min(times, default=run.begin)
+            firsts.append(coupling.first)
+    if not puts:
+        return min(unread + firsts, default=run.begin)
+    outputs = stored_run.view.specs[component].outputs
+    last_put = max(min(times) - outputs[name].every for name, times in puts.items())
+    return min([min(times) for times in puts.values()] + [t for t in unread if t > last_put])
 
 
 def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
     """The ranks' first unread reads, and the carryover's, if some have yet to take it."""
     view, members = stored_run.view, stored_run.members(coupling.consumer)
-    times = [member.cursors[coupling.name].unread for member in members.values()]
+    times = [
+        m.cursors[coupling.name].unread for m in members.values() if coupling.name in m.cursors
+    ]
     untaken = len(members) < view.specs[coupling.consumer].ranks
     if untaken and (carried := stored_run.carryover(coupling.consumer)):
         standing = carried.standing

@@ -28,7 +28,7 @@ from gridlink.plan import codec
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.vectors_and_totals import is_earlier, plan_name
 from gridlink.wire.body import Body, Buffer
-from gridlink.wire.carryover import ComponentCarryover, load_component
+from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER, Placement
 
@@ -124,6 +124,12 @@ class StoredRun:
         if carried := self.carryover(component):
             return outline(carried, component, self.view.couplings, self.view.run.rewinds)
         return []
+
+    def old_ranks(self, component: str) -> dict[int, RankCarryover]:
+        """Those of its carryover."""
+        place = self.folder.inheritance_dir / component
+        ranks = sorted(int(file.name) for file in place.glob("*") if file.name.isdigit())
+        return {rank: load(place / str(rank), RankCarryover) for rank in ranks}
 
     def earlier_plans(self, coupling: Coupling) -> dict[str, Blob]:
         """By shard, the last that Gridlink 0.4.0 stored for the input. Some may be workers'."""
