@@ -18,8 +18,8 @@ array must leave them out.
 **Test.** `tests/bindings/test_arrays_as_meant.py`, `test_a_get_fills_only_arrays_that_can_hold_their_fields`.
 
 **Not done.** Giving each array a new mask would spare the model's land mask, but a view such as `big[1:-1]` must write
-through to its parent's, and numpy does not tell the two apart. So the mask is still set in place, as numpy's own
-assignment does, and the array from which it was made changes with it.
+through to its parent's, and numpy does not tell the two apart. It would also leave views that were taken earlier with a
+stale mask, in silence. So the mask is still set in place.
 
 **Between two gets.** The process remembers, weakly, which values it has filled under each mask. A get that would change
 the mask of other values that still exist is refused, and can be made again. Masks that never change may still be shared.
@@ -29,3 +29,17 @@ It costs a look-up for each masked `out` array. Test: `test_a_get_leaves_an_earl
 ordinary there, so it is an error only at a get where they differ: `test_fields_of_a_get_share_only_what_they_agree_in`.
 
 The check between two gets refused a scratch mask: see `values3-03-scratch-mask.md`.
+
+**A borrowed mask is refused.** `np.ma.array(values, mask=land)` is the same program whether `land` is to be kept or to be
+filled, so no guess serves both. A get that would change such a mask now raises, and `unshare_mask()` is the way on. The
+mask's reference count says whether anything else can see it; one that nothing can is marked as the array's own for good.
+Test: `test_a_get_leaves_the_array_that_a_mask_was_made_from_alone`. The cost: a model that keeps its mask under a second name, or
+takes views before the first get, is refused until it makes that call. So is a scratch mask, which is the same program.
+
+**The scan of the garbage collector's objects is gone**, since its only job was to let a scratch mask through. It missed frozen objects
+(`values5/09`, found by an independent tester (a model) of values and files), and found the frame pool's own (`clients6/07`).
+
+**What is left.** Of 46 ways to make an array that were tried, two kinds still change another's mask. One has views for both values and
+mask, and is then in every attribute like `big[1:-1]`. The other is the result of a ufunc, such as `-sst`, which numpy marks
+as having its own mask though it has not. Refusing every mask that anything else can see would close both. But it would refuse
+every view, and any array of which a stray `row = sst[0]` is alive when its missing cells first change.

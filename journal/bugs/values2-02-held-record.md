@@ -28,3 +28,12 @@ is refused, with the advice of `.drop_vars`. Test: tests/bindings/test_each_reco
 same as a forecast's, so no check at the put can refuse one and take the other.
 
 **Undone.** That later fix refused right programs. See `values3-02-record-held-for-a-day.md`.
+
+**The rule that stands: one spacing.** No rule can take every right put and refuse every stale one. Records of 0, 1, 2 and 3 h give
+the same puts up to 05:00, whether the next is of 6 h or the file has ended, and a selected record keeps no link to its time axis.
+Three thresholds each got some of both wrong. So the doubt is now refused: a record may lie as far from its put as from the record
+before it, which is what 0.4.0's manual says. Only the calendar's slack is left, and is now at most three days.
+
+It costs a forecast that gets sparser a `.drop_vars("time")`, which the message names, and the refused put can be made again.
+Test: `test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date`. It replaces the tests that let a record be held longer, and
+the test of `clients/13` is back at 04:00. A date that never moves in a rank's life is still not checked: it is also that of a constant field.

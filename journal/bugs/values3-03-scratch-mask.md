@@ -14,3 +14,7 @@ A weak reference to the `out` array would miss `big[1:-1]`, which is gone after 
 **Cost.** One pass over the garbage collector's objects, only in a get that changes a mask under which other values were filled.
 
 **Test.** `test_one_scratch_mask_serves_arrays_that_are_masked_for_a_get_alone`.
+
+**Undone.** The scan caused `values5/09` and `clients6/07`. A scratch mask also cannot be told from a land mask that the get would
+spoil (`clients1/13`), and 0.4.0's manual asks for a mask for each array. So it is refused again, and that test is gone. Such a model
+reads into its plain arrays, and finds the missing cells in `frame[name].mask`.

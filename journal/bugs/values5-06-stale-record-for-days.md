@@ -15,3 +15,5 @@
 **What is left.** In the script 24 stale puts are still taken. They are the same as those of a series that turns daily again.
 
 **Test.** `test_how_long_a_record_is_held_goes_by_the_last_spacing`, `test_an_hourly_record_is_not_held_for_four_hours`.
+
+**Replaced** by a rule of one spacing, which takes none of those 24 but the first. See `values2-02-held-record.md`.

@@ -1,5 +1,6 @@
 """A labelled or foreign array arrives as it was meant, or is refused."""
 
+import gc
 from collections import deque
 from itertools import permutations
 
@@ -120,7 +121,7 @@ def test_masks_survive_in_lazy_and_nested_fields(start_run):
 
 
 def test_a_date_that_has_moved_may_not_stay_behind(start_run):
-    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 06"):
+    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 04"):
         put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2, 2, 2])
 
 
@@ -132,7 +133,7 @@ def test_a_record_may_be_held_through_a_longer_month(start_run):
         outputs.out = { every = "1d", fields = ["t"] }
     """)
     field, days = xr.DataArray(TRUTH), np.arange("2001-02-01", "2001-06-01", dtype="M8[D]")
-    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2001-05-10"):
+    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2001-05-06"):
         for day in days:
             month = min(day.astype("M8[M]"), np.datetime64("2001-04"))
             a.put("out", day, {"t": field.assign_coords(time=month.astype("M8[ns]"))})
@@ -190,8 +191,12 @@ def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(start_run, par
             a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
         b.get("in", 0, out={"t": one[part]})
         b.get("in", 1, out={"t": other[part]})
-        with pytest.raises(UsageError, match="shares its mask"):
-            b.get("in", 2, out={"t": other[part]})
+        gc.freeze()
+        try:
+            with pytest.raises(UsageError, match="shares its mask"):
+                b.get("in", 2, out={"t": other[part]})
+        finally:
+            gc.unfreeze()
         assert not one.mask.any()
         other = other.copy()
         for t, least in (2, 7), (3, 9):
@@ -199,15 +204,51 @@ def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(start_run, par
             assert other[part].mask.tolist() == (least > TRUTH).tolist()
 
 
-@pytest.mark.parametrize("part", [np.s_[:], np.s_[1:-1]], ids=["arrays", "views"])
-def test_one_scratch_mask_serves_arrays_that_are_masked_for_a_get_alone(start_run, part):
-    missing = np.zeros((4 if part == np.s_[:] else 6, 10), bool)
-    history, run = np.zeros((3, *missing.shape)), run_of(start_run, '["t"]')
+@pytest.mark.parametrize(
+    "masked",
+    [
+        lambda land: np.ma.array(0 * TRUTH, mask=land),
+        lambda land: np.ma.array(0 * TRUTH, mask=land[:4]),
+        lambda land: np.ma.array((0 * DEEP)[1], mask=land),
+    ],
+    ids=["whole", "rows of land", "one level"],
+)
+def test_a_get_leaves_the_array_that_a_mask_was_made_from_alone(start_run, masked):
+    land, run = TRUTH < 3, run_of(start_run, '["t"]')
     with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
-        for t, least in enumerate([0, 7, 9]):
+        for t, least in enumerate([3, 7]):
             a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
-            b.get("in", t, out={"t": np.ma.array(history[t][part], mask=missing[part])})
-            assert missing[part].tolist() == (least > TRUTH).tolist()
+        b.get("in", 0, out={"t": (sst := masked(land))})
+        with pytest.raises(UsageError, match=r"shares its mask.*unshare_mask"):
+            b.get("in", 1, out={"t": sst})
+        b.get("in", 1, out={"t": sst.unshare_mask()})
+    assert (land.sum(), sst.mask.sum()) == (3, 7)
+
+
+@pytest.mark.parametrize(
+    "made",
+    [np.ma.zeros, np.ma.masked_all, lambda shape: np.ma.array(np.zeros(shape), mask=TRUTH < 0)],
+    ids=["no mask", "all masked", "a new mask"],
+)
+def test_a_view_of_an_array_with_its_own_mask_follows_later_gets(start_run, made):
+    sst, run = made(TRUTH.shape), run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        for t, least in enumerate([3, 7]):
+            a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
+        b.get("in", 0, out={"t": sst})
+        south = sst[0]
+        b.get("in", 1, out={"t": sst})
+    assert south.mask.sum() == 7
+
+
+def test_fields_of_earlier_frames_serve_in_turn_as_two_time_levels(start_run):
+    run = run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        old = new = None
+        for t in range(16):
+            a.put("out", t, {"t": np.ma.masked_less(TRUTH, t)})
+            old, new = new, b.get("in", t, out=None if old is None else {"t": old})["t"]
+            assert new.mask.sum() == t and (old is None or old.mask.sum() == t - 1)
 
 
 def test_a_square_tile_with_unknown_names_is_refused_and_the_advice_is_right(start_run):

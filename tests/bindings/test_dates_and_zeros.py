@@ -49,6 +49,34 @@ def test_a_put_of_another_times_record_is_refused(start_run, first, hours):
         put_dated(start_run, first, hours)
 
 
+@pytest.mark.parametrize(
+    ("records", "overdue"),
+    [
+        ([0, 1, 2, 3], range(5, 9)),
+        ([0, 1, 2, 3, 6], [5]),
+        ([0, 2, 4, 12], [7, 8]),
+        ([0, 1, 2, 4, 5, 6, 7, 8], []),
+    ],
+    ids=["the file ends", "a forecast", "four times as sparse", "one is missing"],
+)
+def test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date(
+    start_run, records, overdue
+):
+    run, refused = start_run(run_file(every="1h", read="max_behind = 99")), []
+    with run.join("files", grid=grid_of(4)) as link:
+        for hour in range(9):
+            age = np.timedelta64(max(each for each in records if each <= hour), "h")
+            date = np.datetime64("2030-01-01", "ns") + age
+            record = dataset(np.ones((2, 4))).assign_coords(time=date)
+            try:
+                link.put("out", hour * HOUR, record)
+            except UsageError as error:
+                assert '.drop_vars("time")' in str(error)
+                link.put("out", hour * HOUR, record.drop_vars("time"))
+                refused.append(hour)
+    assert refused == list(overdue)
+
+
 @pytest.mark.parametrize("days", [[7, 7.5], [7, 8]])
 def test_initial_records_are_as_far_apart_as_their_reads(start_run, tmp_path, days):
     (path,) = saved(

@@ -118,19 +118,6 @@ def test_a_leap_year_may_move_a_climatologys_february(stamped, years, split, tmp
     assert put(data, MONTHS[:12]) == list(range(12))
 
 
-def test_an_hourly_record_is_not_held_for_four_hours(start_run):
-    with pytest.raises(UsageError, match=r"put is at 2030-01-01 10:00.*drop_vars"):
-        put_dated(start_run, "2030-01-01", [*range(6), *[6] * 6, 12])
-
-
-@pytest.mark.parametrize(
-    "records", [[0, 6, 12, 18, 24, 48], [0, 1, 2, 4, 5]], ids=["then daily", "one is missing"]
-)
-def test_the_record_in_force_is_taken(records, start_run):
-    hours = [max(r for r in records if r <= hour) for hour in range(records[-1] + 1)]
-    assert put_dated(start_run, "2030-01-01", hours) == len(hours)
-
-
 def test_how_long_a_record_is_held_goes_by_the_last_spacing(start_run):
-    with pytest.raises(UsageError, match="but this put is at 2030-01-01 15:00"):
+    with pytest.raises(UsageError, match="but this put is at 2030-01-01 10:00"):
         put_dated(start_run, "2030-01-01", [*[0] * 6, 6, 7, *[8] * 20])

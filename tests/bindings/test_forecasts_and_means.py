@@ -9,7 +9,6 @@ from gridlink.forcing import Years
 from tests.bindings.forced import refused, run_file
 from tests.bindings.netcdf_files import dataset
 from tests.bindings.test_arrays_as_meant import GRID, TILES, TRUTH, join_tiles, run_of
-from tests.bindings.test_dates_and_zeros import put_dated
 from tests.bindings.test_forcing_dates import opened, put
 from tests.bindings.test_forcing_times import MONTHS, uniform
 
@@ -74,10 +73,6 @@ def test_a_forecast_with_a_file_for_each_record_may_change_its_frequency(tmp_pat
 def test_such_a_forecast_may_still_lack_no_file(missing, tmp_path):
     days = np.array(sorted({*range(6), *range(6, 46, 3)} - {missing})) / 24
     refused("has a gap", run_file(), [uniform([d], [d]) for d in days], tmp_path)
-
-
-def test_a_record_may_be_held_as_the_spacing_grows(start_run):
-    assert put_dated(start_run, "2030-01-01", [0, 1, 2, 3, 3, 3] + [6] * 6 + [12] * 12 + [24]) == 25
 
 
 @pytest.mark.parametrize(

@@ -1,18 +1,11 @@
 """Open bugs of input that is hard to tell from other input: it is misread."""
 
-from gridlink import ConfigError, UsageError
+from gridlink import ConfigError
 from tests.bindings.forced import run_file, saved
-from tests.bindings.test_dates_and_zeros import put_dated
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_labels import currents
 from tests.bindings.test_forcing_times import uniform
 from tests.known_issues.verdict import open_bug, outcome, promised
-
-
-@open_bug("values2/02")
-def test_a_record_that_is_held_past_the_end_of_its_file_is_refused_at_once(start_run):
-    got = outcome(put_dated, start_run, "2030-01-01", [0, 1, 2, 3, 3, 3])
-    promised(isinstance(got, UsageError), "the record of 03:00 was put at 05:00")
 
 
 @open_bug("values2/08")

@@ -27,7 +27,7 @@ class _Bare(np.ndarray[Any, np.dtype[Any]]):
     """Laid out like a MaskedArray, but with no Python code in its making."""
 
 
-_STATE = vars(np.ma.MaskedArray(np.zeros(1), mask=np.zeros(1, bool)))
+_STATE = vars(np.ma.MaskedArray(np.zeros(1), mask=np.zeros(1, bool)).unshare_mask())
 
 
 def _masked(values: Any, missing: NDArray[Any]) -> Field:
@@ -45,7 +45,7 @@ def handed_over(field: Field, array: NDArray[Any]) -> Field:
         if np.ma.getmask(array) is np.ma.nomask:
             array.mask = False
         np.copyto(np.ma.getmaskarray(array), missing)  # `array.mask =` only adds to a hard one.
-    return _masked(values.view(_Bare), missing)
+    return _masked(values.view(_Bare), missing.copy())  # The pool's goes with other values.
 
 
 class FrameBuffer:

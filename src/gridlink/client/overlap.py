@@ -1,6 +1,5 @@
 """Arrays that cannot all be filled, since they share memory."""
 
-import gc
 from collections.abc import Mapping
 from typing import Any
 from weakref import WeakValueDictionary, finalize
@@ -11,6 +10,7 @@ from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
 from gridlink.errors import UsageError
+from gridlink.wire.reuse import is_unused
 
 _filled: dict[tuple[int, int], WeakValueDictionary[tuple[int, int], NDArray[Any]]] = {}
 """For each mask, the living values that gets have filled under it. Keys are bounds in memory."""
@@ -36,33 +36,42 @@ def check_apart(arrays: Mapping[str, NDArray[Any]]) -> None:
 
 
 def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> None:
-    """Raises UsageError if setting the array's mask would change that of an earlier get's array."""
-    mask = np.ma.getmask(array)
-    if not isinstance(mask, np.ndarray) or not mask.size:
+    """Raises UsageError if setting the array's mask would change one that is not its own."""
+    if not (isinstance(array, np.ma.MaskedArray) and array.size):
         return
+    if np.ma.getmask(array) is np.ma.nomask:
+        vars(array)["_sharedmask"] = False  # The one that it will get is its own.
+        return
+    is_borrowed = _borrows_mask(array)  # before this function refers to the mask
+    mask = np.ma.getmaskarray(array)
     key, own = byte_bounds(mask), byte_bounds(array)
     if key not in _filled:
         finalize(_owner(mask), _filled.pop, key, None)
     users = _filled.setdefault(key, WeakValueDictionary())
-    if set(users) - {own} and (mask != missing).any() and _masks_other_values(mask, array):
+    if (is_borrowed or set(users) - {own}) and (mask != missing).any():
         raise UsageError(
-            f"{name} shares its mask with an array that an earlier get filled, whose missing cells "
-            "this read would change. Give each array a mask of its own: mask=land.copy()."
+            f"{name} shares its mask with another array, which this read would change. Give it a "
+            "mask of its own, before any view is taken: np.ma.array(values, mask).unshare_mask()."
         )
     users[own] = _owner(array)
 
 
-def _masks_other_values(mask: NDArray[Any], own: NDArray[Any]) -> bool:
-    """Whether any masked array that still exists joins this mask to other values.
+def _borrows_mask(array: NDArray[Any]) -> bool:
+    """Whether it was made with `mask=land`, which numpy does not copy, and `land` still exists.
 
-    One made for a get alone is gone, though its values live on. So is a view such as `big[1:-1]`,
-    but then `big` is not, and numpy keeps no way from the one to the other.
+    A mask that nothing else refers to is marked as the array's own, so views may be taken later.
     """
-    return any(
-        shares_memory(np.ma.getmask(other), mask) and not shares_memory(other, own)
-        for other in gc.get_objects()
-        if issubclass(type(other), np.ma.MaskedArray)
-    )
+    state, base = vars(array), array.base
+    if not state["_sharedmask"] or isinstance(base, np.ma.MaskedArray):
+        return False
+    held = [state["_mask"], state["_mask"].base]
+    if held[1] is not None and getattr(base, "base", None) is not None:
+        return (
+            False  # Values and mask are both views, as in `big[1:-1]`, which must write to `big`.
+        )
+    is_alone = is_unused(held, 0, own_views=1) and (held[1] is None or is_unused(held, 1, 1))
+    state["_sharedmask"] = not is_alone
+    return not is_alone
 
 
 def _owner(array: NDArray[Any]) -> NDArray[Any]:

@@ -13,26 +13,24 @@ if TYPE_CHECKING:
 _DAY = 86400
 _YEAR = 365 * _DAY
 _UNEVEN = 5 * _DAY
-"""Records this far apart follow the calendar, so one may last longer than any before it."""
-_WIDENING = 4
-"""Closer ones may lie this many times further apart than the last two, as a forecast's do."""
+"""Records this far apart follow the calendar, so one may last longer than the one before it."""
+_MOST_LONGER = 3 * _DAY
+"""By a quarter, but by no more than March is longer than February."""
 
 
 class Stamps:
     """A date that never moves may be left over from the model's first state, and says nothing.
 
-    One that moves is that of a record. A record may be held until the next, be dated at either end
-    of its interval, or be a climatology's, of another year. Further off, it is another step's,
-    even if it has since stopped moving.
+    One that moves is that of a record, which may lie as far from its put as from the record before
+    it. So it may be held until the next is due, or be dated at either end of its interval. It may
+    also be a climatology's, of another year.
     """
 
     def __init__(self, run: RunSpec) -> None:
         self._run = run
         self._last: dict[tuple[str, str], int] = {}
         self._spacings: dict[tuple[str, str], int] = {}
-        """The longest time between two records, leaving out a climatology's jump to its start."""
-        self._steps: dict[tuple[str, str], int] = {}
-        """Likewise the latest."""
+        """Between the last two records, leaving out a climatology's jump to its start."""
 
     def check(self, output: str, name: str, array: "xarray.DataArray", t: int, every: int) -> None:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
@@ -48,19 +46,16 @@ class Stamps:
         step, spacing = abs(stamp - self._last.setdefault(key, stamp)), self._spacings.get(key, 0)
         allowed = step or spacing
         if not step and spacing >= _UNEVEN:
-            allowed += spacing // 4
-        elif not step and spacing:
-            allowed = max(spacing, _WIDENING * self._steps[key] - 1)
+            allowed += min(spacing // 4, _MOST_LONGER)
         if allowed and not self._is_near(stamp, t, max(allowed, every)):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '
                 "Select the record of that time, and check that its file reaches so far. If this "
-                f'record is meant, use .drop_vars("{dates[0]}").'
+                f'record is meant, as where records get sparser, use .drop_vars("{dates[0]}").'
             )
         self._last[key] = stamp
         if step and (step < _YEAR // 2 or not spacing):
-            self._spacings[key] = max(step, spacing) if spacing < _YEAR // 2 else step
-            self._steps[key] = step
+            self._spacings[key] = step
 
     def _is_near(self, stamp: int, t: int, allowed: int) -> bool:
         if abs(stamp - t) < _YEAR // 2:

@@ -14,8 +14,10 @@ program shared
     call link%put("out", t, [gridlink_field("u", u, known), gridlink_field("v", v)])
     call link%get("in", t, [gridlink_field("u", scratch), gridlink_field("v", scratch)], status=status)
     if (status /= GRIDLINK_OK) print "(2a)", "values: ", gridlink_message()
+    v = -v
     call link%get("in", t, [gridlink_field("u", u, found), gridlink_field("v", v, found)], status=status)
     if (status /= GRIDLINK_OK) print "(i0, 2a)", t, ": ", gridlink_message()
   end do
+  print "(a, i0, 1x, i0)", "after: ", link%next_time("in"), nint(v)
   call link%close()
 end program

@@ -1,6 +1,6 @@
 """A link whose puts and gets use a C or Fortran model's own arrays."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import combinations
@@ -60,13 +60,13 @@ def _validity(frame: Frame, bundle: _Bundle, name: str, what: str) -> NDArray[An
     return frame.fraction(name)
 
 
-def _unequal(frame: Frame, bundle: _Bundle) -> Iterator[str]:
+def _refuse_unequal(frame: Frame, bundle: _Bundle) -> None:
     for what, *names in bundle.shared:
         one, other = (_validity(frame, bundle, name, what) for name in names)
         if not np.array_equal(one, other):
-            yield (
-                f'fields "{names[0]}" and "{names[1]}" were read, but they differ in `{what}` '
-                "and share one array for it. Give each its own."
+            raise UsageError(
+                f'fields "{names[0]}" and "{names[1]}" differ in `{what}`, but share one array '
+                "for it. Give each its own."
             )
 
 
@@ -106,17 +106,15 @@ class Joined:
         return self._receipts.get(output, 0)
 
     def get(self, input: str, t: int, fields: list[Field], timeout: float | None) -> None:
-        bundle, mistakes = self._bundle("get", input, t, fields), list[str]()
+        bundle = self._bundle("get", input, t, fields)
 
         def keep(frame: Frame) -> Frame:
             """A rank that dies in here has not read."""
+            _refuse_unequal(frame, bundle)
             self._deliver(input, frame, bundle)
-            mistakes.extend(_unequal(frame, bundle))
             return frame
 
         self.link.get(input, t, timeout, bundle.in_place or None, keep=keep)
-        if mistakes:
-            raise self._mistake(f'get("{input}", t={t})', mistakes[0])
 
     def _deliver(self, input: str, frame: Frame, bundle: _Bundle) -> None:
         for name, values in bundle.copied.items():
@@ -220,6 +218,8 @@ class Joined:
                 )
             for what, arrays in (("valid", bundle.valid), ("fraction", bundle.fractions)):
                 bundle.shared += [(what, *names) for names in _sharing(arrays)]
+        if bundle.shared:  # Its get may be refused, so nothing is written until the frame is seen.
+            bundle.copied, bundle.in_place = bundle.values, {}
         return bundle
 
     def _add(self, bundle: _Bundle, given: Field, spec: FieldSpec, cells: tuple[int, ...]) -> None:
