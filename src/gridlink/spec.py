@@ -2,6 +2,7 @@
 
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.cuts import PENDING, cut_period
+from gridlink.config.directions import ON_EARTH, on_earth
 from gridlink.config.levels import Axis, attributes, axis_of, dimension_names
 from gridlink.config.meaning import component_of
 from gridlink.config.quantities import duration_text
@@ -19,6 +20,7 @@ from gridlink.plan.pieces import field_shape
 
 __all__ = [
     "MAIN_GRID",
+    "ON_EARTH",
     "PENDING",
     "SCALARS",
     "Axis",
@@ -37,5 +39,6 @@ __all__ = [
     "duration_text",
     "field_shape",
     "inputs_of",
+    "on_earth",
     "version_at",
 ]

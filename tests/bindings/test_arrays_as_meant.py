@@ -261,3 +261,26 @@ def test_a_square_tile_with_unknown_names_is_refused_and_the_advice_is_right(sta
         link.close()
     with run.join("b", grid=GRID) as b:
         np.testing.assert_allclose(b.get("in", 0)["t"].data, TRUTH, atol=1e-9)
+
+
+def test_the_height_of_an_image_is_not_taken_for_levels(start_run):
+    run = run_of(start_run, "{ t = { levels = 4 } }")
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        with pytest.raises(UsageError, match="unclear"):
+            a.put("out", 0, {"t": xr.DataArray(DEEP, dims=("band", "height", "width"))})
+        a.put("out", 0, {"t": xr.DataArray(DEEP.swapaxes(0, 1), dims=("y", "height", "x"))})
+        np.testing.assert_allclose(b.get("in", 0)["t"].data, DEEP, atol=1e-9)
+
+
+@pytest.mark.parametrize("turned", ["a", "b"])
+def test_a_dataset_names_a_vector_by_the_axes_that_it_was_turned_to(start_run, turned):
+    along = "sea_water_x_velocity", "sea_water_y_velocity"
+    east = "eastward_sea_water_velocity", "northward_sea_water_velocity"
+    put, read = (along, east) if turned == "a" else (east, along)
+    fields = '{{ u.standard_name = "{}", v.standard_name = "{}" }}'.format(*put)
+    run = run_of(start_run, fields + ', vectors = [["u", "v"]]')
+    grids = {"a": GRID, "b": GRID, turned: Grid.rectilinear(GRID.lon, GRID.lat, angle=TRUTH)}
+    with run.join("a", grid=grids["a"]) as a, run.join("b", grid=grids["b"]) as b:
+        a.put("out", 0, {"u": TRUTH, "v": TRUTH})
+        data = b.get("in", 0).to_xarray()
+    assert (data.u.standard_name, data.v.standard_name) == read

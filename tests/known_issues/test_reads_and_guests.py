@@ -6,7 +6,6 @@ import sys
 import time
 from concurrent.futures import wait
 
-import numpy as np
 import psutil
 
 import gridlink
@@ -127,13 +126,3 @@ def test_a_step_whose_digest_no_disk_has_taken_is_compared_with_its_replay(story
     put(ocean, 20)
     got = outcome(ocean.put, "out", 30, {"x": values(30) + 0.5})
     promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
-
-
-@open_bug("clients1/13")
-def test_a_get_leaves_the_array_that_a_mask_was_made_from_alone(story):
-    run = story(pair())
-    ocean, air = run.link("ocean"), run.link("air")
-    land = np.zeros(INDEX.shape, bool)
-    ocean.put("out", 0, {"x": np.ma.array(values(0), mask=INDEX == 0)})
-    outcome(air.get, "ocean", 0, out={"x": np.ma.array(np.zeros(INDEX.shape), mask=land)})
-    promised(not land.any(), "land has the read's mask")

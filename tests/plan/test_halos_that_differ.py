@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.config.spec import ComponentSpec
+from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import register
 from gridlink.plan.registration_set import whole_grid
@@ -66,3 +67,34 @@ def test_the_whole_grid_and_its_repeats_are_as_the_owners_have_them():
 def test_a_ranks_masked_halo_does_not_hide_its_own_cell():
     grid = share(0, 36, "blank")[0]
     assert grid.mask.all() and grid.area.min() > 0
+
+
+COLUMN, ROW = np.meshgrid(np.arange(-1, 13), np.arange(2))
+HALO, CELLS = (COLUMN < 0) | (COLUMN > 11), ROW * 12 + COLUMN % 12
+UNFILLED = {
+    "mask": HALO | (CELLS % 11 > 0),
+    "angle": np.where(HALO, 0, 90.0),
+    "model_area": np.where(HALO, 1, 0.2),
+}
+
+
+def band(part, joined, halo=None, **extras):
+    """What a producer registers, if it gives the corners of one `part` of a band round the world."""
+    lon, lat = 30.0 * (COLUMN[..., None] + [0, 1, 1, 0]), 20.0 * (ROW[..., None] + [0, 0, 1, 1])
+    extras = {name: values[part] for name, values in extras.items()}
+    grid = Grid.polygons(lon[part], lat[part], cells=CELLS[part], shape=(4, 12), **extras)
+    spec = ComponentSpec(ranks=2, outputs={"out": couple().output})
+    return register(spec, {"": grid}, {"": CELLS[joined]}, {"": halo}).grids[""].cells
+
+
+@pytest.mark.parametrize("name", UNFILLED)
+def test_a_ranks_own_halo_does_not_overrule_the_cell_that_it_owns(name):
+    inner, extra = np.s_[:, 1:-1], {name: UNFILLED[name]}
+    found, true = band(..., ..., HALO, **extra), band(inner, inner, **extra)
+    assert getattr(found, name).tolist() == getattr(true, name).tolist()
+    with pytest.raises(ConfigError, match="unclear which this rank owns"):
+        band(..., inner, **extra)
+
+
+def test_copies_that_are_a_turn_apart_need_no_halo():
+    assert len(band(..., np.s_[:, 1:-1], angle=360.0 * HALO + 10)) == 24

@@ -1,5 +1,7 @@
 """Through a map file, totals are kept or the map is refused, and no value depends on the ranks."""
 
+from functools import partial
+
 import netCDF4
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
+from gridlink.plan import planner
 from gridlink.regrid.export import write_map
 from gridlink.regrid.weights import weights
 from tests.grids.gridfiles import quads, write
@@ -272,3 +275,9 @@ def test_an_extreme_through_negative_weights_has_a_fraction_that_is_a_share(tmp_
         found, fractions = Exchange(coupling, globe(8, 1), globe(16, 1)).read(*puts)["f"]
         np.testing.assert_allclose(found.filled(np.nan), matrix @ values, 1e-12)
         assert fractions.min() > 0.049 and fractions.max() <= 1 + 1e-15
+
+
+def test_a_run_of_0_4_0_reads_on_through_a_second_order_map_and_is_told(tmp_path, monkeypatch):
+    monkeypatch.setattr(planner, "build", partial(planner.build, excused=(excused := [])))
+    exchange = Exchange(couple(weights=second_order(tmp_path)[0]), globe(8, 1), globe(16, 1))
+    assert exchange.read({"f": RIVERS})["f"][0].count() and "do not conserve" in excused[0]

@@ -19,6 +19,7 @@ class Backup:
     def __init__(self) -> None:
         self._copies: list[tuple[NDArray[Any], NDArray[Any]]] = []
         self._masks: list[tuple[NDArray[Any], Any]] = []
+        """Arrays, with copies of their masks. A mask that were held here would count as shared."""
 
     def __enter__(self) -> Self:
         return self
@@ -30,14 +31,16 @@ class Backup:
     def take(self, out: Out | None) -> None:
         """Whatever a get would refuse is passed over."""
         for array in viewed_out(out).values() if isinstance(out, Mapping) else ():
-            for part in (array, mask := np.ma.getmask(array)):
-                if isinstance(part, np.ndarray) and part.flags.writeable:
-                    self._copies.append((bare := np.asarray(part), bare.copy("K")))
+            if isinstance(array, np.ndarray) and array.flags.writeable:
+                self._copies.append((bare := np.asarray(array), bare.copy("K")))
             if isinstance(array, np.ma.MaskedArray):
-                self._masks.append((array, mask))
+                self._masks.append((array, np.ma.getmask(array).copy()))
 
     def restore(self) -> None:
         for array, copy in self._copies:
             np.copyto(array, copy)
-        for array, mask in self._masks:
-            vars(array)["_mask"] = mask
+        for array, copy in self._masks:
+            if not isinstance(copy, np.ndarray):
+                vars(array)["_mask"] = np.ma.nomask
+            elif (mask := np.ma.getmaskarray(array)).flags.writeable:
+                np.copyto(mask, copy)

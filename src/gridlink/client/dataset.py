@@ -17,6 +17,7 @@ def to_dataset(
     fraction: Callable[[str], Floats],
     specs: Mapping[str, FieldSpec] | None,
     roles: tuple[str, ...],
+    standard_names: Mapping[str, str],
 ) -> xarray.Dataset:
     """NaN where missing, and each field's fraction as a coordinate. `roles` are the cells' axes."""
 
@@ -34,6 +35,7 @@ def to_dataset(
         if along := spec.coordinate:
             dataset.coords[dims[0]] = dims[0], list(along.values), attributes(along)
         labels = {key: getattr(spec, key) for key in ("units", "standard_name", "long_name")}
+        labels["standard_name"] = standard_names.get(name, spec.standard_name)
         dataset[name] = dims, values.filled(np.nan), {k: v for k, v in labels.items() if v}
         dataset.coords[unused(f"{name}_fraction")] = dims, fraction(name)
     return dataset

@@ -57,6 +57,8 @@ class Frame(Mapping[str, Field]):
         """For each field with a budget, the share of each cell that counted in it."""
         self._tile: Callable[[], Tile] | None = None
         """Which way the rank's cells run. The link says so, as it hands the frame over."""
+        self._renamed: Mapping[str, str] = {}
+        """Likewise the standard names of its vectors' components."""
 
     def __getitem__(self, name: str) -> Field:
         try:
@@ -78,7 +80,7 @@ class Frame(Mapping[str, Field]):
             return {name: self.fraction(name, part) for name in self}.__getitem__
 
         rest = kept(None), self._budgets, self._specs, {p: kept(p) for p in self._parts or ()}
-        state = {"_tile": self._tile and partial(Tile, *self._tile())}
+        state = {"_tile": self._tile and partial(Tile, *self._tile()), "_renamed": self._renamed}
         return Frame, (self.time, self.window, self._fields, *rest), state
 
     def fraction(self, name: str, part: str | None = None) -> Floats:
@@ -114,7 +116,7 @@ class Frame(Mapping[str, Field]):
         from gridlink.client.dataset import to_dataset
 
         roles = self._tile().roles if self._tile else ("y", "x")
-        return to_dataset(self, self.window, self.fraction, self._specs, roles)
+        return to_dataset(self, self.window, self.fraction, self._specs, roles, self._renamed)
 
 
 def check_out(out: Out, forms: Mapping[str, tuple[tuple[int, ...], np.dtype[Any]]]) -> None:

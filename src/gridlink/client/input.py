@@ -19,7 +19,7 @@ from gridlink.client.read_cursor import ReadCursor
 from gridlink.client.source import Source
 from gridlink.client.unit_conversion import assembler_for
 from gridlink.config.coupling import Coupling
-from gridlink.errors import StepReleased, UsageError
+from gridlink.errors import ConfigError, StepReleased, UsageError
 from gridlink.grids.arrays import Bools
 from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
@@ -203,7 +203,7 @@ class Input:
         try:
             if frame is None or frame.time != time:
                 frame = self._assembler.frame(time, self._layout, rows)
-        except ValueError:
+        except (ValueError, ConfigError):  # If the rows were sound, a delivery raises it again.
             return None
         session.poller.wait(0)
         if session.fatal or session.segment is not segment or not source.is_intact():

@@ -12,6 +12,8 @@ from gridlink.client.frame import Frame
 from gridlink.client.gathering import gathered, is_sequence
 from gridlink.client.level_check import REORDERED, is_reordered
 from gridlink.client.stamps import Stamps
+from gridlink.config.coupling import Coupling
+from gridlink.config.directions import on_earth, on_grid
 from gridlink.config.meaning import component_of, disagreement, put_vectors
 from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.errors import UsageError
@@ -40,11 +42,21 @@ class Labels:
             name: cache(partial(tile_of, share.cells, share.places))
             for name, share in registration.grids.items()
         }
+        self._grids = registration.grids
+        self._renamed: dict[str, dict[str, str]] = {}
 
-    def named(self, frame: Frame, grid: str) -> Frame:
-        """Lets a frame on this grid name its dimensions as a put will understand them."""
-        frame._tile = self._tiles[grid]
+    def named(self, frame: Frame, coupling: Coupling) -> Frame:
+        """Lets a frame name its dimensions and its vectors as a put will understand them."""
+        if coupling.name not in self._renamed:
+            self._renamed[coupling.name] = self._component_names(coupling)
+        frame._tile, frame._renamed = self._tiles[coupling.input.grid], self._renamed[coupling.name]
         return frame
+
+    def _component_names(self, coupling: Coupling) -> dict[str, str]:
+        """The producer's standard names speak of its own axes."""
+        is_turned = self._grids[coupling.input.grid].cells.angle is not None
+        rename, fields = on_grid if is_turned else on_earth, coupling.fields
+        return {n: rename(fields[n].standard_name) for pair in coupling.vectors for n in pair}
 
     def plain(self, output: str, fields: object, t: int) -> Mapping[str, ArrayLike]:
         """The fields of a put, in the order of the rank's cells."""

@@ -227,14 +227,14 @@ class Link:
                             self._confirm_life(began, timeout)
                             backup.take(out)
                             frame = keep(self._initial(input, time, out))
-                            self._labels.named(frame, flow.coupling.input.grid)
+                            self._labels.named(frame, flow.coupling)
                             early, reads.next = reads, time + flow.coupling.input.every
                             return frame
                     expected = time if flow.cursor.next in (None, time) else None
                     frame = flow.fetch(time, began, timeout, out)
                     backup.take(out)
                     frame = keep(flow.hand_over(frame, out))
-                    self._labels.named(frame, flow.coupling.input.grid)
+                    self._labels.named(frame, flow.coupling)
                     flow.commit(time)
                 except GridlinkError as error:
                     raise self._placed(error, "get", input, t) from None

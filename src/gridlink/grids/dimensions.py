@@ -18,10 +18,11 @@ _ROLES = {
     r"|xi_(rho|u|v|psi)|col(umn)?s?|ncols|[ij]x|xdim|easting",
     "y": r"[nr]?lat(itude)?s?(_\w+)?|n?y[tuvhqcgf]?(_\w+)?|grid_yt?|n?j|south_north(_stag)?"
     r"|eta_(rho|u|v|psi)|n?rows?|[ij]y|ydim|northing",
-    "z": r"[np]?lev(el)?s?(_\d+)*_*|depth\w?|height|n?z|n?cat(egory)?|nvertlevels|bottom_top"
+    "z": r"[np]?lev(el)?s?(_\d+)*_*|depth\w?|n?z|n?cat(egory)?|nvertlevels|bottom_top"
     r"|s_(rho|w)",
     "cell": r"n?cells?|ncol|n?nodes?|n?points?",
 }
+"""`height` has none: it counts a model's levels, but an image's rows."""
 
 
 class Tile(NamedTuple):

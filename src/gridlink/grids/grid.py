@@ -10,7 +10,7 @@ from typing import Any, cast
 
 import numpy as np
 import xxhash
-from msgspec import UNSET
+from msgspec import UNSET, structs
 from numpy.typing import ArrayLike, NDArray
 
 from gridlink.errors import ConfigError
@@ -26,6 +26,7 @@ from gridlink.grids.arguments import (
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
 from gridlink.grids.cells import Cells
 from gridlink.grids.centres import check_centres
+from gridlink.grids.copies import Copies
 from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4, refusals_deferred
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
@@ -67,6 +68,7 @@ class Grid:
         """The file and options by which 0.3.0 would have made this grid, if any."""
         self.refusal = ""
         """Why only a run that was begun on this grid may join with it, if that is so."""
+        self._copies: Copies | None = None
 
     @classmethod
     def rectilinear(
@@ -139,22 +141,33 @@ class Grid:
         exists = checked_mask(mask, given)
         whole, held, order = holding(given, cells, shape, exists)
 
-        def arranged(values: ArrayLike, name: str) -> Floats:
-            return per_cell(values, name, given, exists)[order]
+        def checked(values: ArrayLike | None, name: str) -> Floats | None:
+            return None if values is None else per_cell(values, name, given, exists)
 
-        lon, lat = (corners.reshape(-1, corners.shape[-1])[order] for corners in (lon, lat))
+        lon, lat = (corners.reshape(-1, corners.shape[-1]) for corners in (lon, lat))
         polygons.tidy(lon, lat)
-        own_area = checked_area(model_area, given, exists)
+        index = np.arange(len(lon)) if cells is None else checked_indices(cells, math.prod(whole))
+        each = Cells(
+            shape=whole,
+            index=index,
+            mask=np.ones(len(lon), bool) if exists is None else exists,
+            lon=lon,
+            lat=lat,
+            lon_centres=checked(None if centres is None else centres[0], "centres[0]"),
+            lat_centres=checked(None if centres is None else centres[1], "centres[1]"),
+            model_area=checked_area(model_area, given, exists),
+            angle=checked(angle, "angle"),
+        )
+        once = each.take(order)
+        lon, lat, across, up = once.lon, once.lat, once.lon_centres, once.lat_centres
         grid = cls(
             whole,
             lon,
             lat,
-            mask=None if exists is None else exists[order],
-            centres=None
-            if centres is None
-            else (arranged(centres[0], "centres[0]"), arranged(centres[1], "centres[1]")),
-            model_area=None if own_area is None else own_area[order],
-            angle=None if angle is None else arranged(angle, "angle"),
+            mask=once.mask,
+            centres=None if across is None or up is None else (across, up),
+            model_area=once.model_area,
+            angle=once.angle,
             held=held,
         )
         known = grid.cells()
@@ -176,6 +189,9 @@ class Grid:
                 "on two meridians and two latitudes."
             )
         grid.parallels = bool(parallels)
+        if len(once) < len(each):
+            twice = Copies.positions_in(index, each.mask)
+            grid._copies = Copies(index, twice, each.take(twice))
         check_arguments(grid.cells, given, cells, mask=mask, model_area=model_area, angle=angle)
         return grid
 
@@ -301,6 +317,18 @@ class Grid:
             angle=None if self._angle is None else self._angle[place],
             parallels=self.parallels or UNSET,
         )
+
+    def own_cells(self, index: ArrayLike, halo: Bools | None) -> Cells:
+        """As `cells`, but one that was given twice is as its copy outside the `halo` has it."""
+        cells = self.cells(index)
+        if self._copies is None:
+            return cells
+        flat = checked_indices(index, self.size)
+        owned = self._copies.corrections(flat, np.zeros(len(flat), bool) if halo is None else halo)
+        if not len(owned):
+            return cells
+        polygons.check(owned.lon, owned.lat, owned.mask, owned.index, self.shape)
+        return structs.replace(Cells.merge([owned, cells]), parallels=cells.parallels)
 
     def __repr__(self) -> str:
         return f"<Grid: {'rectilinear' if self.is_rectilinear else 'polygons'}, shape {self.shape}>"

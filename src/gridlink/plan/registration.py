@@ -166,7 +166,6 @@ def _share(grid: Grid, cells: ArrayLike | None, halo: ArrayLike | None) -> Local
     if cells is None and grid.held is not None:
         raise ConfigError("this grid holds only some of its cells, so join() needs cells= too.")
     index = np.atleast_1d(np.asarray(grid.index if cells is None else cells))
-    own = grid.cells(index)
     flags = None
     if halo is not None:
         flags = np.asarray(halo)
@@ -176,6 +175,7 @@ def _share(grid: Grid, cells: ArrayLike | None, halo: ArrayLike | None) -> Local
                 f"the cells, {index.shape}: true where this rank reads a cell but does not own it."
             )
         flags = flags.astype(bool).ravel() if flags.any() else None
+    own = grid.own_cells(index, flags)
     places = np.searchsorted(own.index, index).astype(np.int32)
     return LocalCells(
         digest=grid.digest, cells=own, places=places, halo=flags, partial=grid.held is not None

@@ -24,6 +24,10 @@ from gridlink.regrid.weights import weights
 
 _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
+_NEEDS_ALL_SOURCES = (
+    "if any source of its second-order map is masked or invalid, the cells beside it do not "
+    'conserve. Then give the input method = "conservative2" in place of weights.'
+)
 
 
 class Weighting(NamedTuple):
@@ -111,9 +115,11 @@ def _by_map(
     )
     if (is_second_order and is_shared_out) or (extensive and mapfile.misstates_overlaps(path)):
         return mapfile.true_overlaps(path, source, target), "", False
+    if is_second_order and excused is not None:
+        excused.append(_NEEDS_ALL_SOURCES)
+        return rows, path, False
     if is_second_order:
-        with _excusing(excused):
-            mapfile.refuse_absent_sources(path, source, target)
+        mapfile.refuse_absent_sources(path, source, target)
     return rows, path, is_second_order
 
 

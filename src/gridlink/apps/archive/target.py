@@ -10,35 +10,9 @@ from msgspec import structs
 from gridlink import Frame, Grid
 from gridlink.errors import ConfigError
 from gridlink.geometry import Bools, Cells, Floats
-from gridlink.spec import Coupling, component_of
+from gridlink.spec import ON_EARTH, Coupling, component_of, on_earth
 
 _ALONG_AXES = ("x", "y")
-_IRREGULAR = {
-    "x_wind": "eastward_wind",
-    "y_wind": "northward_wind",
-    "grid_eastward_wind": "eastward_wind",
-    "grid_northward_wind": "northward_wind",
-}
-_GEOGRAPHIC = (
-    ("{}_sea_water_velocity", "sea_water_{}_velocity"),
-    ("{}_sea_water_velocity", "{}_sea_water_velocity"),
-    ("{}_sea_ice_velocity", "sea_ice_{}_velocity"),
-    ("{}_sea_ice_displacement", "sea_ice_{}_displacement"),
-    ("{}_land_ice_velocity", "land_ice_{}_velocity"),
-    ("barotropic_{}_sea_water_velocity", "barotropic_sea_water_{}_velocity"),
-    ("surface_{}_sea_water_velocity", "surface_sea_water_{}_velocity"),
-    ("surface_geostrophic_{}_sea_water_velocity", "surface_geostrophic_sea_water_{}_velocity"),
-    ("surface_downward_{}_stress", "surface_downward_{}_stress"),
-    ("downward_{}_stress_at_sea_ice_base", "downward_{}_stress_at_sea_ice_base"),
-    ("upward_{}_stress_at_sea_ice_base", "upward_{}_stress_at_sea_ice_base"),
-    ("sea_surface_wave_stokes_drift_{}_velocity", "sea_surface_wave_stokes_drift_{}_velocity"),
-)
-"""CF's names for components towards east and north, and for those along a grid's axes."""
-_RENAMED = _IRREGULAR | {
-    on_grid.format(axis): on_earth.format(direction)
-    for on_earth, on_grid in _GEOGRAPHIC
-    for axis, direction in (("x", "eastward"), ("y", "northward"))
-}
 
 
 @dataclass
@@ -74,9 +48,7 @@ class Target:
         changed = {}
         for field, name in self._components().items():
             if component_of(name) in _ALONG_AXES and not self.is_sources:
-                words = ({"x": "eastward", "y": "northward"}.get(w, w) for w in name.split("_"))
-                new = _RENAMED.get(name, "")
-                long_name = (new or "_".join(words)).replace("_", " ")
+                new, long_name = ON_EARTH.get(name, ""), on_earth(name).replace("_", " ")
                 changed[field] = {"standard_name": new, "long_name": long_name}
         return changed
 

@@ -106,15 +106,22 @@ class Joined:
         return self._receipts.get(output, 0)
 
     def get(self, input: str, t: int, fields: list[Field], timeout: float | None) -> None:
-        bundle = self._bundle("get", input, t, fields)
+        bundle, before = self._bundle("get", input, t, fields), list[tuple[Any, Any]]()
 
         def keep(frame: Frame) -> Frame:
             """A rank that dies in here has not read."""
             _refuse_unequal(frame, bundle)
+            for arrays in (bundle.copied, bundle.valid, bundle.fractions):
+                before.extend((array, array.copy("K")) for array in arrays.values())
             self._deliver(input, frame, bundle)
             return frame
 
-        self.link.get(input, t, timeout, bundle.in_place or None, keep=keep)
+        try:
+            self.link.get(input, t, timeout, bundle.in_place or None, keep=keep)
+        except BaseException:
+            for array, copy in before:  # The link restores those that it has written.
+                np.copyto(array, copy)
+            raise
 
     def _deliver(self, input: str, frame: Frame, bundle: _Bundle) -> None:
         for name, values in bundle.copied.items():

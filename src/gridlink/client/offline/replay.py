@@ -190,7 +190,7 @@ class ReplayLink(Link):
         ):
             backup.take(out)
             frame = keep(copy_out(playback.frame(time), out))
-            return self._labels.named(frame, self.couplings[input].input.grid)
+            return self._labels.named(frame, self.couplings[input])
 
     def checkpoint(self, t: Any) -> None:
         self._restart_time = max(self._restart_time, model_time(self.run, t))
