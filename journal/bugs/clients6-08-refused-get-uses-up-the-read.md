@@ -10,6 +10,8 @@
 
 **Fix.** It raises in `keep`, before anything is written. Such a get no longer gives its arrays as `out`, since those are filled before `keep`.
 
-**Cost.** None: the values are copied once either way.
+A get that fails later, as it notes its read, now also puts back what it has written to `valid`, `fraction` and arrays of another precision.
 
-**Test.** `test_fields_of_a_get_share_only_what_they_agree_in`.
+**Cost.** One copy of those arrays at each get.
+
+**Tests.** `test_fields_of_a_get_share_only_what_they_agree_in`, `test_a_get_that_fails_once_it_has_converted_its_values_puts_the_old_ones_back`.

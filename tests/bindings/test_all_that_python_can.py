@@ -178,6 +178,28 @@ def test_a_receipt_has_its_puts_error_and_saved_ones_are_not_kept(start_run):
     assert len(receipts._unsaved) <= kept + 1
 
 
+def test_a_get_that_fails_once_it_has_converted_its_values_puts_the_old_ones_back(
+    start_run, monkeypatch
+):
+    run = start_run("""
+        components.a = { ranks = 1, outputs.out = { every = 1, fields = ["x"] } }
+        components.b = { ranks = 1, inputs.in = "a.out" }
+    """)
+    grid, values = Grid.rectilinear([0, 10], [0, 10]), np.full((1, 1), 2, np.float32)
+    layout = np.array([values.ctypes.data, 2 + (2 << 32), 1, 1, 0, 0, 4, 4, 0, 0]).tobytes()
+
+    def commit(*_):
+        assert values == 1
+        raise PeerLost("the read could not be noted.")
+
+    monkeypatch.setattr("gridlink.client.input.Input.commit", commit)
+    with run.join("a", grid=grid) as a, run.join("b", grid=grid) as b:
+        a.put("out", 0, {"x": [[1.0]]})
+        with pytest.raises(PeerLost):
+            Joined(b, 0).get("in", 0, [("x", layout, None, None, None)], None)
+    assert values == 2
+
+
 def test_a_job_may_set_pythons_variables_for_another_python(tmp_path):
     program = build("relay.c", tmp_path)
     (tmp_path / "numpy.py").write_text("raise ImportError('the numpy of another Python')")

@@ -71,6 +71,7 @@ def test_a_ranks_masked_halo_does_not_hide_its_own_cell():
 
 COLUMN, ROW = np.meshgrid(np.arange(-1, 13), np.arange(2))
 HALO, CELLS = (COLUMN < 0) | (COLUMN > 11), ROW * 12 + COLUMN % 12
+LON, LAT = 30.0 * (COLUMN[..., None] + [0, 1, 1, 0]), 20.0 * (ROW[..., None] + [0, 0, 1, 1])
 UNFILLED = {
     "mask": HALO | (CELLS % 11 > 0),
     "angle": np.where(HALO, 0, 90.0),
@@ -80,9 +81,8 @@ UNFILLED = {
 
 def band(part, joined, halo=None, **extras):
     """What a producer registers, if it gives the corners of one `part` of a band round the world."""
-    lon, lat = 30.0 * (COLUMN[..., None] + [0, 1, 1, 0]), 20.0 * (ROW[..., None] + [0, 0, 1, 1])
     extras = {name: values[part] for name, values in extras.items()}
-    grid = Grid.polygons(lon[part], lat[part], cells=CELLS[part], shape=(4, 12), **extras)
+    grid = Grid.polygons(LON[part], LAT[part], cells=CELLS[part], shape=(4, 12), **extras)
     spec = ComponentSpec(ranks=2, outputs={"out": couple().output})
     return register(spec, {"": grid}, {"": CELLS[joined]}, {"": halo}).grids[""].cells
 

@@ -71,7 +71,7 @@ def carried_spec(folder: RunFolder, component: str) -> ComponentSpec | None:
 
 def changed_since_0_4(grids: Grids) -> bool:
     with suppress(ConfigError):
-        return any(g.earlier("0.4.0").digest != g.digest or g.refusal for g in grids.values())
+        return any(g.earlier("0.4.0").differs_from(g) or g.refusal for g in grids.values())
     return False
 
 
@@ -81,7 +81,7 @@ def as_begun(grids: Grids, is_stored: Callable[[str], bool], release: str = "0.3
     for name, grid in grids.items():
         with suppress(ConfigError):
             earlier = grid.earlier(release)
-            if (grid.refusal or earlier.digest != grid.digest) and is_stored(earlier.digest):
+            if (grid.refusal or earlier.differs_from(grid)) and is_stored(earlier.digest):
                 kept[name] = earlier
         if kept[name].refusal:
             raise ConfigError(grid.refusal)
@@ -90,7 +90,7 @@ def as_begun(grids: Grids, is_stored: Callable[[str], bool], release: str = "0.3
 
 def tell(component: str, rank: int, given: Grids, kept: Grids, release: str = "0.3.0") -> None:
     changed = [grid for name, grid in given.items() if kept[name] is not grid]
-    if changed and rank == 0:
+    if any(rank == 0 or grid.held is not None for grid in changed):
         refusal = max(grid.refusal for grid in changed)
         log.warning(
             "%s goes on with its grid as Gridlink %s made it. A new run would %s",

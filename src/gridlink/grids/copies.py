@@ -27,6 +27,10 @@ class Copies(NamedTuple):
         order = np.lexsort((~exists, given))
         return np.asarray(order[times[each[order]] > 1])
 
+    def firsts(self) -> Cells:
+        first = np.unique(self.given, return_index=True)[1]
+        return self.cells.take(np.isin(self.positions, first))
+
     def corrections(self, index: Ints, halo: Bools) -> Cells:
         """For a join with these cells: the owned copies that differ from the ones in the grid."""
         cells = self.cells

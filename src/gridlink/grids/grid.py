@@ -69,6 +69,8 @@ class Grid:
         self.refusal = ""
         """Why only a run that was begun on this grid may join with it, if that is so."""
         self._copies: Copies | None = None
+        self._first_stands = False
+        """Of a cell's copies, as up to 0.4.0, whichever is owned."""
 
     @classmethod
     def rectilinear(
@@ -224,6 +226,10 @@ class Grid:
 
     def earlier(self, release: str = "0.3.0") -> "Grid":
         """What that release made of the same file or corners. A run begun on that keeps it."""
+        if self._copies is not None and not self._first_stands:
+            grid = copy(self)
+            grid._first_stands = True
+            return grid.earlier(release)
         if release == "0.4.0":
             with as_in_0_4():
                 return (
@@ -240,6 +246,10 @@ class Grid:
         for cached in ("digest", "area"):
             vars(grid).pop(cached, None)
         return grid
+
+    def differs_from(self, other: "Grid") -> bool:
+        """The digest says nothing of which copy of a cell stands."""
+        return (self.digest, self._first_stands) != (other.digest, other._first_stands)
 
     @property
     def is_rectilinear(self) -> bool:
@@ -325,9 +335,10 @@ class Grid:
             return cells
         flat = checked_indices(index, self.size)
         owned = self._copies.corrections(flat, np.zeros(len(flat), bool) if halo is None else halo)
-        if not len(owned):
-            return cells
         polygons.check(owned.lon, owned.lat, owned.mask, owned.index, self.shape)
+        if self._first_stands:  # Only now, so that no new run gets round those checks.
+            firsts = self._copies.firsts()
+            owned = firsts.take(np.isin(firsts.index, flat))
         return structs.replace(Cells.merge([owned, cells]), parallels=cells.parallels)
 
     def __repr__(self) -> str:
