@@ -80,7 +80,7 @@ UNFILLED = {
 
 
 def band(part, joined, halo=None, **extras):
-    """What a producer registers, if it gives the corners of one `part` of a band round the world."""
+    """What a producer registers, if it gives the corners of one `part` of a periodic band."""
     extras = {name: values[part] for name, values in extras.items()}
     grid = Grid.polygons(LON[part], LAT[part], cells=CELLS[part], shape=(4, 12), **extras)
     spec = ComponentSpec(ranks=2, outputs={"out": couple().output})
