@@ -2,7 +2,7 @@
 
 `clients/03`
 
-**Found by** the clients.
+**Found by** an independent tester (a model) of the clients.
 
 **How it showed.** `close` raised `NotSaved`. Called again, as the manual says, it returned at once.
 

@@ -2,7 +2,7 @@
 
 `clients/17`, `clients/18`
 
-**Found by** the clients.
+**Found by** an independent tester (a model) of the clients.
 
 **How it showed.** A watchdog that raised `gridlink.Timeout` lost a read. One that raised `TimeoutError` was swallowed,
 and the put hung.

@@ -2,7 +2,7 @@
 
 `clients/19`
 
-**Found by** the clients.
+**Found by** an independent tester (a model) of the clients.
 
 **How it showed.** With a merge of 32 long-named parts, the near copy of a saved put was damaged.
 

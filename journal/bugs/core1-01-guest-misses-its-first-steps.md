@@ -2,7 +2,7 @@
 
 `core1/01`, `connectors/16`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** The producer's broker stood still for a quarter of a second. A guest attached meanwhile, the producer
 then put three steps, and the guest's `next_time` was past them all. Also, a guest's rank with no sources began at time

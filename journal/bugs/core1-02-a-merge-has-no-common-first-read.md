@@ -2,7 +2,7 @@
 
 `core1/02`, `core1/03`, `core1/06`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** A guest with a merge gave the models `Deadlock`. After a restart, `next_time` named a read that was
 gone. A checkpoint at `next_time` was refused.

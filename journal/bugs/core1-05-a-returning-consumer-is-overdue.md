@@ -2,7 +2,7 @@
 
 `core1/05`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** It had checkpoints, and its subscription had ended. It began at `next_time`, and both got `Deadlock`
 in every job.

@@ -2,7 +2,7 @@
 
 `core1/10`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** Every other thread then hung on the link.
 

@@ -2,7 +2,7 @@
 
 `core3/01`, `core3/08`, `core5/03`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** The producer's own broker came back with an empty or old disk, or had not been a holder before the
 cut. A replay with other values then raised nothing, and a consumer got two versions of a step.

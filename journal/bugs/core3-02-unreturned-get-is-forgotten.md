@@ -2,7 +2,7 @@
 
 `core3/02`, `core3/03`, `core3/06`, `record/14`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** `next_time` was past a read whose get had not returned, in three ways. A rank was killed in the get,
 and its next life ended before any get. Or the get was interrupted, and the rank lived a little longer before it

@@ -2,7 +2,7 @@
 
 `core3/04`, `core3/05`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** A consumer with checkpoints closed, lost its subscription, and joined again. A slow rank of it then
 gave the producer `Deadlock`. If it closed again before a checkpoint, its unread steps went at once.

@@ -2,7 +2,7 @@
 
 `core3/07`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** A rank without checkpoints read four steps from its `initial` file and was killed. `next_time` was 0.
 

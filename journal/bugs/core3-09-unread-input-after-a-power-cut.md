@@ -2,7 +2,7 @@
 
 `core3/09`, `core5/01`, `last4/02`, `last4/03`, `leads/10`
 
-**Found by** the core.
+**Found by** an independent tester (a model) of the core.
 
 **How it showed.** With copies in memory, a rank read only one of its two inputs after a power cut. The other's producer
 went 40 steps ahead, with a `max_behind` of 4.

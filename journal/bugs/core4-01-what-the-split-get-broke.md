@@ -2,7 +2,7 @@
 
 `core4/01`, `core4/02`, `core4/03`
 
-**Found by** the core's fixes.
+**Found by** an independent tester (a model) of the core's fixes.
 
 **How it showed.** A `get(timeout=0)` never returned a saved step while other ranks of a synced shard read from a slow
 disk. An interrupted get of an `initial` file was passed by the next life. A get whose rows came together with the news

@@ -2,7 +2,7 @@
 
 `core4/04`, `core4/05`
 
-**Found by** the core's fixes.
+**Found by** an independent tester (a model) of the core's fixes.
 
 **How it showed.** After `--redecompose`, `next_time` offered the reads of an `initial` file again. A life that had been
 replaced still made them.

@@ -2,7 +2,7 @@
 
 `leads/08`, `leads/09`
 
-**Found by** the leads that others had left.
+**Found by** an independent tester (a model) of the leads that others had left.
 
 **How it showed.** A get that never returned counted as made. During a put, the handler waited for `lost` and raised
 `NotSaved`.

@@ -2,7 +2,7 @@
 
 `paths/04`
 
-**Found by** the paths that a read may take.
+**Found by** an independent tester (a model) of the paths that a read may take.
 
 **How it showed.** After `down`, `rewind` and `up`, a new consumer dialled a suspended producer of the old job, and
 returned its packet.

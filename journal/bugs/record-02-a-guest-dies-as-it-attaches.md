@@ -2,7 +2,7 @@
 
 `record/02`
 
-**Found by** the record of clients' calls.
+**Found by** an independent tester (a model) of the record of clients' calls.
 
 **How it showed.** The run stood still for 15 minutes.
 

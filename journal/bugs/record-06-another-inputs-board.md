@@ -2,7 +2,7 @@
 
 `record/06`
 
-**Found by** the record of clients' calls.
+**Found by** an independent tester (a model) of the record of clients' calls.
 
 **How it showed.** After the crash of a rank's far broker, one input's get gave the whole field of another, or of
 another step.

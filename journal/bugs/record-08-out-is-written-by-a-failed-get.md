@@ -2,7 +2,7 @@
 
 `record/08`
 
-**Found by** the record of clients' calls.
+**Found by** an independent tester (a model) of the record of clients' calls.
 
 **How it showed.** Just after a failover, a get raised `Timeout`, and its array held another input's values.
 

@@ -2,7 +2,7 @@
 
 `record/09`
 
-**Found by** the record of clients' calls.
+**Found by** an independent tester (a model) of the record of clients' calls.
 
 **How it showed.** A rank was frozen, its broker was killed, and a new life read on. The old process then woke, and its
 get returned.

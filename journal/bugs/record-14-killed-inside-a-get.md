@@ -2,7 +2,7 @@
 
 `record/14`
 
-**Found by** the record of clients' calls.
+**Found by** an independent tester (a model) of the record of clients' calls.
 
 **How it showed.** `next_time` was past a read whose get had not returned.
 

@@ -2,7 +2,7 @@
 
 `tools4/08`
 
-**Found by** the operator's tools.
+**Found by** an independent tester (a model) of the operator's tools.
 
 **How it showed.** After `gridlink drain`, one crash of a rank ended the job with 75, for a lost node that was sound.
 

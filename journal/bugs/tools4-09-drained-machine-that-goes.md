@@ -2,7 +2,7 @@
 
 `tools4/09`
 
-**Found by** the operator's tools.
+**Found by** an independent tester (a model) of the operator's tools.
 
 **How it showed.** A `--share` machine with ranks was drained and then lost power. When its component restarted, the
 others waited for its rank as one that was being restarted, for `timeouts.stalled`.

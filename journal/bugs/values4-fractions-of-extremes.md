@@ -13,4 +13,4 @@ unequal counts, and so could pass 1 or 0.
 
 **Cost.** A few more passes over those rows, for `min` and `max` only.
 
-**Test.** `test_an_extreme_through_a_second_order_map_has_a_fraction_that_is_a_share`.
+**Test.** `test_an_extreme_through_negative_weights_has_a_fraction_that_is_a_share`.

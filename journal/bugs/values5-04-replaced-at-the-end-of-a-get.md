@@ -2,7 +2,7 @@
 
 `values5/04`, `values5/07`, `values5/08`, `core5/05`
 
-**Found by** the last fixes.
+**Found by** an independent tester (a model) of the last fixes.
 
 **How it showed.** A rank stood still between noting a read and returning it. If its successor had no segment, the
 producer was held for ever. The successor was also told to go on past that read (`values5/07`). And a thread whose get
