@@ -10,13 +10,15 @@ went 40 steps ahead, with a `max_behind` of 4.
 **Cause.** A cursor that a power cut may have set back is taken to be at the rank's latest call, until the input's first
 get.
 
-**Fix.** None: it stays open. A rank that will never read the input, and one that will resume it later from its own
-record, make the same calls until then. Only the second is a working model, so it must not be held.
+**Fix.** The guess stays, since a rank that will resume the input later from its own record makes the same calls as one
+that never will. But it now has an exact bound: no read was made whose puts were not. The digests on disk show which puts
+there were, and each producer shard tells its consumers (`SubscribeCursorsReply`). Where they are not known to be whole,
+as in a run of 0.4.0 or after two bad disks, the guess has no bound, as before.
 
-**Cost.** None.
+**Cost.** One message for each pair of shards, in each epoch.
 
-**Test.** `tests/known_issues/test_reads_and_guests.py` shows it.
-`test_a_model_may_resume_its_inputs_at_different_times` guards the recovery.
+**Test.** `tests/runs/test_credit_after_a_power_cut.py`. `test_a_model_may_resume_its_inputs_at_different_times` guards the
+recovery. The models leave out power cuts of cursors, so none was changed.
 
 **What failed.** Two fixes were built and undone. Taking the cursor to be at the life's first get gave a false
 `Deadlock` to a model that first read its month's field again (`core5/01`). Taking the latest of the inputs' first gets

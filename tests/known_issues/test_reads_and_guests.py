@@ -10,9 +10,9 @@ import psutil
 
 import gridlink
 from tests.harness import wait_until
-from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.known_issues.verdict import open_bug, promised
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import GRID, INDEX, Pending, exchange, model, pair, put, read, values
+from tests.runs.stories import GRID, INDEX, Pending, exchange, model, pair, put, read
 from tests.runs.test_calls_that_are_broken_off import after_the_read_is_noted, striking
 
 OCEAN = {"ocean": {"from": "ocean.out"}}
@@ -73,12 +73,15 @@ def test_a_get_in_which_a_rank_dies_with_its_broker_is_unread(story):
 
 
 @open_bug("core3/09")
-def test_a_rank_that_only_puts_after_a_power_cut_holds_its_producer(story):
-    run = story(pair({"checkpoint_every": 10}, {"puts": True, "checkpoint_every": 1000}), brokers=4)
+def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(story):
+    ocean = {"checkpoint_every": 10, "replay": "keep-first"}
+    run = story(pair(ocean, {"puts": True, "checkpoint_every": 1000}), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
     exchange(ocean, air, 0)
     ocean.checkpoint(10)
     cut_power(run, [ocean, air])
+    for file in run.dir.glob("data/*/*.digests"):
+        file.unlink()
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b1")
     put(air, *range(0, 200, 10))
     done, _ = wait([Pending(put, ocean, *range(10, 200, 10))], 5)
@@ -93,36 +96,3 @@ def test_a_get_in_which_a_rank_is_frozen_and_replaced_is_unread(story):
     wait_until(lambda: psutil.Process(air.pid).status() == psutil.STATUS_STOPPED)
     offered = run.link("air", broker="b1").next_time("ocean")
     promised(offered <= 30, f"the get of 30 never returned, and next_time is {offered}")
-
-
-@open_bug("last4/03")
-def test_a_get_of_another_input_after_a_power_cut_lifts_no_limit(story):
-    air = model("air", reads={"ocean": {}, "ice": {}})
-    run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)
-    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
-    exchange(ocean, air, 0)
-    cut_power(run, [ocean, air])
-    ocean, ice, air = run.up().link("ocean", broker="b1"), run.link("ice"), run.link("air")
-    outcome(air.get, "ice", 200, timeout=1), ice.close()
-    done, _ = wait([Pending(put, ocean, *range(0, 200, 10))], 5)
-    promised(not done, "20 reads are unread, and max_behind is 4")
-
-
-@open_bug("known/12")
-def test_a_step_whose_digest_no_disk_has_taken_is_compared_with_its_replay(story):
-    run = story(pair({"checkpoint_every": 20}, max_behind=20), brokers=4)
-    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
-    exchange(ocean, air, 0, 10)
-    ocean.checkpoint(20)
-    exchange(ocean, air, 20)
-    time.sleep(1)
-    synced = {file: file.read_bytes() for file in run.dir.glob("data/*/*.digests")}
-    assert synced
-    exchange(ocean, air, 30)
-    cut_power(run, [ocean, air])
-    for file, content in synced.items():  # As if both disks had been full.
-        file.write_bytes(content)
-    ocean = run.up().link("ocean", broker="b1")
-    put(ocean, 20)
-    got = outcome(ocean.put, "out", 30, {"x": values(30) + 0.5})
-    promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")

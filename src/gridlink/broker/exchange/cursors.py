@@ -35,6 +35,8 @@ class CursorReporter:
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
         self._unused: Mapping[int, list[int]] = {}
+        self.unmade: dict[str, int] = {}
+        """For each that has said so, a read that no rank can have made."""
         self._endpoints: dict[str, tuple[Peer, int]] = {}
         self._reported: dict[str, _Report] = {}
         self._reports = 0
@@ -125,7 +127,8 @@ class CursorReporter:
         """For each rank, the first read for which its producers wait.
 
         A cursor that a power cut set back moves only with the input's next get. Until then it is
-        taken to be where the rank's other calls are, or a put held for it could starve them.
+        taken to be where the rank's other calls are, or a put held for it could starve them. But
+        no read was made whose puts were not.
         """
         coupling, word, unread = self._coupling, self.word, {}
         self.final, self.some_returning = True, False
@@ -143,11 +146,15 @@ class CursorReporter:
             if (returning := (self._unreturned if present else self._died_in)(rank)) is not None:
                 known, self.final, self.some_returning = min(known, returning), False, True
             if cursor.reach == m.ANY and member.time is not None:
-                known = max(known, coupling.round_up(member.time))
+                known = max(known, min(coupling.round_up(member.time), self._first_unmade(rank)))
             if not (made and rank in self.watched) or cursor.reach == m.ANY:
                 self.final = False
             unread[rank] = known
         return unread
+
+    def _first_unmade(self, rank: int) -> int:
+        needed = (shard for shard, needs in self.needs.items() if needs.get(rank))
+        return min((self.unmade.get(shard, 0) for shard in needed), default=m.ANY)
 
     def _is_held_past(self, rank: int, read: int) -> bool:
         """The read's note may have been lost. A new life that is in a call for a later time has

@@ -170,10 +170,17 @@ class FlowControl:
     def _stream(self, session: RankSession, output: str) -> OutputState:
         return self._state.members[session.component][session.rank].streams[output]
 
-    def _subscribe(self, _: Peer, subscribe: m.SubscribeCursors, __: None) -> None:
+    def _subscribe(self, peer: Peer, subscribe: m.SubscribeCursors, _: None) -> None:
         consumers = self._consumers.setdefault(subscribe.coupling, {})
         consumers.setdefault(subscribe.origin, ConsumerCursors(subscribe.needs))
         self._heard(subscribe.coupling, at_once=False)
+        coupling, needed = (
+            self._state.couplings.get(subscribe.coupling),
+            consumers[subscribe.origin].serves,
+        )
+        unmade = self._state.first_unmade(coupling, needed) if coupling else m.ANY
+        if needed:
+            peer.send(m.SubscribeCursorsReply(*subscribe.way_back(), unmade))
 
     def _cursors(self, peer: Peer, cursors: m.Cursors, _: None) -> None:
         key, shards = cursors.coupling, self._consumers.get(cursors.coupling)

@@ -79,6 +79,7 @@ class NearHolder:
             m.Bundle: self._to_fetcher,
             m.Refusal: self._to_fetcher,
             m.LowWatermark: self._low_watermark,
+            m.SubscribeCursorsReply: self._subscribed,
             m.ConfirmCursors: self._confirm_cursors,
             m.AssignCells: self._assign_cells,
             m.PullSums: self._pull_sums,
@@ -390,6 +391,10 @@ class NearHolder:
     def _low_watermark(self, _: Peer, answer: m.LowWatermark, __: None) -> None:
         if reader := self.readers.get(answer.coupling):
             reader.oldest_reads.answer(answer)
+
+    def _subscribed(self, _: Peer, reply: m.SubscribeCursorsReply, __: None) -> None:
+        if reader := self.readers.get(reply.coupling):
+            reader.cursors.unmade.setdefault(reply.origin, reply.unmade)
 
     def _confirm_cursors(self, _: Peer, query: m.ConfirmCursors, __: None) -> None:
         if reader := self.readers.get(query.coupling):

@@ -104,6 +104,7 @@ class Donor:
             if self._placement.traced and not (own.whole or request.whole):
                 log.error("%s: no disk has the digests of its lost steps", request.shard)
                 self._state.untraced = "untold"
+            self._state.loss_traced = self._placement.traced and not self._state.untraced
             self._made, self._frozen = None, freeze(self._state)[0]
             self._finish()
         peer.send(m.Snapshot(request.shard, request.epoch), Body.of(self._frozen))

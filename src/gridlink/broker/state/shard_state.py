@@ -5,7 +5,7 @@ with them, and reach each holder in its own time. Either state alone has all tha
 since a holder keeps a piece until it has folded it.
 """
 
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from typing import Any, Literal
 
@@ -57,6 +57,8 @@ class ShardState(Struct):
     """The puts that a power cut has taken, and that have not been made again."""
     untraced: Literal["", "untold", "told"] = ""
     """Whether it may have taken others too, and whether a producer has been refused for that."""
+    loss_traced: bool = False
+    """Whether `lost` was given all the puts that the last power cut took."""
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)
@@ -180,6 +182,18 @@ class ShardState(Struct):
             if lost := {time: each for time, each in puts.items() if time >= saved.get(name, 0)}:
                 self.lost[name] = self.lost.get(name, {}) | lost
 
+    def first_unmade(self, coupling: Coupling, ranks: Iterable[int]) -> int:
+        """A read that none of their readers can have made, even before the last power cut."""
+        if not self.loss_traced:
+            return m.ANY
+        producer, output, unput = coupling.producer, coupling.input.output, 0
+        for rank in ranks:
+            member = self.member(producer, rank)
+            lost = self.lost.get(output_name(producer, rank, output), ())
+            saved = member.streams[output].next if member else 0
+            unput = max(unput, saved, *(time + coupling.output.every for time in lost))
+        return coupling.first_from(unput)
+
     def has_lost(self, component: str, rank: int, output: str) -> bool:
         return bool(self.lost) and output_name(component, rank, output) in self.lost
 
@@ -290,6 +304,7 @@ class ShardState(Struct):
             self.untraced = ""
         self.generation = generation
         self.recovered |= not exact
+        self.loss_traced &= exact
 
     def adopt(self, couplings: Mapping[str, Coupling]) -> None:
         """Take the run's version of each coupling. Its fields may have gained keys."""

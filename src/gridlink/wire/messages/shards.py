@@ -46,6 +46,11 @@ class SubscribeCursors(FromShard):
     needs: dict[int, list[int]]
 
 
+class SubscribeCursorsReply(FromShard):
+    unmade: int
+    """No read from this one on has ever had its puts. ANY if that is not known."""
+
+
 class Cursors(FromShard):
     """In the order of `SubscribeCursors.needs`, numbered within the sender's epoch."""
 

@@ -1,0 +1,27 @@
+"""A power cut sets cursors back. They are then guessed, but never past what had been put."""
+
+from contextlib import suppress
+
+import pytest
+
+import gridlink
+from tests.harness import wait_until
+from tests.runs.mishaps import cut_power
+from tests.runs.stories import Pending, exchange, model, put, read
+
+
+@pytest.mark.parametrize("call", ["put", "get"])
+def test_an_input_that_is_not_read_holds_its_producer(story, call):
+    air = model("air", puts=True, reads={"ocean": {"max_behind": 4}, "ice": {}})
+    run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    exchange(ocean, air, *range(0, 60, 10))
+    cut_power(run, [ocean, air])
+    ocean, _, air = run.up().link("ocean", broker="b1"), run.link("ice"), run.link("air")
+    with suppress(gridlink.Timeout):
+        put(air, *range(0, 300, 10)) if call == "put" else air.get("ice", 300, timeout=1)
+    Pending(put, ocean, *range(0, 100, 10)).result()
+    held = Pending(put, ocean, 100)
+    wait_until(lambda: held.done() or any(c.kind == "behind" for c in run.status().causes))
+    assert not held.done()
+    read(air, 60), held.result()
