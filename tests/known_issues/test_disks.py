@@ -4,9 +4,24 @@ import gridlink
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.mishaps import cut_power, stored
 from tests.runs.stories import NORTH, SOUTH, exchange, pair, put, values
+from tests.runs.test_digest_comes_first import begin, restart, spoil  # noqa: F401
 from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, wipe
 from tests.runs.test_redecompose import resume
 from tests.runs.test_replays_after_a_power_cut import cut_the_power
+
+
+@open_bug("known/12")
+def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  # noqa: F811
+    def replay():
+        put(link := restart(run, [ocean, air], lost=[near]), 20)
+        link.put("out", 30, {"x": values(30) + 0.5})
+
+    run, ocean, air = begin()
+    near, far = run.holders("ocean")
+    spoil(run, "stuck", far)
+    exchange(ocean, air, 30)
+    got = outcome(replay)
+    promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
 
 
 @open_bug("copies2/04")

@@ -4,8 +4,10 @@ import os
 from contextlib import closing
 
 import msgspec
+import pytest
 
 from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.errors import NotSaved
 
 
 def stored(run, broker="*"):
@@ -30,6 +32,11 @@ def forget_marks(run):
     with closing(SqliteStore(run.folder.store_file)) as store:
         marks = store.get("marks/all")
         assert store.swap("marks/all", marks, {"marks/all": msgspec.msgpack.encode({})})
+
+
+def down_after_a_loss(run):
+    with pytest.raises(NotSaved, match="are gone"):
+        run.down()
 
 
 def cut_power(run, links):

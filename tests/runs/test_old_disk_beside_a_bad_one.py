@@ -14,7 +14,7 @@ from gridlink.broker.storage.shard_file import read_log
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, wait_until
-from tests.runs.mishaps import cut_power, damage, stored
+from tests.runs.mishaps import cut_power, damage, down_after_a_loss, stored
 from tests.runs.stories import pair, put, read, table, values
 
 SYNCED = table("storage", durability="disk") + table("timeouts", lost=6) + pair(max_behind=8)
@@ -96,10 +96,18 @@ def test_beside_a_damaged_log_the_loss_is_told_and_the_next_job_goes_back(story)
     run, _ = crash(story, 0, rot)
     with pytest.raises(gridlink.DataLost, match=r"is an old copy.*gridlink down"):
         run.up().link("ocean")
-    run.down()
+    down_after_a_loss(run)
+    down_after_a_loss(run)  # With no coordinator.
     ocean = run.up().link("ocean")
     assert ocean.next_time("out") == 20
     put(ocean, 20)
+
+
+@pytest.mark.parametrize("old", [False, True])
+def test_down_does_not_count_an_old_disk_as_a_copy(story, old):
+    run, _ = crash(story, 0, lambda *_: None, old)
+    down = cli("down", "--dir", run.dir)
+    assert (down.returncode, "fewer than two disks" in down.stderr) == (old, old)
 
 
 def test_beside_a_new_disk_the_records_show_it_to_be_old(story):
@@ -158,7 +166,7 @@ def test_however_the_folder_was_handled_the_run_is_told_and_then_goes_on(story, 
     handle(run)
     with pytest.raises(gridlink.DataLost, match=r"as in a backup.*gridlink down"):
         run.up().link("ocean")
-    run.down()
+    down_after_a_loss(run)
     assert run.up().link("ocean").next_time("out") == 30
     read(run.link("air"), 0, 10, 20)
 
@@ -175,7 +183,7 @@ def test_the_advice_to_rewind_gives_every_reader_one_history(story):
     run, _ = crash(story, 0, cut_short)
     with pytest.raises(gridlink.DataLost, match=r"cannot be compared.*gridlink rewind"):
         run.up().link("ocean")
-    run.down(), run.up()
+    down_after_a_loss(run), run.up()
     rewound = cli("rewind", "--dir", run.dir)
     assert rewound.returncode == 0, rewound.stderr
     ocean, air = run.link("ocean"), run.link("air")

@@ -10,6 +10,7 @@ import gridlink
 from tests.harness import gridlink_command, wait_until
 from tests.launch.runs import free_seeds, start_machine
 from tests.runs.experiment import DAY, STEP, run_file
+from tests.runs.mishaps import down_after_a_loss
 from tests.runs.stories import check, pair, put, read, values
 from tests.runs.test_edits import variables
 from tests.runs.test_rewind import CHECKPOINTS, advance, rewind
@@ -110,7 +111,7 @@ def test_when_both_holders_have_crashed_the_message_leads_back_to_the_checkpoint
     run.up()
     with pytest.raises(gridlink.DataLost, match="gridlink down"):
         air.get("ocean", 70)
-    run.down()
+    down_after_a_loss(run)
     ocean, air = run.up().link("ocean", broker="b3"), run.link("air", broker="b1")
     assert ocean.restart_time == air.restart_time == 40
     put(ocean, 40, 50)

@@ -1,6 +1,7 @@
 """What commands ask of a running run. Each raises `Timeout` if no coordinator answers in time."""
 
 import logging
+import random
 import secrets
 import time
 from collections.abc import Callable
@@ -148,6 +149,18 @@ def standby(folder: RunFolder, spare: int, timeout: float) -> m.SpareAssignment 
     """The lost machine that this spare is to replace, if there is one."""
     reply = _ask(folder, m.OfferSpare(1, spare), timeout)
     return reply if isinstance(reply, m.SpareAssignment) else None
+
+
+def await_end(folder: RunFolder, machine: int, timeout: float) -> bool:
+    """Whether the run, once it stops, has finished. Only seeds are asked, each until it goes."""
+    seeds = folder.manifest().seeds
+    first = random.randrange(len(seeds))
+    with calling(folder) as caller:
+        for attempt in caller.attempts(timeout, timeout, pause=_SECOND_OPINION / 5):
+            caller.send(seeds[(first + attempt) % len(seeds)], m.AwaitEnd(1, machine))
+    if isinstance(caller.reply, m.Ended):
+        return caller.reply.finished
+    raise Timeout(f"The run has not stopped in {timeout:g} s.")
 
 
 def restart(

@@ -91,6 +91,7 @@ class Coordinator:
         self._deferred: list[tuple[Broker, m.Request]] = []
         self._spares: list[tuple[Broker, int]] = []
         """While no machine is missing, a spare's answer waits for a change, or for a second."""
+        self._awaiting_end: dict[int, tuple[Broker, int]] = {}
         self._broadcaster = Broadcaster(env, self.view, self._brokers, records)
         self._now, self._rested_at = env.now, env.now()
         self._early: list[tuple[int, Broker, m.Request]] = []
@@ -317,6 +318,9 @@ class Coordinator:
             return self._give_up(broker, request)
         if run.waking:
             return self._early.append((self._brokers.ticks, broker, request))
+        if isinstance(request, m.AwaitEnd):
+            self._awaiting_end[request.machine] = broker, request.ticket
+            return self._tell_of_end()
         if isinstance(request, m.Stop):
             self._stopping.begin(request)
             return self._deferred.append((broker, request))
@@ -551,7 +555,13 @@ class Coordinator:
         placements = self.view.placements.values()
         return any(h.name == name for p in placements for h in (*p.holders, *p.complete))
 
+    def _tell_of_end(self) -> None:
+        while self.view.run.stopping and self._awaiting_end:
+            _, (broker, ticket) = self._awaiting_end.popitem()
+            self._records.after(partial(broker.peer.send, m.Ended(ticket, self.view.run.finished)))
+
     def _finish_stopping(self) -> None:
+        self._tell_of_end()
         self._stopping.finish()
         if not self._stopping.over:
             return

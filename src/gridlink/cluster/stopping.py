@@ -7,7 +7,7 @@ failover. Only after that do they stop, and write the little that has come since
 A copy counts only if a broker reports it in this stop. What an earlier job saved may be gone.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -34,6 +34,15 @@ _RETURN_TICKS = 50
 """How long the end of a run waits for a share's broker to start again, and hear of it."""
 _NAMED = 4
 """How many shards with one copy an error describes."""
+
+
+def loss(placements: Iterable[Placement]) -> Failure | None:
+    """The next job goes on without a lost shard's steps, and no rank may have asked for them."""
+    if lost := [placement for placement in placements if placement.lost]:
+        names = ", ".join(placement.shard for placement in lost[:_NAMED])
+        text = f"The run has stopped, but saved steps of the ranks on {names} are gone"
+        return Failure("NotSaved", f"{text}: {lost[0].lost}.")
+    return None
 
 
 class Stopping:
@@ -125,6 +134,8 @@ class Stopping:
                 f"{more} Keep the disks that have them: the next job makes the second copies."
             )
             self.failure = Failure("NotSaved", text)
+        elif failure := loss(placements):
+            self.failure = failure
         elif voteless := self._voteless():
             text = (
                 f"The run has stopped with all its steps on two disks, but the seed {voteless[0]} "

@@ -24,6 +24,7 @@ class BrokerProcess:
         folder.hold()
         self._log = folder.log_file(config.name)
         self._deaths = RestartLimiter(folder, config.name)
+        self.has_died = False
         before = folder.card(config.name)
         self._process = self._start()
         try:
@@ -41,6 +42,7 @@ class BrokerProcess:
             raise RunFailed(f"From {self._log}:\n{tail(self._log, lines=1)}")
         wanted = not self._folder.stopped_file.exists() and not self._folder.displacement()
         if self._process.returncode and wanted:
+            self.has_died = True
             self._deaths.add()
             self._process = self._start()
         return self._process.returncode is None

@@ -19,6 +19,7 @@ from gridlink.launch import stop_note
 from gridlink.launch.broker_config import BrokerConfig, split_address
 from gridlink.launch.broker_process import BrokerProcess
 from gridlink.launch.crash_report import RunFailed
+from gridlink.launch.end_watch import EndWatch
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
 from gridlink.launch.tasks import Task
@@ -33,7 +34,6 @@ _LOOK_SECONDS = 1.0
 _LONGEST_REST = 10.0
 _LONGEST_GLANCE = 60.0
 _STANDBY_SECONDS = 0.1
-"""Short enough to hear that the run is stopping, before its brokers are gone."""
 _LOOKERS = 3
 _KNOCKS = 6
 """How often, in `timeouts.lost`, a machine whose ranks have finished looks for the seeds."""
@@ -41,6 +41,10 @@ _LEAST_KNOCKS = 3
 """Time alone does not show that they are gone, since this job may have been suspended."""
 _WITNESSES = 16
 """Only the first machines keep the last status of a run that failed, since all may fail at once."""
+_UNTOLD = (
+    "the seeds are gone, and have not said whether the run did finish. The other machines' "
+    "commands tell."
+)
 
 
 def parse_share(text: str) -> tuple[int, int]:
@@ -54,7 +58,7 @@ def parse_share(text: str) -> tuple[int, int]:
 
 def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerConfig | None:
     """Wait until a machine is lost, and give the configuration that replaces it, or the run
-    ends."""
+    finishes. Raises if it ends in another way."""
     if config.seed is not None or not folder.manifest().seeds:
         raise ConfigError("A spare needs --seeds, and cannot be one of them.")
     launched = {name: spec for name, spec in run.components.items() if spec.command}
@@ -63,16 +67,23 @@ def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerCon
         raise ConfigError(f"A spare could not restart {fixed[0]}: it has no checkpoint_every.")
     for name in fixed:
         log.warning("No machine of %s can be replaced: it has no checkpoint_every.", name)
-    me = 1 + secrets.randbits(62)
-    try:
+    me, end, vacancy = 1 + secrets.randbits(62), EndWatch(folder), None
+    end.start()
+    with suppress(RunStopped):
         vacancy = admin.standby(folder, me, START_TIMEOUT + run.lost)
-        with suppress(Timeout):
-            while not vacancy:
-                time.sleep(_STANDBY_SECONDS)
+        log.info("Standing by.")
+        while not vacancy and end.wait(_STANDBY_SECONDS) is None:
+            try:
                 vacancy = admin.standby(folder, me, run.lost)
-    except RunStopped:
-        return None
+            except Timeout as error:
+                if not any(map(_listens, folder.manifest().seeds)):
+                    break
+                log.warning("%s", error)
     if not vacancy:
+        if (finished := end.wait(_LONGEST_REST)) is None:
+            raise PeerLost(f"This spare was not needed, but {_UNTOLD}")
+        if not finished:
+            raise RunStopped("The run was stopped, before all its ranks had finished.")
         return None
     log.warning("Taking over share %s from %s, which is lost.", vacancy.share, vacancy.broker)
     return replace(config, name=vacancy.broker, share=vacancy.share)
@@ -95,6 +106,7 @@ class PerMachineLauncher(Launcher):
         """When this machine first saw that no rank runs."""
         self._told: tuple[int, dict[str, int]] | None = None
         """The broker's life and the restarts with which this machine last said it had finished."""
+        self._end = EndWatch(folder)
         self._next_knock = 0.0
         self._unanswered_knocks: list[float] = []
 
@@ -130,6 +142,8 @@ class PerMachineLauncher(Launcher):
 
     def watch(self) -> None:
         self._broker_process.watch()
+        if self._broker_process.has_died:  # Its next life may come too late to hear of the end.
+            self._end.start()
 
     def announce_restart(self, component: str, whole: bool = False) -> None:
         """A count that another machine has raised is left for `restarted_elsewhere` to find."""
@@ -181,8 +195,7 @@ class PerMachineLauncher(Launcher):
             with suppress(Timeout, RunStopped):
                 self._stop_if_idle()
         if self._broker_process.watch():
-            self._refuse_to_stay_behind()
-            return False
+            return self._is_left_behind()
         if self.has_finished():
             return True
         if not self.folder.stopped_file.exists() and self._told:
@@ -192,7 +205,7 @@ class PerMachineLauncher(Launcher):
         raise RunStopped(f"The run was stopped{how}, before all its ranks had finished.")
 
     def has_finished(self) -> bool:
-        return stop_note.read(self.folder).finished
+        return self._end.finished or stop_note.read(self.folder).finished
 
     def await_stop(self) -> None:
         """This broker may be a seed, which another machine's slow disk still needs."""
@@ -256,7 +269,7 @@ class PerMachineLauncher(Launcher):
         for component in sorted(self._components):
             self.announce_restart(component)
 
-    def _refuse_to_stay_behind(self) -> None:
+    def _is_left_behind(self) -> bool:
         """A broker that was cut off or starved while the run stopped will never be told."""
         knocks = self._unanswered_knocks
         if (now := time.monotonic()) > self._next_knock:
@@ -265,11 +278,11 @@ class PerMachineLauncher(Launcher):
             knocks.append(now)
             if any(_listens(seed) for at, seed in seeds if at != self._config.seed):
                 knocks.clear()
+        if knocks and self._end.finished:
+            return True
         if len(knocks) >= _LEAST_KNOCKS and knocks[-1] - knocks[0] >= self.run.lost:
-            raise PeerLost(
-                "The ranks here have finished, but the seeds are gone, and have not said whether "
-                "the run did. The other machines' commands tell."
-            )
+            raise PeerLost(f"The ranks here have finished, but {_UNTOLD}")
+        return False
 
     def _stop_if_idle(self) -> None:
         """A status keeps a large run's coordinator busy for seconds, so it only has to confirm."""

@@ -1,7 +1,10 @@
 """What a run's disks show when no coordinator is left to ask, in a folder that has them all."""
 
 from gridlink.broker.disk import FolderDisk
+from gridlink.broker.storage.ack_mark import read_marks
 from gridlink.broker.storage.shard_file import read_log
+from gridlink.cluster.admission import marked
+from gridlink.cluster.stopping import loss
 from gridlink.errors import ConfigError, NotSaved
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.wire.folder import RunFolder
@@ -14,16 +17,19 @@ def require_two(folder: RunFolder) -> None:
     """Raise `NotSaved` unless every acknowledged put is on two disks."""
     if folder.handover_dir.exists():  # An edit, which begins only after a `down`, has them all.
         return
-    disks = [FolderDisk(path) for path in sorted(folder.data_dir("").glob("*/"))]
+    paths = sorted(folder.data_dir("").glob("*/"))
     unclosed, scarce = [], []
     try:
-        listed = [(disk, disk.files()) for disk in disks]
-        for shard, placement in StoredRun(folder).view.placements.items():
+        listed = [(disk, disk.files()) for disk in map(FolderDisk, paths)]
+        marks, placements = list(map(read_marks, paths)), StoredRun(folder).view.placements
+        for shard, placement in placements.items():
             if not placement.complete or placement.lost:
                 continue
+            for mark in (each[shard] for each in marks if shard in each):
+                placement = marked(placement, mark) or placement
             closed = placement.closed_at != NEVER
             logs = (read_log(disk, shard, files.get(shard, {})) for disk, files in listed)
-            needed = placement.closed_at if closed else placement.floor
+            needed = placement.closed_at if closed else max(placement.floor, placement.acked)
             if not (closed or placement.synced):
                 unclosed.append(shard)
             elif sum(log[-1].state.stamp >= needed for log in logs if log) < 2:
@@ -43,3 +49,5 @@ def require_two(folder: RunFolder) -> None:
             f"The brokers have stopped, but the steps of the ranks on {', '.join(scarce[:_NAMED])} "
             "are on fewer than two disks. Keep the disks: the next job makes the second copies."
         )
+    if failure := loss(placements.values()):
+        raise failure.error()

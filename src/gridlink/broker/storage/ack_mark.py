@@ -9,6 +9,7 @@ import logging
 import os
 import struct
 from contextlib import suppress
+from pathlib import Path
 from typing import Protocol
 
 from gridlink.broker.storage.own_disk import OwnDisk
@@ -42,13 +43,7 @@ class MarkFiles:
         """With the epoch in which it was opened. The file may since have been removed."""
 
     def read(self) -> dict[str, Mark]:
-        found = {}
-        for file in self._disk.path.glob(f"*{_SUFFIX}"):
-            with suppress(OSError):
-                content = file.read_bytes()
-                if content == _with_digest(content[: _MARK.size]):
-                    found[file.stem] = Mark(*_MARK.unpack_from(content))
-        return found
+        return read_marks(self._disk.path)
 
     def write(self, shard: str, mark: Mark, sync: bool) -> None:
         epoch, file = self._open.get(shard, (0, None))
@@ -61,6 +56,16 @@ class MarkFiles:
         if sync:
             os.fdatasync(file.descriptor)
             sync_folder(self._disk.path)
+
+
+def read_marks(data_dir: Path) -> dict[str, Mark]:
+    found = {}
+    for file in data_dir.glob(f"*{_SUFFIX}"):
+        with suppress(OSError):
+            content = file.read_bytes()
+            if content == _with_digest(content[: _MARK.size]):
+                found[file.stem] = Mark(*_MARK.unpack_from(content))
+    return found
 
 
 def _with_digest(content: bytes) -> bytes:

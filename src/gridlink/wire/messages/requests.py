@@ -123,6 +123,17 @@ class SpareAssignment(Reply):
     share: str
 
 
+class AwaitEnd(Request):
+    """From a machine that may have no broker to tell it. The answer comes when the run stops."""
+
+    machine: int
+    """Random. Only its latest request is answered."""
+
+
+class Ended(Reply):
+    finished: bool
+
+
 class Restart(Request):
     """A machine restarts its ranks of a component, and knows of `seen` earlier restarts."""
 

@@ -1,0 +1,76 @@
+"""A machine with no broker as the run ends has the same exit status as the others."""
+
+import os
+import signal
+from contextlib import suppress
+from functools import partial
+
+import psutil
+import pytest
+
+from gridlink.client import admin
+from gridlink.wire.folder import RunFolder
+from tests.cluster.seeds import etcd_or_skip
+from tests.harness import PATIENCE, cli, results, wait_until
+from tests.launch.runs import coupled, free_seeds, start_machine
+
+_SLOW_START = """
+import os, sys, time
+
+while "gridlink.launch.broker_config" in sys.orig_argv and os.path.exists({!r}):
+    time.sleep(0.1)
+"""
+
+
+@pytest.fixture
+def held(start_run, tmp_path, monkeypatch):
+    """The last machine has no ranks."""
+    etcd_or_skip()
+    run, seeds = start_run(coupled(True, ranks=1).replace('"60s"', '"8s"'), up=False), free_seeds()
+    (tmp_path / "sitecustomize.py").write_text(_SLOW_START.format(str(run.path / "slow-start")))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    (run.path / "hold-ocean-6").touch()
+    machines = [start_machine(run, seeds, *m) for m in enumerate(["0/4", "1/4", "3/4", "2/4"])]
+    wait_until((run.path / "ocean.0.held").exists)
+    status = partial(admin.status, RunFolder(run.path / "disk0"), PATIENCE)
+    wait_until(lambda: len(status().brokers) == 4)
+    return run, seeds, machines
+
+
+@pytest.mark.parametrize("end", ["finish", "down", "power cut"])
+def test_a_spare_that_was_not_needed(held, end):
+    run, seeds, machines = held
+    spare = start_machine(run, seeds, 4, "spare")
+    wait_until(lambda: "Standing by" in spare.output)
+    if end == "finish":
+        (run.path / "hold-ocean-6").unlink()
+    elif end == "down":
+        cli("down", "--dir", run.path / "disk0")
+    else:
+        for supervisor in (psutil.Process(machine.pid) for machine in machines[:3]):
+            for process in [supervisor, *supervisor.children(recursive=True)]:
+                with suppress(psutil.NoSuchProcess):
+                    process.kill()
+    assert spare.wait() == (end != "finish"), spare.output
+
+
+def test_a_spare_outwaits_seeds_that_are_frozen(held):
+    run, seeds, _ = held
+    spare = start_machine(run, seeds, 4, "spare")
+    wait_until(lambda: "Standing by" in spare.output)
+    frozen = [psutil.Process(RunFolder(run.path / f"disk{i}").card(f"m{i}").pid) for i in range(3)]
+    for seed in frozen:
+        seed.suspend()
+    wait_until(lambda: "No coordinator" in spare.output or not spare.alive)
+    for seed in frozen:
+        seed.resume()
+    admin.status(RunFolder(run.path / "disk0"), PATIENCE)
+    assert spare.alive, spare.output
+
+
+def test_a_machine_whose_broker_is_slow_to_start_again(held):
+    run, _, machines = held
+    (run.path / "slow-start").touch()
+    os.kill(RunFolder(run.path / "disk3").card("m3").pid, signal.SIGKILL)
+    (run.path / "hold-ocean-6").unlink()
+    results(machines)
