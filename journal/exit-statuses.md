@@ -20,7 +20,7 @@ Decisions:
 - **A second `down`.** Noting the first outcome in a file was the plan. For a shared folder, reading the disks is better:
   a full disk cannot spoil it, and it also serves when all brokers were killed. Starting the brokers to get a real stop
   was rejected, since `down` in a copy of a folder would then start a run.
-- **A shard that is already lost** does not fail the stop. Its ranks have had `DataLost`, whose remedy is `down`.
+- **A shard that is already lost** [fails the stop](bugs/tools6-02-down-succeeds-after-a-loss.md), since no rank may have been told.
 - **A stop that fails after a crash** is logged, and the crash stays the error that is printed last.
 - **What remains unknowable.** Where machines share no folder, one that sat a job out cannot see that this job was
   killed. If no seed listens, its `down` still gives 0 for the job before.
@@ -47,7 +47,7 @@ early of its own accord has finished too. Components without a command are not w
 | With `--share`, the broker had to be killed | 1. It was 0, or 128 + n |
 | Without `--share`: the run was stopped, or this broker was drained | 0. It says only that the broker ended when told to. `down` answers for the copies |
 | Without `--share`: SIGTERM | 0, once all that it held is written. On a failing disk it does not exit |
-| A spare that was never needed | 0. It has run nothing, and says nothing of the run |
+| A spare that was never needed | 0 if the coordinator has told it that the run finished |
 
 The run is called finished when no rank runs, and every machine with a share has reported its exits. A machine that is
 lost before that stops the run as failed.

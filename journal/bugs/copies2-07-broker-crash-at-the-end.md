@@ -19,3 +19,7 @@ and its note, still gives 1, since its machine cannot know.
 **Why the rest stays.** Such a machine has the same files and has heard the same, whether the run then finished or failed
 elsewhere, and every seed has gone. Exiting with 0 there is `launch/04` again. A longer wait only moves the limit, and delays
 the end of every run that has lost a machine with no ranks. The error says that the other machines' commands tell.
+
+**A second fix.** Only a machine that is frozen or cut off cannot know. If just its broker is slow to return, the supervisor can ask. Once
+its broker has died, it now keeps [a question about the end](tools6-04-spare-exits-with-0.md) waiting with the seeds. The test is
+`test_a_machine_whose_broker_is_slow_to_start_again`, in `tests/launch/test_hearing_of_the_end.py`.

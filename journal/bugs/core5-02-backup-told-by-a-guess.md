@@ -31,3 +31,7 @@ stopped or idle runs, and all of 0.4.0, do not. A new run that is copied from a 
 
 **Changed tests.** One test and one expected failure made the same folder, and demanded opposite results. That test now starts the copy
 as a new run. The expected failure of `core5/02` demanded silence, and now demands the error and then the steps.
+
+**A second reading.** A developer (a model) who had not written the change found the new test to be the old one's opposite for a restore in
+place, not as strict a one. The change is sound, since the two folders have the same bytes, and no page promised that such a backup goes on
+in silence. A run that is moved by `cp` becomes a new run, so that case stays a known issue.

@@ -37,3 +37,6 @@ review, and so never served. That placement now stands while it works.
 
 **After `DataLost`.** A synced shard keeps no digests beside its log, so steps that an old copy lacks cannot be compared. The error now
 says so, and advises `gridlink rewind`.
+
+**A second reading.** A developer (a model) who had not written the change found the old case wrong: no promise has puts go on with every
+disk stuck. The new ones are stricter about the replay. At its request, 200 exchanges now also run beside stuck disks.

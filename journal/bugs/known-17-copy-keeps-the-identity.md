@@ -38,3 +38,6 @@ A copy that was rewound moved the files that its original had written since. Eac
 in the archive. A name of another crossing that the run's folder lacks proves that the run has also gone on elsewhere, so a rewind then refuses
 the folder before it moves anything (`test_on_another_file_system_it_rewinds_no_file_of_its_original`). If the original has written nothing since, the
 copy is still just a move. Refusing every rewind past a crossing was rejected, since it would refuse each run that was truly moved.
+
+Identity can do no more for the files. An archive could refuse to move what another crossing wrote, but would then refuse a moved run
+that is rewound too.

@@ -24,3 +24,5 @@ the turn; neither was tried.
 
 **What failed.** Decoding every snapshot on a thread delays each ordinary failover, and two scripted cases of the
 simulator then missed their moment.
+
+**Later.** A long turn [no longer repeats a failover](scale-02-set-up-passes-for-dead.md#any-long-turn) without end.

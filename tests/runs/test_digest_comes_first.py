@@ -11,7 +11,7 @@ from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.wire.segment import RankSegment
 from tests.harness import cli, wait_until
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import Pending, exchange, pair, put, read
+from tests.runs.stories import Pending, exchange, model, pair, put, read, values
 from tests.runs.test_replays_after_a_power_cut import put_other_values
 
 _FAULTS = """
@@ -125,6 +125,32 @@ def test_after_a_power_cut_a_shard_gets_off_a_failing_disk_that_has_its_only_cop
     cut_power(run, [ocean, air])
     spoil(run, "broken", near), shutil.rmtree(run.folder.data_dir(far))
     assert_compared(run.up().link("ocean", broker="b1"))
+
+
+@pytest.mark.parametrize("holders", [[0], [1], [0, 1]], ids=["near", "far", "both"])
+def test_a_long_run_goes_on_beside_stuck_disks(begin, holders):
+    run, ocean, air = begin()
+    names = run.holders("ocean")
+    spoil(run, "stuck", *(names[each] for each in holders))
+    exchange(ocean, air, *range(30, 2000, 10))
+
+
+def test_a_put_that_waits_for_the_disks_is_no_part_of_a_deadlock(story, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(_FAULTS)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    text = model("ocean", puts=True, reads={"air": {}}) + model(
+        "air", puts=True, reads={"ocean": {}}
+    )
+    run = story(text, brokers=4)
+    ocean, air = run.link("ocean"), run.link("air")
+    put(ocean, 0), put(air, 0), read(air, 0), read(ocean, 0, input="air")
+    spoil(run, "stuck", *EVERY_BROKER)
+    ocean.put("out", 10, {"x": values(10)}, wait=False)
+    steps = Pending(ocean.get, "air", 10), Pending(lambda: (air.get("ocean", 10), put(air, 10)))
+    wait_until(lambda: "cannot write to its disk" in cli("status", "--dir", run.dir).stdout)
+    mend(run)
+    for step in steps:
+        step.result()
 
 
 def test_a_put_waits_while_every_disk_is_stuck(begin):

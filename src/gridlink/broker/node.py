@@ -13,6 +13,7 @@ from gridlink.broker.health.coordinator_client import CoordinatorClient
 from gridlink.broker.health.disk_watch import DiskWatch
 from gridlink.broker.health.failure_detector import OFTEN, TICK, FailureDetector
 from gridlink.broker.health.heartbeat import StallDetector, progress_of
+from gridlink.broker.health.long_turns import LongTurns
 from gridlink.broker.health.speed_test import SpeedTester
 from gridlink.broker.health.wait_report import report
 from gridlink.broker.replication.replica import Replica
@@ -60,10 +61,12 @@ class Node:
         terms: Mapping[str, str] | None = None,
         digests: Disk | None = None,
         marks: Marks | None = None,
+        computed: Callable[[], float] = float,
     ) -> None:
         """Only a seed has a store. `carried` counts the bytes that the machine's network moves.
 
         Only a machine with a folder of its own has `terms`, which the others must share.
+        `computed` gives the process's seconds of processor time.
         """
         self._env, self._card, self._disk, self._terms = env, card, disk, dict(terms or {})
         self.view, self._digests = ClusterMetadata(spec), digests
@@ -91,6 +94,7 @@ class Node:
         self._lively, self._ticked_at, self._most_ticks = _LIVELY_TICKS, env.now(), 1
         self._glances: dict[Peer, m.GetRestartCounts] = {}
         self._awake_at = env.now()
+        self._long_turns = LongTurns(env.now, computed)
         self._tick_timer = Timer(env, self._tick)
         self._tick_timer.set()
 
@@ -437,6 +441,7 @@ class Node:
         """In a large run, waits that come and go with each step cause no messages for each."""
         last, shards = self._last_beat, self._subscriptions.run_shards
         news = shards <= membership.FEW and waiting != last.waiting
+        news |= (long_turn := self._long_turns.look()) != last.long_turn
         pace, progress = last.pace, last.progress
         if self._ticks % _LOOK_TICKS < ticks:
             self._context.forget_closed()
@@ -449,7 +454,7 @@ class Node:
         if news:
             marks = {s: r.mark.latest for s, r in self.replicas.items() if r.role and r.mark}
             marks = {shard: mark for shard, mark in marks.items() if mark.epoch}
-            self._last_beat = m.Heartbeat(self._health(), waiting, pace, progress, marks)
+            self._last_beat = m.Heartbeat(self._health(), waiting, pace, progress, marks, long_turn)
             self._context.tell(self._last_beat, "beat")
 
     def _mind_waits(self, ticks: int) -> bool:

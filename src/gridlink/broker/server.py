@@ -149,7 +149,16 @@ class Server:
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
         digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk)
         self.node = Node(
-            self, self._manifest.run, card, self._disk, store, _carried, terms, digests, marks
+            self,
+            self._manifest.run,
+            card,
+            self._disk,
+            store,
+            _carried,
+            terms,
+            digests,
+            marks,
+            time.process_time,
         )
 
     @property

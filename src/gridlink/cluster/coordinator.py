@@ -149,6 +149,7 @@ class Coordinator:
                 self._collector.stir()
             broker.health, broker.waiting = message.health, message.waiting
             broker.pace, broker.progress = message.pace, message.progress
+            broker.long_turn = min(message.long_turn, self.view.spec.lost / 8)
             self._brokers.marks.hear(message.marks)
         elif isinstance(message, m.Request):
             self._request(broker, message)

@@ -80,6 +80,8 @@ class Broker:
     pace: Pace = "overdue"
     progress: ProgressSummary = field(default_factory=ProgressSummary)
     stored: bool = False
+    long_turn: float = 0.0
+    """It may be silent for twice as long. Its shards would keep any other broker as busy."""
 
 
 class Membership:
@@ -344,8 +346,9 @@ class Membership:
         ticks, beat = self.ticks, beat_seconds(shards)
         self._probed = [b for b in self._probed if b.probed is not None and b.peer in self.by_peer]
         for broker in self._probed if ticks % beat else self.by_name.values():
-            unanswered = broker.probed is not None and ticks - broker.probed > _PROBE_TICKS
-            unheard = ticks - broker.heard > round(beat / TICK) + _SILENT_TICKS
+            then = ticks - 2 * broker.long_turn / TICK
+            unanswered = broker.probed is not None and then - broker.probed > _PROBE_TICKS
+            unheard = then - broker.heard > round(beat / TICK) + _SILENT_TICKS
             if not broker.silent and (unanswered or unheard):
                 log.warning("broker %s has gone silent", broker.holder.name)
                 broker.silent = self.changed = True

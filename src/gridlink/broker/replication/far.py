@@ -6,6 +6,7 @@ Every other write it puts in order, and passes to the near holder by the log.
 
 from contextlib import suppress
 from functools import partial
+from math import inf
 
 from gridlink.broker.epoch import LOG_PATIENCE, Handlers, ShardEpoch
 from gridlink.broker.exchange.reduction import TimeReducer
@@ -23,6 +24,9 @@ from gridlink.wire.env import Peer
 from gridlink.wire.records import FENCED
 from gridlink.wire.report import Failure
 
+_IN_TRANSIT = 0.5
+"""Seconds in which a rank that waits for an answer has acted on it."""
+
 
 class FarHolder:
     def __init__(self, epoch: ShardEpoch, digests: DigestLog | None) -> None:
@@ -35,9 +39,11 @@ class FarHolder:
         self._reducer = TimeReducer(epoch, None)
         self._unsent = 0
         """The entries that wait for a put's digest to be on disk, or behind one that does."""
-        self.pinned: dict[tuple[str, int, str], tuple[int, Body]] = {}
+        self._pinned: dict[tuple[str, int, str], tuple[int, Body]] = {}
         """For each output of each rank, the last piece that was answered directly. Should the rank
         not commit it, the near holder has no other way to get it."""
+        self._answered: dict[tuple[str, int, str], tuple[Peer, float]] = {}
+        """To whom, and when, if the disks have let it be."""
         self.handlers: Handlers = {
             m.Join: self._join,
             m.Put: self._put,
@@ -57,6 +63,13 @@ class FarHolder:
         if self._gate:
             self.handlers[m.NoteDigestsReply] = self._gate.noted_by_near
         self.review()
+
+    @property
+    def pinned(self) -> dict[tuple[str, int, str], tuple[int, Body]]:
+        """Those that wait for their ranks alone, which may never commit them."""
+        due = self.epoch.env.now() - _IN_TRANSIT
+        late = {key for key, (peer, at) in self._answered.items() if peer.closed or at <= due}
+        return {key: pin for key, pin in self._pinned.items() if key in late or not self._gate}
 
     def review(self) -> None:
         """The coordinator's records have changed."""
@@ -88,7 +101,7 @@ class FarHolder:
     def attached(self, session: RankSession, attach: m.Attach) -> None:
         """An earlier attachment that did not commit its last put never will, or will not say so."""
         for output in self._view.specs[session.component].outputs:
-            time, piece = self.pinned.pop((session.component, session.rank, output), (-1, None))
+            time, piece = self._pinned.pop((session.component, session.rank, output), (-1, None))
             if time > attach.saved.get(output, -1):
                 self._order(m.Put(output, time), session, piece)
 
@@ -188,12 +201,17 @@ class FarHolder:
             self._gate.note(((component, rank, put.output), put.time, put.digest[:DIGEST]))
         if put.commits and is_new and not sync:
             self._state.put(member, put, Blob(memory, put.digest, put.size, piece.data))
-            self.pinned[component, rank, put.output] = put.time, piece
-            self._when_traced(partial(peer.send, m.Stored(put.ticket)))
+            key = component, rank, put.output
+            self._pinned[key], self._answered[key] = (put.time, piece), (peer, inf)
+            self._when_traced(partial(self._answer, peer, key, put.ticket))
         else:
-            self.pinned.pop((component, rank, put.output), None)
+            self._pinned.pop((component, rank, put.output), None)
             self._order(put, session, piece, sync)
         self._reducer.notice(rank, stream)
+
+    def _answer(self, peer: Peer, key: tuple[str, int, str], ticket: int) -> None:
+        self._answered[key] = peer, self.epoch.env.now()
+        peer.send(m.Stored(ticket))
 
     def _read(self, peer: Peer, read: m.Get | m.ReadDone, _: None) -> None:
         if (session := self._caller(peer)) is None:
@@ -229,7 +247,7 @@ class FarHolder:
     def _close(self, peer: Peer, close: m.Close, _: None) -> None:
         if session := self._caller(peer):
             for output in self._view.specs[session.component].outputs:
-                self.pinned.pop((session.component, session.rank, output), None)
+                self._pinned.pop((session.component, session.rank, output), None)
             self._order(close, session, sync=self._durable)
 
     def _store_schedule(self, _: Peer, schedule: m.StoreSchedule, body: Body) -> None:

@@ -98,6 +98,8 @@ class Heartbeat(Message):
     progress: ProgressSummary = field(default_factory=ProgressSummary)
     marks: dict[str, Mark] = {}
     """Of the synced shards that it serves."""
+    long_turn: float = 0.0
+    """The seconds for which its own work has lately kept it from answering."""
 
 
 class Ready(Message):
