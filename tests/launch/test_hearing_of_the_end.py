@@ -23,12 +23,12 @@ while "gridlink.launch.broker_config" in sys.orig_argv and os.path.exists({!r}):
 
 
 @pytest.fixture
-def held(start_run, tmp_path, monkeypatch):
+def held(start_run, tmp_path):
     """The last machine has no ranks."""
     etcd_or_skip()
     run, seeds = start_run(coupled(True, ranks=1).replace('"60s"', '"8s"'), up=False), free_seeds()
     (tmp_path / "sitecustomize.py").write_text(_SLOW_START.format(str(run.path / "slow-start")))
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
     (run.path / "hold-ocean-6").touch()
     machines = [start_machine(run, seeds, *m) for m in enumerate(["0/4", "1/4", "3/4", "2/4"])]
     wait_until((run.path / "ocean.0.held").exists)
