@@ -10,7 +10,8 @@ replaced still made them.
 **Cause.** Those reads pass no broker, and so were left out of the carryover and of the check of a life.
 
 **Fix.** The carryover has the slowest rank's place among them, and each waits for far to confirm its life.
-A get whose `timeout` runs out first goes without the answer, or a slow holder would starve it (`last4/04`).
+A slow holder then starved polls (`last4/04`). For a while they went without the answer, so that a replaced life could still
+make them. They now keep [the rule of every get](a-replaced-rank-finished-its-poll.md).
 
 **Cost.** One round trip for each such read, which now fails like any other if the brokers are gone.
 

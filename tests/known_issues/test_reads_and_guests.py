@@ -75,7 +75,7 @@ def test_a_get_in_which_a_rank_dies_with_its_broker_is_unread(story):
 @open_bug("core3/09")
 def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(story):
     ocean = {"checkpoint_every": 10, "replay": "keep-first"}
-    run = story(pair(ocean, {"puts": True, "checkpoint_every": 1000}), brokers=4)
+    run = story(pair(ocean, ocean | {"puts": True, "checkpoint_every": 1000}), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
     exchange(ocean, air, 0)
     ocean.checkpoint(10)

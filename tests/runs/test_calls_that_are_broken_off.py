@@ -383,3 +383,30 @@ def test_a_get_that_raises_once_it_has_filled_its_arrays_puts_their_values_back(
         air.get("ocean", 20, out={"x": out})
     np.testing.assert_array_equal(out.data, values(10))
     np.testing.assert_array_equal(out.mask, mask)
+
+
+def test_a_handler_s_value_error_is_not_taken_for_torn_rows(story):
+    run = story(pair(delivery="bundled"))
+    ocean, air = run.link("ocean"), run.link("air")
+
+    def building(name, event, _):
+        return name.endswith("Assembler.frame") and event == "call"
+
+    for t in range(0, 60, 10):
+        exchange(ocean, air, 2 * t), put(ocean, 2 * t + 10)
+        striking(building, raising(ValueError))
+        with pytest.raises(ValueError, match="watchdog"):
+            air.get("ocean", 2 * t + 10)
+        read(air, 2 * t + 10)
+
+
+def test_a_link_is_left_cleanly_after_an_interrupt_in_the_middle_of_a_dial(linked):
+    _, _, air = linked
+
+    def registering(name, event, function):
+        return (name, event) == ("Poller._add", "c_call") and function.__name__ == "register"
+
+    with pytest.raises(KeyboardInterrupt), air, air._lock:
+        air._session.torn = True
+        striking(registering, raising(KeyboardInterrupt))
+        air.get("ocean", 20)

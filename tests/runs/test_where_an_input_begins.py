@@ -7,6 +7,7 @@ import gridlink
 from tests.harness import wait_until
 from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read
 from tests.runs.test_calls_that_are_broken_off import raising, striking
+from tests.runs.test_polling import poll, polled
 from tests.runs.test_redecompose import resume
 
 MERGE = {"all": {"merge": {name: {"from": f"{name}.out"} for name in ("sea", "ice")}}}
@@ -95,10 +96,20 @@ def test_a_replaced_life_reads_nothing_from_the_initial_file(early):
         air.get("ocean", 10)
 
 
-def test_a_poll_of_the_initial_file_needs_no_answer_from_its_holders(early):
+def test_nor_does_it_by_a_poll_while_it_is_cut_off(early, monkeypatch):
     run, air = early
-    run.pause_broker(run.holders("air")[1])
-    assert air.get("ocean", 0, timeout=0)["x"][0, 0] == 250
+    with air._lock, monkeypatch.context() as cut_off:
+        cut_off.setattr(air._poller, "wait", lambda *_: False)
+        run.link("air")
+        assert not poll(air, 0)
+
+
+def test_a_poll_of_the_initial_file_outlasts_a_frozen_holder(early):
+    run, air = early
+    run.pause_broker(far := run.holders("air")[1])
+    assert not poll(air, 0)
+    run.resume_broker(far)
+    assert polled(air, 0)["x"][0, 0] == 250
 
 
 def test_a_life_that_makes_the_initial_reads_again_skips_none_after_them(early):

@@ -115,9 +115,11 @@ def consumer_dies_between_its_get_and_its_report(world):
 @case(one_way(resumes=("next",)), mutations.asking_is_not_recorded, "skip")
 def consumer_dies_with_its_broker_after_a_get_that_its_put_had_asked_for(world):
     world.start()
-    after(world, AIR, "get", 3)
-    faults.destroy_broker(world, "b4")
-    faults.crash_rank(world, AIR, 0)
+    with holding(world, m.ReadDone, lambda _, cursor: cursor.unread == 4 and cursor.notes):
+        after(world, AIR, "get", 3)
+        faults.destroy_broker(world, "b4")
+        faults.crash_rank(world, AIR, 0)
+        after(world, AIR, "join", 0)
     world.finish()
 
 

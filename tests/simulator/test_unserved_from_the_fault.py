@@ -81,3 +81,18 @@ def test_the_time_between_polls_counts_once_towards_lost(fault, pause):
         assert 6 <= world.clock.now - began < 9 + pause
 
     World(one_way(run={"lost": 6.0}), 0, model=Puppet).play(script)
+
+
+def test_polls_fail_as_one_get_does_if_the_brokers_do_not_pass_a_saved_step_on():
+    def polls(link):
+        while True:
+            with suppress(Timeout):
+                return link.get(INPUT, 1, 0.5)
+
+    def script(world):
+        ocean, air = joined(world, OCEAN), joined(world, AIR)
+        result(ocean.put(0)), result(air.get(0))
+        with holding(world, m.Bundle), pytest.raises(PeerLost):
+            result(ocean.put(1)), result(air.begin(polls))
+
+    World(one_way(air={"delivery": "bundled"}, run={"lost": 6.0}), 0, model=Puppet).play(script)

@@ -41,10 +41,8 @@ class BoardSource:
         self._stamp_at, self._stamp = at, stamp
         try:
             return self._inbox.views(words, line, place.bundles)
-        except OSError as error:
+        except (OSError, ValueError) as error:
             pass_on_interrupt(error)
-            return None
-        except ValueError:
             return None
 
     def is_intact(self) -> bool:

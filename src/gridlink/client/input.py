@@ -25,7 +25,7 @@ from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import AssemblyPlan, RankSchedule
-from gridlink.util.signals import suppress_os_errors
+from gridlink.util.signals import pass_on_interrupt, suppress_os_errors
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.segment import RankSegment
@@ -203,8 +203,9 @@ class Input:
         try:
             if frame is None or frame.time != time:
                 frame = self._assembler.frame(time, self._layout, rows)
-        except (ValueError, ConfigError):  # If the rows were sound, a delivery raises it again.
-            return None
+        except (ValueError, ConfigError) as error:
+            pass_on_interrupt(error)
+            return None  # If the rows were sound, a delivery raises it again.
         session.poller.wait(0)
         if session.fatal or session.segment is not segment or not source.is_intact():
             return None

@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike
 
 from gridlink.client import checkpoint
 from gridlink.client.backup import Backup
+from gridlink.client.confirmation import Confirmation
 from gridlink.client.early_reads import EarlyReads
 from gridlink.client.frame import Frame, Out
 from gridlink.client.input import LEAST_TIMEOUT, Input
@@ -93,6 +94,7 @@ class Link:
             name: EarlyReads(flow.coupling, run.begin, flow.early_unread)
             for name, flow in inputs.items()
         }
+        self._confirmation = Confirmation(session)
         self._closed = self._ended = False
         self._stopwatch = Stopwatch(session, [*inputs.values(), *outputs.values()])
         self._account = self._stopwatch.account
@@ -224,7 +226,7 @@ class Link:
                         reads.check(time, flow.cursor.next, flow.oldest_kept)
                         self._tell_early(input)
                         if time in reads.times:
-                            self._confirm_life(began, timeout)
+                            self._confirm_life(input, time, began, timeout)
                             backup.take(out)
                             frame = keep(self._initial(input, time, out))
                             self._labels.named(frame, flow.coupling)
@@ -259,14 +261,12 @@ class Link:
             backup.restore()
             raise
 
-    def _confirm_life(self, began: float, timeout: float | None) -> None:
-        """The file is at hand, so a poll does not fail for want of the answer."""
+    def _confirm_life(self, input: str, time: int, began: float, timeout: float | None) -> None:
+        """For a get that the `initial` file answers."""
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
-        try:
-            self._session.wait(self._session.submit(m.ConfirmLife(), m.Okay), deadline)
-        except Timeout as error:
-            if is_foreign(error):
-                raise
+        self._confirmation.ask()
+        self._confirmation.wait(began, deadline, self._session.poll(input, time))
+        del self._session.polls[input]
 
     def _tell_early(self, input: str) -> None:
         """Only in a later call is it sure that a get from the `initial` file has returned."""

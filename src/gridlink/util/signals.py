@@ -22,12 +22,13 @@ def is_foreign(error: BaseException) -> bool:
     """Whether the model's code has raised it, as a signal handler may at any point of a call."""
     frames = [frame for frame, _ in walk_tb(error.__traceback__)]
     module = frames[-1].f_globals.get("__name__", "") if frames else "gridlink"
-    return module.partition(".")[0] not in ("gridlink", "socket", "pathlib", "glob")
+    return module.partition(".")[0] not in ("gridlink", "socket", "pathlib", "glob", "numpy")
 
 
-def pass_on_interrupt(error: OSError) -> None:
-    """A watchdog's TimeoutError is an OSError too, and says nothing of the system."""
-    if not isinstance(error, ConnectionError) and error.errno != errno.ENOMEM and is_foreign(error):
+def pass_on_interrupt(error: Exception) -> None:
+    """A watchdog's error may be of any kind, and then says nothing of the system or the data."""
+    of_system = isinstance(error, ConnectionError) or getattr(error, "errno", 0) == errno.ENOMEM
+    if not of_system and is_foreign(error):
         raise error
 
 

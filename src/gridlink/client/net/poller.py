@@ -205,7 +205,8 @@ class Poller:
         (self.backlogs.add if writable else self.backlogs.discard)(sock.fileno())
 
     def forget(self, sock: socket.socket) -> None:
-        self._epoll.unregister(sock)
+        with suppress(FileNotFoundError):  # An interrupt may have come before it was registered.
+            self._epoll.unregister(sock)
         self.backlogs.discard(sock.fileno())
         del self._connections[sock.fileno()]
 

@@ -8,6 +8,7 @@ was already in the same call at the survey before.
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from math import inf
 
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, RootCauseClassifier
 from gridlink.cluster.metadata import ClusterMetadata
@@ -188,10 +189,9 @@ class WaitForGraph:
             if shard in self._unserved:
                 self._needs[key].append(self._shard_root(shard, other, wait.time))
         if not self._needs[key]:
-            call = self._call(key)
-            since = self.memory.unexplained[call] = self._earlier.unexplained.get(
-                call, wait.seconds
-            )
+            call = *key, self._ranks[key].life, wait.name, wait.time
+            since = min(self._earlier.unexplained.get(call, inf), wait.seconds)
+            self.memory.unexplained[call] = since
             if wait.seconds - since < _IN_TRANSIT:
                 return
             shard = wait.shards[0] if wait.shards else self._registry.ranks(key[0]).shards[key[1]]
@@ -262,8 +262,8 @@ class Memory:
     """What one survey leaves for the next."""
 
     calls: set[Call] = field(default_factory=set)
-    unexplained: dict[Call, float] = field(default_factory=dict)
-    """How long each such call had waited when no rank could be blamed any more."""
+    unexplained: dict[tuple[str, int, int, str, int], float] = field(default_factory=dict)
+    """How long a life had waited for a step, in all its polls, when no rank was to blame."""
 
 
 def call_text(wait: Wait) -> str:
