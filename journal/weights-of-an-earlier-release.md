@@ -11,12 +11,18 @@ log that. One get always uses one plan. Edits still look at the old plan to lear
   gave their grids, which the name cannot know. Plans that were right come out with the same weights anyway, apart from
   the last bits of second order.
 - Refusing a run whose ranks stopped at different reads would keep old and new apart across ranks too. It would also shut
-  many runs with right weights out, so it was not done. A rank that had yet to make such a read gets the right values,
-  while the others keep what 0.4.0 gave them. With checkpoints, all ranks make the read again.
+  many runs with right weights out.
 
-Tried on a run of 0.4.0 with a map and a fill, whose producer was two steps ahead: the new plan needed a producer rank that
-nobody had needed, and whose steps were gone. Those two reads raised `StepReleased`, and later ones were right.
-So a shard now keeps its old plan in that case (`values2/01`), until an edit at a stop where no read would lack them.
+**Which plan a job goes by.** Producers kept steps only for the old plan, and some ranks may have made a read that others have
+not. So each consumer shard makes today's plan, asks its producers what they keep, and reports. The coordinator then stores one
+verdict for the input and the job. It keeps the old weights if any read would lack cells, or if the plans differ and a read is
+half made. The shards then subscribe for both plans, so that a later job can replace them. That verdict is final.
+
+- Each shard choosing for itself was the first fix of `values2/01`. It mixed both in every read.
+- Changing over at a read, within the job, would shorten the time on wrong weights. But a shard's ranks are at different reads,
+  and may go back to a checkpoint, so every part of the read path would need two plans at once. It was not built.
+- Having the launcher choose does not serve machines that share no folder.
+- Failing the saved reads would lose them.
 
 **Grids.** The run's pieces and the model's restart files belong to the old grid. So the run or recording keeps it and warns
 at each join, as one of 0.3.0 does. A grid that the model's own code makes needs `parallels=True` instead, if 0.4.0 guessed that.

@@ -12,6 +12,10 @@
 enough. Joining on their behalf was considered and not built: the launcher's ranks would then have to be closed or lost, and
 either tells a reader something untrue about a model that is only slow to start.
 
+Two more ways were worked out on paper, and not built. `up` could join for them and then stop and start the brokers, which makes them
+absent. Or an edit could keep the shards of a producer whose ranks stay. Both settle a rank's cells and shard before it has spoken:
+a branch could then not have other cells, and under Slurm a rank would be far from its shard for the rest of the run.
+
 **Cost.** None.
 
 **Test.** `test_saved_steps_are_read_without_their_producer` in tests/runs/test_files_of_an_edit.py, which is expected to fail.

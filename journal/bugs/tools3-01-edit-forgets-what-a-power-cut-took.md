@@ -12,10 +12,12 @@ values, and got no `ReplayMismatch`. Two consumers then had two versions of a st
 **Fix.** It has both. A new rank takes them on the same terms: it has an old rank's cells, and the output has the same fields. A
 rewind since the edit drops them, as it does in a shard.
 
-**What is left.** On changed cells or fields, a digest of the old piece says nothing, and the piece is gone. The manual's limit
-for changed cells says so. A refusal would keep an exact model from resuming on fewer machines after a crash.
-`replay = "rewind"` has no such gap.
+On changed cells or fields, a digest of the old piece says nothing, and the piece is gone. So other ranks or fields are refused
+until the steps have been put again, or the run is rewound. Only a rank knows its cells, so other cells are refused at `join`.
+`replay = "rewind"` needs neither.
 
-**Cost.** One optional field in a carryover.
+**What failed.** The rank first looked for a rewind in the manifest, which has none until the next edit. It asks the coordinator.
+
+**Cost.** One optional field in a carryover. An exact model that resumes on fewer ranks after such a crash needs a `rewind` first.
 
 **Test.** `tests/runs/test_edit_after_a_power_cut.py`.

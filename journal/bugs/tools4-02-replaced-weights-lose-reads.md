@@ -23,10 +23,14 @@ saved steps conservative weights, which may need more ranks than `nearest` did. 
 **Cost.** The launcher plans such an input itself, one shard at a time, if its producer's ranks have kept different reads.
 A gain makes it read the stored shards. A gain whose proof fails needs a `down` first.
 
-**Left.** `gridlink broker` sees only its own machine's shards, so it takes a gain unchecked. The reads that lack a rank
-then raise `StepReleased`, or `next_time` is past them. They are never served in part.
-Keeping the old plan in the broker is no way out, since a vector
-has other field groups. Refusing every gain there would leave no way on for a run that needs one.
+**Under `gridlink broker`** (`04`). On a whole run's folder it now makes the launcher's check. A machine with a folder of its own cannot
+see the other shards. There the brokers find the lack when they [choose the weights](../weights-of-an-earlier-release.md), and
+refuse the input's gets with `ConfigError` before anything is released. Every machine has stored the gain by then, so a folder
+of that kind which 0.4.0 began may take its gains back. After one job without the gain, it is taken.
+
+- Keeping the old plan is no way out, since a vector has other field groups.
+- A refusal by each machine from its own disk would leave the others with the gain stored.
+- Cost: such a run is only warned if its run file loses a gain by mistake. A window that begins in the refused job begins as a vector's.
 
 **Test.** `tests/runs/test_kept_weights_are_replaced.py`, on a folder that 0.4.0 wrote; `test_gain_needs_other_producer_ranks.py`;
-and the moved map in `test_what_0_4_0_began_goes_on.py`. What is left is in `tests/known_issues/test_weights_of_0_4_0.py`.
+and the moved map in `test_what_0_4_0_began_goes_on.py`. The whole way was also gone by hand on three seeds that 0.4.0 began.

@@ -14,8 +14,16 @@ plan needs one for a read still to be made, or cannot be made, the start is refu
 
 **Cost.** The launcher reads those carryovers, and plans the input if some rank lacks a read.
 
-**Left.** If the producer took the carryover under 0.4.0, its lacking rows can no longer be told from values that were put as
-missing. Its saved reads then lack cells if no plan of 0.4.0 shows that today's needs more. The upgrade steps say to read them first.
+**If the producer had taken it** under 0.4.0, the lacking rows look like values that were put as missing.
 
-**Test.** `test_an_edit_by_0_4_0_is_taken_only_if_no_read_lacks_cells` in `tests/runs/test_kept_weights_are_replaced.py`.
-What is left is in `tests/known_issues/test_weights_of_0_4_0.py`.
+- With a plan of 0.4.0, that plan shows which cells were kept. If today's reads any other cell, even of the same rank, the input
+  keeps the old one until it is past the steps that were saved at the upgrade. An edit or gain waits for that too.
+- With none, the first start looks at the pieces. One that was filled in has no put's digest, and has a row that lacks a put in
+  every plane. If today's plan needs its rank, the start is refused as above.
+- An edit notes such reads in `whole_from`, so that a later edit of `weights` or `strays` is refused as in any other run.
+
+A mean with cells that were really put as missing may be doubted too. That costs one more job, and no read.
+
+**Wrong guesses.** Neither the run's identity nor the manifest's digest tells the first start after an upgrade: 0.4.0 wrote both.
+
+**Test.** `tests/runs/test_kept_weights_are_replaced.py`, on four folders that 0.4.0 edited. The last point above has no test.

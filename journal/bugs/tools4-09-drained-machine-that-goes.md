@@ -16,4 +16,5 @@ only once its own has. A spare still does not take such a machine over.
 
 **What failed.** Reading the answer from the numbers of the ranks' lives: a second restart raises them too.
 
-**Test.** `tests/launch/test_drained_machines.py`.
+**Test.** `tests/launch/test_drained_machines.py`. With the limit on a supervisor's silence taken out of `is_restarting`,
+`test_the_run_fails_if_it_is_switched_off` fails: the other machines are still waiting after two minutes.

@@ -1,6 +1,6 @@
 # The mean that is open at a gain of vectors depends on the ranks
 
-`tools4/10`, open
+`tools4/10`
 
 **Found by** an independent tester (a model) of the fixes for stored runs and edits.
 
@@ -9,8 +9,13 @@ One is its mean as a scalar, and the other as half of a vector. It needs compone
 
 **Cause.** The fix of `tools1/12` decides for a rank's whole piece whether the pair ends the window apart.
 
-**Tried.** A choice for each cell has only its counts to go by, and that fix has already failed on equal counts of different puts.
-Ending that window apart on every rank would be right, but nothing says which window it is: a total does not record that it
-began as a vector, and a gain has no time. Storing either changes a stored format, and was not tried.
+**Fix.** When a shard or a carryover meets a coupling with a new vector, the feed notes the first read whose window holds no
+saved put. Earlier windows end with each component by itself, in every cell. A rewind moves that read back to the cut.
 
-**Test.** `tests/known_issues/test_gained_vectors.py`, expected to fail.
+**What failed.** A choice for each cell has only its counts to go by, and those can be equal for different puts. A refusal
+cannot be made without a shared folder, and runs of 0.3.0 need the gain to go on.
+
+**Cost.** One optional field in a feed, and in a carryover. If the ranks stopped on either side of a window's first put, those
+that had not made it add that window up as a vector's.
+
+**Test.** `tests/runs/test_vectors_gained_in_a_window.py`.

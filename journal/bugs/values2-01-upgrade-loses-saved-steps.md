@@ -8,15 +8,18 @@
 
 **Cause.** Every plan was made again. The new one needed a producer rank whose steps the old one had let go.
 
-**Fix.** If a new plan gives any consumer rank a producer rank that the old one did not, the shard stores the old plan
-under the new name, and logs that it keeps it. A regrid worker chooses so for its own cells.
+**First fix.** A shard kept its old plan if the new one needed another producer rank. Other shards of the input then had the
+new weights, so each read mixed both, and only an edit corrected it. A read that some ranks had made under 0.4.0 was mixed too.
 
-Every rank of such a shard warns at its first get. Any edit, or `--redecompose`, then gives it the right weights. That had
-been so before, but the saved steps then lacked the cells of the new producer ranks. So the edit now plans the input itself
-and is refused while a read still to be made would lack one (see `tools4/02`).
+**Fix.** The coordinator chooses once in each job, for all shards of an input: see
+[the design](../weights-of-an-earlier-release.md). While the old weights are kept, producers keep steps for both plans, so the
+first job that begins past the saved reads has today's.
 
-**Cost.** Both plans are decoded once. Left: the correction is not automatic, since the producer is ahead at most stops, and
-until then other shards of that consumer may have the right weights. A lagged input of a run without checkpoints always
-has such a read, so an edit must rename it.
+**Cost.** The job that keeps them does so to its end, and every rank warns. Until they are replaced, the input's first read in a
+job waits for the plans of all its shards. One optional field each in a component's record, a plan and a cursor.
 
-**Test.** `tests/runs/test_what_0_4_0_began_goes_on.py`, on a folder that 0.4.0 wrote. It has no regrid workers.
+**Left.** A shard that 0.4.0 had not yet planned when it stopped has no old weights, and goes by today's whatever is chosen.
+
+**Test.** `tests/runs/test_choice_of_weights.py`, with regrid workers and a failover, and
+`test_what_0_4_0_began_goes_on.py`. By hand, 124 combinations of field, reduction and setting gave 0.4.0's own values in a
+half-made read, and a new run's in the next job.

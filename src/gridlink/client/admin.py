@@ -15,7 +15,7 @@ import numpy as np
 from gridlink.client.net.caller import calling
 from gridlink.client.net.discovery import RunLocator
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.cluster.rewinding import choose_cut
+from gridlink.cluster.rewinding import choose_cut, refuse_lost
 from gridlink.config.cuts import most_cuts
 from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.grids.arrays import Bools
@@ -213,6 +213,7 @@ def rewind(
     before = browse(folder, timeout)
     if history not in (None, before.run.history):
         return before.run.rewinds[-1], before
+    refuse_lost(before, [shard for shard, each in before.placements.items() if each.lost])
     lacking: set[int] = set()
     for shard in [shard for shard, p in before.placements.items() if p.complete and not p.lost]:
         if answer := _ask_shard(folder, before.placements, m.GetLackingCuts(shard, 0), timeout):

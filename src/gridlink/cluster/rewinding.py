@@ -36,6 +36,17 @@ def choose_cut(view: ClusterMetadata, wanted: int | None, lacking: Collection[in
     return wanted
 
 
+def refuse_lost(view: ClusterMetadata, lost: Collection[str]) -> None:
+    """Raises `ConfigError` if ranks need one of these shards, which no rewind brings back."""
+    for name in view.spec.components:
+        if shards := view.components[name].shards.keys() & lost:
+            raise ConfigError(
+                f"The run cannot go back: the steps of {name}'s ranks on {min(shards)} are lost. "
+                "If they still are after `gridlink down` and a new start, restore the data folders "
+                "from a copy, or begin in a new --dir."
+            )
+
+
 def _is_past_a_cut(view: ClusterMetadata) -> bool:
     """If not, the run's beginning is the latest place to go back to, and is not far."""
     begin, period = view.spec.begin, cut_period(view.spec)

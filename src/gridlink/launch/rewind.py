@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gridlink.client import admin
-from gridlink.cluster.rewinding import account, choose_cut
+from gridlink.cluster.rewinding import account, choose_cut, refuse_lost
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
@@ -35,6 +35,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         complete(folder)
         stored_run = StoredRun(folder)
         cut = choose_cut(stored_run.view, wanted, stored_run.lacking_cuts())
+        refuse_lost(stored_run.view, stored_run.lost_shards())
         if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
             folder.create(manifest)
         record = msgspec.msgpack.encode(stored_run.view.run.rewound(cut))

@@ -57,15 +57,22 @@ class StoredRun:
     def lacking_cuts(self) -> set[int]:
         """Those that the newest copy of some shard could not go back to. It reads no steps."""
         view, found = self.view, set[int]()
-        listed = self._listed()
-        for placement in view.placements.values():
-            logs = self._logs(listed, placement)
-            usable = [log for _, log in logs if log[-1].state.stamp >= placement.floor]
-            if usable:
-                state = self._replayed(max(usable, key=lambda log: log[-1].state.stamp))
-                found |= state.lacking(view.cuts(), view.readers())
-            elif placement.complete and placement.floor > (0, 0):
-                found |= set(view.cuts())
+        for log in self._newest_logs().values():
+            cuts = view.cuts()
+            found |= self._replayed(log).lacking(cuts, view.readers()) if log else set(cuts)
+        return found
+
+    def lost_shards(self) -> list[str]:
+        return [shard for shard, log in self._newest_logs().items() if not log]
+
+    def _newest_logs(self) -> dict[str, list[Record]]:
+        """It is empty for a shard that needs one, and has none that will do."""
+        listed, found = self._listed(), dict[str, list[Record]]()
+        for shard, placement in self.view.placements.items():
+            logs = (log for _, log in self._logs(listed, placement))
+            usable = [log for log in logs if log[-1].state.stamp >= placement.floor]
+            if usable or (placement.complete and placement.floor > (0, 0)):
+                found[shard] = max(usable, key=lambda log: log[-1].state.stamp, default=[])
         return found
 
     def rewind(self, cut: int) -> None:
