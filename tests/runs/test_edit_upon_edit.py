@@ -18,7 +18,8 @@ def await_release(run, piece):
 
 
 @pytest.mark.parametrize("air", [{}, CUTS], ids=["plain", "checkpoints"])
-def test_unread_steps_outlive_a_job_that_only_their_producer_joined(story, air):
+@pytest.mark.parametrize("absent", ["air", "south"])
+def test_unread_steps_outlive_a_job_that_a_rank_did_not_join(story, air, absent):
     def oceans():
         return [run.link("ocean", rank, cells=cells) for rank, cells in enumerate([SOUTH, NORTH])]
 
@@ -28,10 +29,13 @@ def test_unread_steps_outlive_a_job_that_only_their_producer_joined(story, air):
     run = story(text())
     south, north = oceans()
     put(south, 0, 10, cells=SOUTH), put(north, 0, 10, 20, cells=NORTH)
-    read(run.link("air", cells=SOUTH), 0, cells=SOUTH)
+    with run.link("air", cells=SOUTH) as link:
+        read(link, 0, cells=SOUTH)
     await_release(run, "ocean 1 out 20")
-    for delivery in "direct", "bundled":
-        run.down(), resume(run, text(delivery=delivery)), oceans()
+    run.down(), resume(run, text(delivery="direct"))
+    run.link("ocean", 1, cells=NORTH)
+    run.link("ocean" if absent == "air" else "air", cells=SOUTH)
+    run.down(), resume(run, text(delivery="bundled")), oceans()
     read(run.link("air", cells=SOUTH), 10, cells=SOUTH)
 
 

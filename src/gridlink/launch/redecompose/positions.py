@@ -40,9 +40,11 @@ def reading(
     If the consumer has `gained` checkpoints, any of its ranks may begin at that time.
     """
     output, record = coupling.input.output, stored_run.view.components[coupling.consumer]
+    producers = stored_run.members(coupling.producer)
+    if len(producers) < stored_run.view.specs[coupling.producer].ranks:
+        producers = {}  # Their carryover stands, and has what those that joined may lack.
     floors = {
-        rank: member.streams[output].feeds[coupling.key].floor
-        for rank, member in stored_run.members(coupling.producer).items()
+        rank: each.streams[output].feeds[coupling.key].floor for rank, each in producers.items()
     }
     needs, members = needs_of(stored_run, coupling), stored_run.members(coupling.consumer)
     needed = {p for rank in members for p in needs.get(rank, floors)} & floors.keys()
