@@ -47,7 +47,9 @@ a new command would gain an edit's conditions, such as a shared folder and a cle
 
 On the way: files with no value at all, such as a summer without ice, were taken to have values everywhere, and refused.
 
-**Left.** The script gives no `--redecompose`, so its job is still refused. Reads that were made before the mask widened had
+**Left.** The script gives no `--redecompose`, so its job is still refused. A developer (a model) who had not written
+this judged that the script is right, so that stays open. Widening unasked would have to be decided before the brokers start, by a launcher that reads no forcing files.
+Reads that were made before the mask widened had
 `fill` and `coverage` by the old one; nothing could have known better.
 
 **Cost.** A later job reads its whole sample, even once it has seen cells move. After an edit it opens its files a third time.

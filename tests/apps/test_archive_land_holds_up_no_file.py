@@ -31,6 +31,26 @@ def test_no_day_and_no_month_waits_for_it(start_run, has_read):
     assert (float(found.mean()), int(found.count())) == (pytest.approx(13.5), 18)
 
 
+def test_it_owes_no_day_that_it_passed_before_the_others(start_run):
+    def interrupted(frame):
+        raise KeyboardInterrupt
+
+    run = start_run(text(4))
+    command = gridlink_command("archive", "--component", "archiver")
+    sea = [run.start(command, rank) for rank in (1, 2, 3)]
+    with run.join("ocean", grid=SEA) as ocean:
+        land = run.join("archiver", 0, grid=SEA, cells=np.arange(6))
+        put(ocean, range(2))
+        for day in (1, 2, 3):
+            land.get("sea", day * DAY)
+        with pytest.raises(KeyboardInterrupt):
+            land.get("sea", 4 * DAY, keep=interrupted)
+        land.close()
+    results(sea)
+    run.start(command, 0).result()
+    assert len(list(run.dir.glob("archive/*.nc"))) == 2
+
+
 MERGE = 'merge.a = { from = "ocean.out" }, merge.b = { from = "ocean.out" }'
 
 

@@ -350,7 +350,9 @@ class InputWriter:
 
     def require(self, t: int) -> None:
         """The last life was given the read at `t`, and the run has let it go since."""
-        if not self._guest and self._writers.last_begun() == t - self._coupling.input.every:
+        if self._guest or all(was_blank for _, _, was_blank in self._writers.bands()):
+            return  # Another rank writes the cells that have no sources, at its own pace.
+        if self._writers.last_begun() == t - self._coupling.input.every:
             raise DataLost(
                 f"{self._coupling.key}: {self.out / self.file_of(t)} was never written, and the "
                 "run no longer has that read. To go on without it, choose another --out."
