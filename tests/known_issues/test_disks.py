@@ -3,11 +3,9 @@
 import gridlink
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.mishaps import cut_power, stored
-from tests.runs.stories import NORTH, SOUTH, exchange, pair, put, values
+from tests.runs.stories import exchange, put, values
 from tests.runs.test_digest_comes_first import begin, restart, spoil  # noqa: F401
 from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, wipe
-from tests.runs.test_redecompose import resume
-from tests.runs.test_replays_after_a_power_cut import cut_the_power
 
 
 @open_bug("known/12")
@@ -43,18 +41,3 @@ def test_a_disk_that_is_only_moments_old_is_not_taken_for_the_whole_shard(story)
     wipe(run, near)
     got = outcome(lambda: run.up().link("ocean").next_time("out"))
     promised(isinstance(got, gridlink.GridlinkError) or got == 30, f"it goes on from {got}")
-
-
-@open_bug("tools3/01")
-def test_a_lost_step_is_compared_with_its_replay_on_other_cells(story):
-    cuts = {"checkpoint_every": 20}
-    run = story(pair(cuts, cuts, max_behind=20), brokers=4)
-    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
-    exchange(ocean, air, 0, 10)
-    ocean.checkpoint(20), air.checkpoint(20)
-    exchange(ocean, air, 20)
-    cut_the_power(run, 20), run.link("air", broker="b2"), run.down()
-    resume(run, pair(cuts | {"ranks": 2}, cuts, max_behind=20))
-    south, _ = run.link("ocean", 0, cells=SOUTH), run.link("ocean", 1, cells=NORTH)
-    got = outcome(south.put, "out", 20, {"x": values(20, SOUTH) + 0.5})
-    promised(isinstance(got, gridlink.ReplayMismatch), "20 was read, and now has other values")

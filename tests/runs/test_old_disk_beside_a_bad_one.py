@@ -110,6 +110,16 @@ def test_down_does_not_count_an_old_disk_as_a_copy(story, old):
     assert (down.returncode, "fewer than two disks" in down.stderr) == (old, old)
 
 
+def test_with_both_disks_gone_the_advice_is_to_put_one_back(story):
+    run, holder = crash(story, 0, lambda *_: None, old=False)
+    away = (run.dir / "data").rename(run.path / "away")
+    with pytest.raises(gridlink.DataLost, match="put one of their data folders back"):
+        run.up().link("ocean")
+    down_after_a_loss(run), wipe(run, holder)
+    (away / holder).rename(run.folder.data_dir(holder))
+    assert run.up().link("ocean").next_time("out") == 60
+
+
 def test_beside_a_new_disk_the_records_show_it_to_be_old(story):
     run, _ = crash(story, 1, wipe, mark=recorded_mark)
     with pytest.raises(gridlink.DataLost, match="is an old copy"):

@@ -27,6 +27,10 @@ _GO_BACK = (
     "lost steps cannot be compared with their replay, so unless the models restart to the same "
     "bits, also use `gridlink rewind`"
 )
+_RESTORE = (
+    "No disk has anything to go back to. Stop the run with `gridlink down`, and put one of their "
+    "data folders back; or else restore a backup of the whole run, or begin a new one"
+)
 
 Start = Literal["memory", "empty", "disk", "rollback"]
 
@@ -266,7 +270,8 @@ class Placer:
             if holder.life not in old.damaged and stamp >= saved
         }
         cold = old.complete_in < self._view.run.generation
-        dispensable = cold and self._usable(old, DiskState((0, 0), {}))
+        needs_no_disk = self._usable(old, DiskState((0, 0), {}))
+        dispensable = cold and needs_no_disk
         # A damaged spill that no checkpoint needs is worse than none.
         if sound or (dispensable and not old.synced):
             copies = sound
@@ -302,7 +307,8 @@ class Placer:
         if not back:  # One that is only slow to return may still have its copy.
             return "disk", []
         names = " and ".join(holder.name for holder in old.complete)
-        return "disk", f"both of its holders, {names}, lost their copies. {_GO_BACK}"
+        advice = _GO_BACK if copies or needs_no_disk else _RESTORE
+        return "disk", f"both of its holders, {names}, lost their copies. {advice}"
 
     def _acked(self, old: Placement, copies: dict[Holder, Stamp]) -> Stamp:
         """The highest mark, on a disk or in the records. A copy that is behind it is not whole.
