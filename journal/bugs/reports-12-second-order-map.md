@@ -51,3 +51,8 @@ largest, and ESMF's own word counts too. With real ESMF maps, made with and with
 **Tests.** `test_a_second_order_map_is_applied_whole_or_refused` and its three neighbours, and on real brokers
 `test_a_read_that_a_second_order_map_refuses_is_made_after_the_advised_edit`. They replace the test of the first fix, which pinned
 values of the other sign in cells with no source. The test of extremes now uses a patch map, where its rule still holds.
+
+**A trap in the first form of the refusal.** Only the ranks beside the invalid source are refused. The others go on, and the edit was then
+refused until all were at one read, which they never could be. Such an edit is now taken, with a warning. The reads in between are then by the
+map at some ranks and of first order at others: right in each cell, but not conserved across the seam. To refuse at every rank, each would
+need every producer's mask. Test: `test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank`.

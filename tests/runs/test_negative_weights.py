@@ -97,3 +97,25 @@ def test_a_read_that_a_second_order_map_refuses_is_made_after_the_advised_edit(
     for t in (0, 1):
         frame = b.get("one", t)
         assert (frame["x"] * frame.fraction("x")).sum() / 2 == pytest.approx(RIVERS.sum(), 1e-12)
+
+
+def test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank(story, tmp_path):
+    by_map = f'weights = "{second_order(tmp_path)[0]}"'
+    run = story(run_file('fields = ["x"]', one=by_map).replace("ranks = 1", "ranks = 2"))
+    x, halves = np.ma.masked_equal(np.arange(8.0), 1), np.arange(16).reshape(2, 8)
+
+    def links(rank):
+        a = run.link("a", rank, grid=globe(8, 1), cells=np.arange(4) + 4 * rank)
+        return a, run.link("b", rank, grid={"one": globe(16, 1)}, cells={"one": halves[rank]})
+
+    (west, stopped), (east, other) = links(0), links(1)
+    west.put("out", 0, {"x": x[:4]}), east.put("out", 0, {"x": x[4:]})
+    other.get("one", 0)
+    with pytest.raises(ConfigError, match="would not conserve"):
+        stopped.get("one", 0)
+    west.close(), east.close(), stopped.close(), other.close(), run.down()
+    run.file.write_text(run.file.read_text().replace(by_map, 'method = "conservative2"'))
+    done = cli("up", run.file, "--dir", run.dir)
+    assert done.returncode == 0 and "by the old map" in done.stderr
+    (_, stopped), _ = links(0), links(1)
+    assert stopped.get("one", 0)["x"].tolist() == x[:4].repeat(2).tolist()

@@ -4,6 +4,7 @@ The brokers keep only what the old run file needs. So each edit that needs more,
 one read two versions, is checked against what is really there, before anything has changed.
 """
 
+import logging
 from collections.abc import Collection
 
 from gridlink.broker.state import cuts
@@ -17,6 +18,8 @@ from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.progress import next_puts
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.wire.carryover import ComponentCarryover, uncomparable
+
+log = logging.getLogger(__name__)
 
 _CATCH_UP = "First run it as it was, until all its ranks have made the same reads and closed."
 
@@ -49,11 +52,24 @@ def refuse_half_made_read(stored_run: StoredRun, old: Coupling, archived: bool) 
         return
     unread = [member.cursors[old.name].unread for member in readers]
     first = min(unfinished(member, old.name) for member in readers) if archived else min(unread)
-    if first < max(unread):
+    if first < max(unread) and _may_refuse_reads(stored_run, old):
+        text = "Some ranks have read %s from t=%d by the old map. The rest get the new weights."
+        log.warning(text, old.key, first)
+    elif first < max(unread):
         raise ConfigError(
             f"this edit changes the values of {old.key}, and only some ranks of {old.consumer} "
             f"are known to be done with the read at t={first}. {_CATCH_UP}"
         )
+
+
+def _may_refuse_reads(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """A rank that a second-order map has stopped, for an invalid source, can never catch up."""
+    return any(
+        finish.stages and finish.stages.signed and finish.stages.signed.needs_all_sources
+        for blob in stored_run.plans(coupling).values()
+        for part in stored_run.schedule(blob).parts.values()
+        for finish in part.finishes
+    )
 
 
 def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, gains: bool) -> None:
