@@ -31,15 +31,18 @@ ordinary there, so it is an error only at a get where they differ: `test_fields_
 The check between two gets refused a scratch mask: see `values3-03-scratch-mask.md`.
 
 **A borrowed mask is refused.** `np.ma.array(values, mask=land)` is the same program whether `land` is to be kept or to be
-filled, so no guess serves both. A get that would change such a mask now raises, and `unshare_mask()` is the way on. The
+filled, so no guess serves both. A get that would change such a mask now raises, and the model says which it means, by `.copy()` or by `array[...]`. The
 mask's reference count says whether anything else can see it; one that nothing can is marked as the array's own for good.
 Test: `test_a_get_leaves_the_array_that_a_mask_was_made_from_alone`. The cost: a model that keeps its mask under a second name, or
-takes views before the first get, is refused until it makes that call. So is a scratch mask, which is the same program.
+takes views before the first get, is refused until it says so. So is a scratch mask, which is the same program.
 
 **The scan of the garbage collector's objects is gone**, since its only job was to let a scratch mask through. It missed frozen objects
 (`values5/09`, found by an independent tester (a model) of values and files), and found the frame pool's own (`clients6/07`).
 
-**What is left.** Of 46 ways to make an array that were tried, two kinds still change another's mask. One has views for both values and
-mask, and is then in every attribute like `big[1:-1]`. The other is the result of a ufunc, such as `-sst`, which numpy marks
-as having its own mask though it has not. Refusing every mask that anything else can see would close both. But it would refuse
+**A wrong guess.** The mark was at first numpy's own `sharedmask`. But numpy clears that for a result such as `-frame["x"]`, which does share
+its mask, so a get into it changed the kept frame's (`core7/06`, found by an independent tester (a model) of the core). The mark is now an attribute
+of Gridlink's. Test: `test_a_kept_frame_keeps_its_mask_and_an_early_view_follows_if_asked_to`.
+
+**What is left.** An array with views for both values and mask is in every attribute like `big[1:-1]`, and writes through. And a result such as `-sst`
+that is made after the first get into `sst` follows its mask, as a view would. Refusing every mask that anything else can see would close both. But it would refuse
 every view, and any array of which a stray `row = sst[0]` is alive when its missing cells first change.

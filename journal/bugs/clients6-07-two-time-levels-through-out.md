@@ -9,7 +9,7 @@
 **Cause.** The returned field joined the model's values to a mask of the frame pool. The check between two gets then found the pool's own
 field under that mask.
 
-**Fix.** A field that is returned in the model's array has a copy of the mask. A frame's fields are marked as owning their masks.
+**Fix.** A field that is returned in the model's array has a copy of the mask.
 
 **Cost.** One byte is copied for each cell of a field in `out`.
 

@@ -210,8 +210,9 @@ def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(start_run, par
         lambda land: np.ma.array(0 * TRUTH, mask=land),
         lambda land: np.ma.array(0 * TRUTH, mask=land[:4]),
         lambda land: np.ma.array((0 * DEEP)[1], mask=land),
+        lambda land: -np.ma.array(0 * TRUTH, mask=land),
     ],
-    ids=["whole", "rows of land", "one level"],
+    ids=["whole", "rows of land", "one level", "computed"],
 )
 def test_a_get_leaves_the_array_that_a_mask_was_made_from_alone(start_run, masked):
     land, run = TRUTH < 3, run_of(start_run, '["t"]')
@@ -219,9 +220,9 @@ def test_a_get_leaves_the_array_that_a_mask_was_made_from_alone(start_run, maske
         for t, least in enumerate([3, 7]):
             a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
         b.get("in", 0, out={"t": (sst := masked(land))})
-        with pytest.raises(UsageError, match=r"shares its mask.*unshare_mask"):
+        with pytest.raises(UsageError, match=r"shares its mask.*copy"):
             b.get("in", 1, out={"t": sst})
-        b.get("in", 1, out={"t": sst.unshare_mask()})
+        b.get("in", 1, out={"t": (sst := sst.copy())})
     assert (land.sum(), sst.mask.sum()) == (3, 7)
 
 
@@ -239,6 +240,20 @@ def test_a_view_of_an_array_with_its_own_mask_follows_later_gets(start_run, made
         south = sst[0]
         b.get("in", 1, out={"t": sst})
     assert south.mask.sum() == 7
+
+
+def test_a_kept_frame_keeps_its_mask_and_an_early_view_follows_if_asked_to(start_run):
+    run, sst = run_of(start_run, '["t"]'), np.ma.masked_all(TRUTH.shape)
+    south = sst[0]
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        for t, least in enumerate([3, 7]):
+            a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
+        kept = b.get("in", 0)["t"]
+        for array in -kept, sst:
+            with pytest.raises(UsageError, match=r"shares its mask.*array\[\.\.\.\]"):
+                b.get("in", 1, out={"t": array})
+        b.get("in", 1, out={"t": sst[...]})
+    assert (kept.mask.sum(), south.mask.sum()) == (3, 7)
 
 
 def test_fields_of_earlier_frames_serve_in_turn_as_two_time_levels(start_run):

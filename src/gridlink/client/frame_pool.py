@@ -27,7 +27,7 @@ class _Bare(np.ndarray[Any, np.dtype[Any]]):
     """Laid out like a MaskedArray, but with no Python code in its making."""
 
 
-_STATE = vars(np.ma.MaskedArray(np.zeros(1), mask=np.zeros(1, bool)).unshare_mask())
+_STATE = vars(np.ma.MaskedArray(np.zeros(1), mask=np.zeros(1, bool)))
 
 
 def _masked(values: Any, missing: NDArray[Any]) -> Field:

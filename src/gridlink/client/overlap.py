@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from gridlink.errors import UsageError
 from gridlink.wire.reuse import is_unused
 
+_OWNS_MASK = "_gridlink_owns_mask"
+"""An attribute of a masked array. Unlike numpy's `sharedmask`, it does not pass on to `-array`."""
 _filled: dict[tuple[int, int], WeakValueDictionary[tuple[int, int], NDArray[Any]]] = {}
 """For each mask, the living values that gets have filled under it. Keys are bounds in memory."""
 
@@ -40,7 +42,7 @@ def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> 
     if not (isinstance(array, np.ma.MaskedArray) and array.size):
         return
     if np.ma.getmask(array) is np.ma.nomask:
-        vars(array)["_sharedmask"] = False  # The one that it will get is its own.
+        vars(array)[_OWNS_MASK] = True  # The one that it will get is its own.
         return
     is_borrowed = _borrows_mask(array)  # before this function refers to the mask
     mask = np.ma.getmaskarray(array)
@@ -50,27 +52,29 @@ def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> 
     users = _filled.setdefault(key, WeakValueDictionary())
     if (is_borrowed or set(users) - {own}) and (mask != missing).any():
         raise UsageError(
-            f"{name} shares its mask with another array, which this read would change. Give it a "
-            "mask of its own, before any view is taken: np.ma.array(values, mask).unshare_mask()."
+            f"{name} shares its mask with another array, which this read would change. Use its "
+            ".copy(). If the other is meant to change, as a view of it is, give array[...]."
         )
     users[own] = _owner(array)
 
 
 def _borrows_mask(array: NDArray[Any]) -> bool:
-    """Whether it was made with `mask=land`, which numpy does not copy, and `land` still exists.
+    """Whether it was made with `mask=land`, or as `-sst`, and that still exists. Neither copies.
 
     A mask that nothing else refers to is marked as the array's own, so views may be taken later.
     """
     state, base = vars(array), array.base
-    if not state["_sharedmask"] or isinstance(base, np.ma.MaskedArray):
+    if state.get(_OWNS_MASK) or isinstance(base, np.ma.MaskedArray):
         return False
     held = [state["_mask"], state["_mask"].base]
     if held[1] is not None and getattr(base, "base", None) is not None:
         return (
             False  # Values and mask are both views, as in `big[1:-1]`, which must write to `big`.
         )
+    if held[1] is not None and held[1] is base:
+        return False  # A frame's field, whose values and mask lie in one buffer.
     is_alone = is_unused(held, 0, own_views=1) and (held[1] is None or is_unused(held, 1, 1))
-    state["_sharedmask"] = not is_alone
+    state[_OWNS_MASK] = is_alone
     return not is_alone
 
 

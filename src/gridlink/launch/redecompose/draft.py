@@ -105,7 +105,9 @@ class _Change:
             if earlier_plans.goes_by_one(stored_run, old):
                 refusals.refuse_half_made_read(stored_run, old, archived=False)
             if key in maps or changes_values(before, run, new):
-                refusals.refuse_half_made_read(stored_run, old, consumer in reached.archivers)
+                archived = consumer in reached.archivers
+                replaces_map = key in maps or old.input.weights != new.input.weights
+                refusals.refuse_half_made_read(stored_run, old, archived, replaces_map)
             if key in maps or needs_more(before.components[consumer].inputs[old.name], new.input):
                 refusals.recall_cut(stored_run, old)
                 self._needing_more.append(key)

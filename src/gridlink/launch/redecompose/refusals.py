@@ -41,7 +41,9 @@ def refuse_lost_checkpoints(stored_run: StoredRun, run: RunSpec, reached: Progre
             )
 
 
-def refuse_half_made_read(stored_run: StoredRun, old: Coupling, archived: bool) -> None:
+def refuse_half_made_read(
+    stored_run: StoredRun, old: Coupling, archived: bool, replaces_map: bool = False
+) -> None:
     """For an edit of an input's values. The archiver may not have written its last read yet."""
     needs, ranks = needs_of(stored_run, old), stored_run.members(old.consumer)
     readers = [member for rank, member in ranks.items() if needs.get(rank, True)]
@@ -52,7 +54,7 @@ def refuse_half_made_read(stored_run: StoredRun, old: Coupling, archived: bool) 
         return
     unread = [member.cursors[old.name].unread for member in readers]
     first = min(unfinished(member, old.name) for member in readers) if archived else min(unread)
-    if first < max(unread) and _may_refuse_reads(stored_run, old):
+    if first < max(unread) and replaces_map and _may_refuse_reads(stored_run, old):
         text = "Some ranks have read %s from t=%d by the old map. The rest get the new weights."
         log.warning(text, old.key, first)
     elif first < max(unread):
