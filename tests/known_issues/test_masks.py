@@ -1,9 +1,10 @@
-"""Open bugs of masks that two arrays share."""
+"""Open bugs of masks that two arrays share, and of invalid cells under a second-order map."""
 
 import numpy as np
 
 from tests.bindings.test_arrays_as_meant import GRID, TRUTH, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.runs.test_negative_weights import read_across_the_edit
 
 
 @open_bug("clients1/13")
@@ -14,3 +15,9 @@ def test_a_get_into_a_view_leaves_the_array_that_its_mask_was_made_from_alone(st
         a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
         outcome(b.get, "in", 0, out={"t": big[1:-1]})
     promised(not land.any(), "land has the read's mask")
+
+
+@open_bug("reports/12")
+def test_a_read_that_a_second_order_map_refused_has_one_order_at_all_ranks(story, tmp_path):
+    halves = read_across_the_edit(story, tmp_path)
+    promised(len({np.ma.allclose(half[::2], half[1::2]) for half in halves}) == 1, halves)

@@ -99,7 +99,8 @@ def test_a_read_that_a_second_order_map_refuses_is_made_after_the_advised_edit(
         assert (frame["x"] * frame.fraction("x")).sum() / 2 == pytest.approx(RIVERS.sum(), 1e-12)
 
 
-def test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank(story, tmp_path):
+def read_across_the_edit(story, tmp_path):
+    """What a rank that the map has stopped reads after the edit, and what the other read before."""
     by_map = f'weights = "{second_order(tmp_path)[0]}"'
     run = story(run_file('fields = ["x"]', one=by_map).replace("ranks = 1", "ranks = 2"))
     x, halves = np.ma.masked_equal(np.arange(8.0), 1), np.arange(16).reshape(2, 8)
@@ -110,7 +111,7 @@ def test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank(story, tmp_p
 
     (west, stopped), (east, other) = links(0), links(1)
     west.put("out", 0, {"x": x[:4]}), east.put("out", 0, {"x": x[4:]})
-    other.get("one", 0)
+    before = other.get("one", 0)["x"]
     with pytest.raises(ConfigError, match="would not conserve"):
         stopped.get("one", 0)
     west.close(), east.close(), stopped.close(), other.close(), run.down()
@@ -118,4 +119,8 @@ def test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank(story, tmp_p
     done = cli("up", run.file, "--dir", run.dir)
     assert done.returncode == 0 and "by the old map" in done.stderr
     (_, stopped), _ = links(0), links(1)
-    assert stopped.get("one", 0)["x"].tolist() == x[:4].repeat(2).tolist()
+    return stopped.get("one", 0)["x"], before
+
+
+def test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank(story, tmp_path):
+    assert read_across_the_edit(story, tmp_path)[0].tolist() == [0, 0, None, None, 2, 2, 3, 3]
