@@ -99,6 +99,20 @@ def test_no_day_is_lost_if_only_one_ranks_cells_differ(start_run, tmp_path, rank
     assert means(tmp_path / "b")[-6:] == [52, 53, 54, 55, 56, 57]
 
 
+def test_a_new_folder_gets_no_cells_that_only_the_abandoned_history_agreed_to(start_run, tmp_path):
+    run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    ocean = run.up().join("ocean", grid=NO_LAND)
+    put_daily(ocean, [2])
+    ocean.close()
+    run.down()
+    for _ in range(2):  # With an end, the second job makes the last read again.
+        assert job(edit(run, f'run.end = "3d"{TWO_RANKS}'), [], tmp_path / "a") == [0, 0]
+    edit(restore(run, tmp_path), TWO_RANKS)
+    assert job(run, range(2, 4), tmp_path / "b", value=100) == [0, 0]
+    assert means(tmp_path / "b")[-2:] == [102, 103]
+
+
 @pytest.mark.parametrize("how", ["copy", "branch"])
 def test_a_copy_with_its_own_folder_leaves_them_to_its_original(start_run, tmp_path, how):
     run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")

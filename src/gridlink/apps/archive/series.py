@@ -26,7 +26,7 @@ import shutil
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
-from math import isinf
+from math import inf, isinf
 from pathlib import Path
 
 from gridlink.apps.archive.peers import Peers, shared
@@ -127,9 +127,14 @@ class Series:
                     self._peers.ask()
                 bands = [b for b in self._sure(name, place) if (b, self._meaning) in _marks(place)]
         yield from ((band, draft / "data") for band in bands)
-        notes = [note.name for note in self._drafts.glob(f"{name}.compared/*")]
-        if notes and file.exists() and file.stat().st_size == length:
-            yield from ((band, file) for band in _noted(notes, "agreed", self._peers.run))
+        if self._agreed(name) and file.exists() and file.stat().st_size == length:
+            if not all(self._is_past(name, band) for band in self._agreed(name)):
+                self._peers.ask()  # Then list them anew: a rank withdraws them before it reads on.
+            yield from ((band, file) for band in self._agreed(name) if self._is_past(name, band))
+
+    def _agreed(self, name: str) -> set[range]:
+        notes = (note.name for note in self._drafts.glob(f"{name}.compared/*"))
+        return _noted(notes, "agreed", self._peers.run) if self._peers else set()
 
     def write(self, name: str, extents: Extents, form: str = "") -> None:
         """Put this rank's bytes on disk. The numbers in the names give the files' order.
@@ -287,12 +292,12 @@ class Series:
 
     def _doubted(self, name: str, place: int) -> set[range]:
         """The inherited marks whose ranks are not known to have come so far."""
-
-        def is_past(unread: float) -> bool:
-            return unread > 0 if isinf(unread) else order(self._name_of(int(unread))) > order(name)
-
         inherited = (band for band, _ in _marks(place) if (name, band) in self._inherited)
-        return {band for band in inherited if self._peers and not is_past(self._peers.unread(band))}
+        return {band for band in inherited if not self._is_past(name, band)}
+
+    def _is_past(self, name: str, band: range) -> bool:
+        unread = self._peers.unread(band) if self._peers else inf
+        return unread > 0 if isinf(unread) else order(self._name_of(int(unread))) > order(name)
 
     def _sure(self, name: str, place: int) -> set[range]:
         """The run has been asked before this: a rank withdraws its marks before it reads on."""
