@@ -18,6 +18,7 @@ from gridlink.client.read_cursor import ReadCursor
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel
+from gridlink.wire.report import Failure
 from gridlink.wire.shared_memory import SharedMemory
 from tests.harness import wait_until
 from tests.runs.stories import (
@@ -410,3 +411,11 @@ def test_a_link_is_left_cleanly_after_an_interrupt_in_the_middle_of_a_dial(linke
         air._session.torn = True
         striking(registering, raising(KeyboardInterrupt))
         air.get("ocean", 20)
+
+
+def test_a_refused_put_that_an_interrupt_has_sent_again_holds_no_other_up(linked):
+    _, ocean, _ = linked
+    with ocean._lock:
+        ocean.put("out", 20, {"x": values(20)}, wait=False)
+        ocean._outputs["out"].pending.failure = Failure("ConfigError", "as before the interrupt")
+        Pending(ocean._session.await_puts).result(10)

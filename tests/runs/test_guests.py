@@ -272,3 +272,13 @@ def test_a_rank_rather_completes_a_guest_than_replaces_a_rank_of_a_whole_one(sto
     order = (0, INDEX[0]), (1, INDEX[1]), (1, INDEX[2]), (0, INDEX[0])
     links = [run.guest("probe", SEA, cells=cells, rank=rank, ranks=2) for rank, cells in order]
     assert [link.component for link in links] == ["probe", "probe", "probe-2", "probe-2"]
+
+
+def test_the_closes_of_two_runs_of_a_guest_do_not_add_up(story):
+    run = story(model("ocean", puts=True))
+
+    def attach(rank):
+        return run.guest("probe", SEA, cells=[SOUTH, NORTH][rank], rank=rank, ranks=2)
+
+    attach(0).close(), attach(1).abort(), attach(1).close()
+    assert attach(0).component == "probe"

@@ -19,8 +19,11 @@ def test_it_is_waited_for_as_long_as_its_kernel_vouches_for_it(fate):
     def script(world):
         ocean, air = joined(world, OCEAN), joined(world, AIR)
         result(ocean.put(0)), result(air.get(0)), result(ocean.put(1)), air.pause()
-        put, others = ocean.put(2), [world.machine(name) for name in world.names]
+        others = [world.machine(name) for name in world.names]
         faults.partition(world, [air.machine], others, 6)
+        sleep(2 * LOST)  # Nobody waits, and so there is no survey.
+        faults.partition(world, [air.machine], others, 6)
+        put = ocean.put(2)
         sleep(3 * LOST)
         assert not put.done()
         if fate == "wakes":

@@ -1,16 +1,16 @@
 """A rank closes and joins again. No call that begins after that may act on the close."""
 
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 
 import pytest
 
-from gridlink import EndOfStream
+from gridlink import EndOfStream, PeerLost, Timeout
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.puppet import Puppet, joined, result
-from tests.simulator.scenario import Scenario, component
+from tests.simulator.scenario import INPUT, Scenario, component
 from tests.simulator.scripting import AIR, ARCHIVE, OCEAN, expect, holding
 from tests.simulator.test_regrid_workers import viewed
 from tests.simulator.world import World
@@ -111,3 +111,33 @@ def test_nor_is_it_through_regrid_workers(hop):
             result(archive.get(2))
 
     World(viewed(), 0, model=Puppet).play(script)
+
+
+def test_a_put_that_cannot_ask_about_a_closed_reader_names_it():
+    def story(world, ocean, air):
+        air.close()
+        sleep(1)
+        with holding(world, m.ConfirmCursors), pytest.raises(PeerLost) as raised:
+            puts = ocean.put(*range(3, 10))
+            expect(puts.done, 2 * world.scenario.run.lost), puts.result()
+        assert raised.value.component == "air"
+
+    play(story)
+
+
+@pytest.mark.parametrize("pause", [0.001, 1.0])
+@pytest.mark.parametrize("latency", [0.03, 0.2])
+def test_polls_learn_of_the_end_if_each_refusal_takes_longer_than_they_do(latency, pause):
+    def polls(link):
+        while True:
+            with suppress(Timeout):
+                return link.get(INPUT, 3, 0)
+            sleep(pause * (1 + 8 * latency))
+
+    def story(world, ocean, air):
+        ocean.close()
+        world.network.latency = lambda: latency
+        expect((polling := air.begin(polls)).done, 60)
+        assert isinstance(polling.exception(), EndOfStream)
+
+    play(story)

@@ -76,6 +76,8 @@ class RankSession:
     segment: Segment | None = None
     ended: float | None = None
     lifeline: Peer | None = None
+    vouched: bool = False
+    """Whether its kernel was answering on that, at the last look since it ended."""
     waiting: Waiting | None = None
     asked: dict[str, Asked] = field(default_factory=dict)
     delivered: dict[str, int] = field(default_factory=dict)
@@ -89,12 +91,18 @@ class RankSession:
 
     def away(self, now: float) -> float:
         """For how long there has been no sign of its process. 0 while there is."""
-        if self.ended is None:
-            return 0.0
-        if self.lifeline and (silence := self.lifeline.silence()) < SILENCE:
-            self.ended = max(self.ended, now - silence)
-            return 0.0
-        return max(now - self.ended, 1e-9)
+        return 0.0 if self.ended is None or self.vouched else max(now - self.ended, 1e-9)
+
+    def look_at_lifeline(self) -> None:
+        """A dead process's socket may still answer probes, but data makes it reset."""
+        if self.ended is None or self.lifeline is None:
+            return
+        answers = (silence := self.lifeline.silence()) < SILENCE
+        if answers and self.vouched:
+            self.ended = max(self.ended, self.env.now() - silence)
+        elif answers:
+            self.lifeline.send(m.Ping())
+        self.vouched = answers
 
     def begin_wait(self, ticket: int, call: Literal["put", "get"], name: str, time: int) -> Waiting:
         self.waiting = Waiting(ticket, call, name, time, self.env.now())
@@ -131,11 +139,12 @@ class RankSession:
             self.peer.send(delivery, body)
 
     def refuse(self, get: m.Get, failure: Failure) -> None:
-        """A rank that is between polls is refused anew at its next."""
-        if self.wants(get):
-            self.asked.pop(get.input, None)
+        """A rank that is between polls is refused anew at its next, and allows time for that."""
         if self.waits_on(get.ticket):
             self.fail(get.ticket, failure)
+        elif self.wants(get):
+            del self.asked[get.input]
+            self.peer.send(m.Failed(get.ticket, failure))
 
     def diagnose(self, ticket: int, diagnosis: m.Diagnosis) -> None:
         """A deadlock is over once one of its gets has timed out."""
@@ -213,9 +222,6 @@ class Sessions:
         if session := self.by_peer.pop(peer, None):
             session.ended = self._env.now() - peer.silent_for
             session.retire()
-        for session in self.by_rank.values():
-            if session.lifeline is peer and session.ended is not None and not peer.silent_for:
-                session.ended = self._env.now()
 
     def forget(self, has_left: Callable[[str], bool]) -> None:
         """The ended sessions of guests that have left."""

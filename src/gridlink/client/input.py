@@ -271,6 +271,7 @@ class Input:
 
         if poll.late is not None:
             session.poller.wait(0)  # This life may have been replaced since.
+        deadline += poll.extra_time()
         get = m.Get(self._name, poll.time, True, self._assembler is None, board)
         call = session.submit(get, m.Delivery)
         session.wait_until(

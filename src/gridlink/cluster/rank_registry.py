@@ -251,7 +251,8 @@ class RankRegistry:
         if detach.life and ranks.lives[detach.rank : detach.rank + 1] == [detach.life]:
             ranks.closed.add(detach.rank)
             self._records.write(f"ranks/{detach.component}", ranks)
-        if not detach.life or len(ranks.closed) == len(ranks.lives):
+        of_one_run = len(set(ranks.lives)) == 1  # Or else some ranks of a second are yet to come.
+        if not detach.life or (of_one_run and len(ranks.closed) == len(ranks.lives)):
             self._change(detach.component, detached=True)
         return m.Okay(detach.ticket)
 

@@ -138,6 +138,8 @@ class Replica:
             self._transfer.tick()
         if self.role:
             self.role.tick()
+        for session in self.sessions.by_rank.values():
+            session.look_at_lifeline()
 
     def cannot_write(self) -> None:
         """A source that waited for its disk would keep the shard from two sound ones."""

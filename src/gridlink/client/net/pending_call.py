@@ -35,6 +35,9 @@ class PendingCall(Generic[R]):
         self.why = ""
         self.answered: Callable[[], None] | None = None
 
+    def has_failed(self) -> bool:
+        return self.failure is not None
+
     def unserved(
         self,
         seconds: float,

@@ -9,6 +9,7 @@ from gridlink.wire.body import Body
 
 _TICKETS = 4096
 """An answer to an older get is thrown away, and the read is then fetched again."""
+_FOR_A_REFUSAL = 0.05
 
 
 class Delivered(NamedTuple):
@@ -32,14 +33,25 @@ class Poll:
     why: str = ""
     given_up: deque[int] = field(default_factory=lambda: deque(maxlen=_TICKETS))
     late: Delivered | None = None
+    refusals: int = 0
+    is_refused: bool = False
+    """Whether another refusal has come too late, since its last get began."""
 
     def hear(self, reply: m.Reply, body: Body | None, attachment: int) -> None:
         """The near holder has answered a get that had timed out."""
         self.heard = True
         if type(reply) is m.Notice:
             self.why = reply.text or self.why
+        elif type(reply) is m.Failed:
+            self.is_refused = True
         elif type(reply) is m.Delivery and (body is not None or self.late is None):
             self.late = Delivered(reply, body, attachment)
+
+    def extra_time(self) -> float:
+        """For one get. A late refusal may be out of date, so that get must have its own."""
+        refused, self.is_refused = self.is_refused, False
+        self.refusals += refused
+        return _FOR_A_REFUSAL * 2.0**self.refusals if refused else 0.0
 
     def forget_answers(self) -> None:
         self.given_up.clear()

@@ -113,8 +113,8 @@ class Session:
 
     def await_puts(self) -> None:
         """Until none is in flight. Their answers and errors stay for their receipts."""
-        while put := next((c for c in self.calls.values() if type(c.message) is m.Put), None):
-            self.wait_until(put, lambda: put.failure is not None, keeps=True)
+        for put in [call for call in self.calls.values() if type(call.message) is m.Put]:
+            self.wait_until(put, put.has_failed, keeps=True)
 
     def ring(self) -> bool:
         """Have the near holder look at the segment. False if it has closed its socket."""
