@@ -139,7 +139,7 @@ class FlowControl:
                 yield WaitEdge(key, "put", time, [session.rank], blockers, overdue), []
 
     def unconfirmed(self, session: RankSession) -> list[tuple[str, ConsumerCursors]]:
-        """The shards of closed ranks whose subscriptions a held put would end, unless they have
+        """The shards of closed ranks that would hold this put if they were back, unless they have
         said since it began that those are still closed."""
         assert session.waiting
         output, time, found = session.waiting.name, session.waiting.time, []
@@ -150,7 +150,9 @@ class FlowControl:
             coupling = self._state.couplings[key]
             for shard, consumers in self._consumers.get(key, {}).items():
                 if not consumers.has_confirmed(self._held[session]) and any(
-                    closed and passed < self._kept_until(coupling, unread, feed.floor) <= time
+                    closed
+                    and passed < (until := self._kept_until(coupling, unread, feed.floor))
+                    and min(until, self._held_from(coupling, feed.floor, unread)) <= time
                     for _, unread, closed in consumers.needing(session.rank)
                 ):
                     found.append((shard, consumers))
@@ -339,12 +341,13 @@ class FlowControl:
             let_past = self._let_past.get((coupling.producer, rank, output), -1)
             limit = open_limit = keep = m.ANY
             for unread, kept, closed in positions:
-                if closed:
-                    held_from, adrift = self._kept_until(coupling, unread, floor), True
-                    if held_from <= let_past < stream.next:
+                held_from = min(max(unread, floor) + ahead, overdue)
+                if closed:  # It may join again, and credit cannot be taken back.
+                    until, adrift = self._kept_until(coupling, unread, floor), True
+                    if until <= let_past < stream.next:
                         continue  # A put has passed it since, which ended its subscription.
+                    held_from = min(held_from, until)
                 else:
-                    held_from = min(max(unread, floor) + ahead, overdue)
                     open_limit = min(open_limit, held_from)
                 limit, keep = min(limit, held_from), min(keep, kept, oldest)
             if keep == m.ANY:
