@@ -1,10 +1,12 @@
 """Open bugs that show after a power cut."""
 
+from concurrent.futures import wait
+
 import gridlink
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.mishaps import cut_power, stored
-from tests.runs.stories import exchange, put, values
-from tests.runs.test_digest_comes_first import begin, restart, spoil  # noqa: F401
+from tests.runs.stories import Pending, exchange, put, table, values
+from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
 from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, wipe
 
 
@@ -20,6 +22,15 @@ def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  #
     exchange(ocean, air, 30)
     got = outcome(replay)
     promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
+
+
+@open_bug("disks7/03")
+def test_a_put_into_memory_outlasts_a_long_stall_of_every_disk(begin):  # noqa: F811
+    run, ocean, _ = begin(table("timeouts", lost=3))
+    spoil(run, "stuck", *EVERY_BROKER)
+    wait([held := Pending(outcome, put, ocean, 30)], 10)
+    mend(run)
+    promised(held.result() is None, held.result())
 
 
 @open_bug("copies2/04")

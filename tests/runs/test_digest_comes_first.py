@@ -44,10 +44,10 @@ EVERY_BROKER = ["b0", "b1", "b2", "b3"]
 def begin(story, tmp_path, monkeypatch):
     """Gives the run, the ocean and the air, which are one step past a checkpoint."""
 
-    def start(**settings):
+    def start(more="", **settings):
         (tmp_path / "sitecustomize.py").write_text(_FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-        run = story(pair({"checkpoint_every": 20} | settings, max_behind=20), brokers=4)
+        run = story(more + pair({"checkpoint_every": 20} | settings, max_behind=20), brokers=4)
         ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
         exchange(ocean, air, 0, 10)
         ocean.checkpoint(20)
