@@ -13,3 +13,6 @@ Nothing is lost, and the calls can be made again.
 of a step in silence. To hold it without limit, as for a slow consumer, needs far to reassure the rank, and the diagnosis to know such a wait.
 
 **Test.** `tests/known_issues/test_disks.py`.
+
+**A wrong guess.** The test first made one put, which returned: a move of the shard lets the waiting put through. That is safe, since no file
+of an earlier epoch passes for whole. The test that puts wait had the same race, and now makes ten.

@@ -28,7 +28,7 @@ def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  #
 def test_a_put_into_memory_outlasts_a_long_stall_of_every_disk(begin):  # noqa: F811
     run, ocean, _ = begin(table("timeouts", lost=3))
     spoil(run, "stuck", *EVERY_BROKER)
-    wait([held := Pending(outcome, put, ocean, 30)], 10)
+    wait([held := Pending(outcome, put, ocean, *range(30, 100, 10))], 20)
     mend(run)
     promised(held.result() is None, held.result())
 

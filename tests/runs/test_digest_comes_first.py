@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -11,7 +12,7 @@ from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.wire.segment import RankSegment
 from tests.harness import cli, wait_until
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import Pending, exchange, model, pair, put, read, values
+from tests.runs.stories import Pending, exchange, model, pair, put, read, table, values
 from tests.runs.test_replays_after_a_power_cut import put_other_values
 
 _FAULTS = """
@@ -153,15 +154,30 @@ def test_a_put_that_waits_for_the_disks_is_no_part_of_a_deadlock(story, tmp_path
         step.result()
 
 
-def test_a_put_waits_while_every_disk_is_stuck(begin):
+def test_puts_wait_while_every_disk_is_stuck(begin):
+    """Each move lets one through, since no file of an earlier epoch passes for whole."""
     run, ocean, air = begin()
     spoil(run, "stuck", *EVERY_BROKER)
-    held = Pending(put, ocean, 30)
+    held = Pending(put, ocean, *range(30, 130, 10))
     wait_until(lambda: "cannot write to its disk" in cli("status", "--dir", run.dir).stdout)
     held.still_waits()
     mend(run)
     held.result()
-    read(air, 30)
+    read(air, *range(30, 130, 10))
+
+
+def test_a_put_that_a_move_lets_past_stuck_disks_is_not_replaced_in_silence(begin):
+    run, ocean, air = begin(table("timeouts", lost=10))
+    spoil(run, "stuck", *EVERY_BROKER)
+    wait_until(lambda: saves(ocean, 30))
+    with pytest.raises(gridlink.ReplayMismatch):
+        put(ocean := restart(run, [ocean, air]), 20), put_other_values(ocean, 30)
+
+
+def saves(ocean, t):
+    with suppress(gridlink.NotSaved):
+        put(ocean, t)
+        return True
 
 
 def test_puts_go_on_when_every_disk_is_full(story, tmp_path, monkeypatch):
