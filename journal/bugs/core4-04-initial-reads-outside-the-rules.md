@@ -16,3 +16,6 @@ make them. They now keep [the rule of every get](a-replaced-rank-finished-its-po
 **Cost.** One round trip for each such read, which now fails like any other if the brokers are gone.
 
 **Test.** `tests/runs/test_where_an_input_begins.py`.
+
+**A second reading.** A developer (a model) who had not written the change found that the new tests passed with the code that starved
+polls. `tests/runs/test_initial_polls_and_slow_holders.py` fails with it.
