@@ -23,3 +23,7 @@ recovery. The models leave out power cuts of cursors, so none was changed.
 **What failed.** Two fixes were built and undone. Taking the cursor to be at the life's first get gave a false
 `Deadlock` to a model that first read its month's field again (`core5/01`). Taking the latest of the inputs' first gets
 did so if it read two months (`last4/02`).
+
+The bound failed that guard at first, and the author had not run it. Its set-up cut the power at t=0 and then resumed at 200,
+past nineteen reads that had never been put. It now makes them before the cut. A model that does skip reads that it never
+made, of several inputs of one producer, may now get `Deadlock` after a power cut.

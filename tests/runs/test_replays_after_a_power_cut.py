@@ -94,8 +94,11 @@ def test_so_they_are_if_the_shard_had_left_its_ranks_broker(begun, emptied):
 def test_a_model_may_resume_its_inputs_at_different_times(story):
     reads = {"slow": {"source": "ocean", "every": 150}, "ocean": {}, "also": {"source": "ocean"}}
     run = story(model("ocean", puts=True) + model("air", reads=reads), brokers=4)
-    exchange(run.link("ocean", broker="b1"), run.link("air", broker="b2"), 0)
-    ocean, air = cut_the_power(run, 0), run.link("air", broker="b2")
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    for t in range(0, 200, 10):
+        put(ocean, t), [read(air, t, input=name) for name in reads if air.due(name, t)]
+    ocean, air = cut_the_power(run, 190), run.link("air", broker="b2")
+    assert ocean.next_time("out") == 0
     replay = Pending(put, ocean, *range(0, 210, 10))
     read(air, 0, 150, input="slow"), read(air, 200), read(air, 200, input="also")
     replay.result()
