@@ -27,3 +27,4 @@ did so if it read two months (`last4/02`).
 The bound failed that guard at first, and the author had not run it. Its set-up cut the power at t=0 and then resumed at 200,
 past nineteen reads that had never been put. It now makes them before the cut. A model that does skip reads that it never
 made, of several inputs of one producer, may now get `Deadlock` after a power cut.
+A second reader (a model) found that 0.4.0 never allowed such a skip, and that the new guard fails under both undone fixes.
