@@ -28,3 +28,6 @@ The bound failed that guard at first, and the author had not run it. Its set-up 
 past nineteen reads that had never been put. It now makes them before the cut. A model that does skip reads that it never
 made, of several inputs of one producer, may now get `Deadlock` after a power cut.
 A second reader (a model) found that 0.4.0 never allowed such a skip, and that the new guard fails under both undone fixes.
+
+An independent tester (a model) then got a false `Deadlock` from the bound (`disks7/08`): the whole digests of a second power
+cut passed for those of a first that had none. The bound now needs the digests of every cut.

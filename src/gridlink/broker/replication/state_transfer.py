@@ -40,6 +40,9 @@ def begin_epoch(
     if from_disk or state.generation < placement.generation:
         exact = not from_disk or state.disk_state().stamp >= placement.closed_at
         has_reads = exact or (placement.start == "disk" and state.syncs_reads)
+        if not exact:  # The donor takes this back unless the digests are whole.
+            none_unknown = state.loss_traced or not state.recovered
+            state.loss_traced = none_unknown and placement.start == "rollback"
         state.resume(placement.generation, context.view.run.fence, exact, has_reads)
         if placement.start == "rollback" and not exact:
             state.recovered_in = len(state.rewinds)
@@ -104,7 +107,7 @@ class Donor:
             if self._placement.traced and not (own.whole or request.whole):
                 log.error("%s: no disk has the digests of its lost steps", request.shard)
                 self._state.untraced = "untold"
-            self._state.loss_traced = self._placement.traced and not self._state.untraced
+            self._state.loss_traced &= self._placement.traced and not self._state.untraced
             self._made, self._frozen = None, freeze(self._state)[0]
             self._finish()
         peer.send(m.Snapshot(request.shard, request.epoch), Body.of(self._frozen))

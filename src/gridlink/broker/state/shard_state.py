@@ -58,7 +58,7 @@ class ShardState(Struct):
     untraced: Literal["", "untold", "told"] = ""
     """Whether it may have taken others too, and whether a producer has been refused for that."""
     loss_traced: bool = False
-    """Whether `lost` was given all the puts that the last power cut took."""
+    """Whether `lost` was given all the puts that each power cut took."""
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)
@@ -183,7 +183,7 @@ class ShardState(Struct):
                 self.lost[name] = self.lost.get(name, {}) | lost
 
     def first_unmade(self, coupling: Coupling, ranks: Iterable[int]) -> int:
-        """A read that none of their readers can have made, even before the last power cut."""
+        """A read that none of their readers can have made, even before a power cut."""
         if not self.loss_traced:
             return m.ANY
         producer, output, unput = coupling.producer, coupling.input.output, 0
@@ -304,7 +304,6 @@ class ShardState(Struct):
             self.untraced = ""
         self.generation = generation
         self.recovered |= not exact
-        self.loss_traced &= exact
 
     def adopt(self, couplings: Mapping[str, Coupling]) -> None:
         """Take the run's version of each coupling. Its fields may have gained keys."""
