@@ -29,14 +29,18 @@ def test_an_input_that_is_not_read_holds_its_producer(story, call):
 
 @pytest.mark.parametrize("digests", ["kept", "lost"])
 def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(story, digests):
-    ocean = model("ocean", puts=True, replay="keep-first")
+    ocean = model("ocean", puts=True)
     run = story(ocean + model("air", reads={"ocean": {}, "also": {"source": "ocean"}}), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     for t in range(0, 200, 10):
         exchange(ocean, air, t), read(air, t, input="also")
     cut_power(run, [ocean, air])
-    for file in run.dir.glob("data/*/*.digests") if digests == "lost" else ():
-        file.unlink()
+    if digests == "lost":
+        for file in run.dir.glob("data/*/*.digests"):
+            file.unlink()
+        with pytest.raises(gridlink.ReplayMismatch):
+            run.up().link("ocean", broker="b1")
+        run.down()
     put(ocean := run.up().link("ocean", broker="b1"), 0)
     cut_power(run, [ocean])
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b2")
