@@ -209,15 +209,15 @@ def test_or_until_a_rewind(untraced):
     put_other_values(ocean := untraced.link("ocean"), ocean.restart_time)
 
 
-def test_a_job_in_which_nobody_was_told_does_not_count(begin):
+def test_down_tells_if_no_producer_was_told(begin):
     run, ocean, air = begin()
     cut_power(run, [ocean, air])
     for file in run.dir.glob("data/*/*.digests"):
         file.unlink()
     run.up().link("air")
-    run.down()
-    with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
-        run.up().link("ocean")
+    with pytest.raises(gridlink.NotSaved, match="cannot compare the replay"):
+        run.down()
+    put(run.up().link("ocean"), 20, 30)
 
 
 def test_a_model_that_need_not_replay_exactly_is_not_refused(begin):

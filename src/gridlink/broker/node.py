@@ -277,7 +277,7 @@ class Node:
             for session in self._sessions():
                 self._turn_away(session.peer, session.generation)
             if view.run.stopping and not self._halting:
-                self._halt(lambda: self._context.tell(m.Halted(self._disks()), "stored"))
+                self._halt(lambda: self._context.tell(self._halted(), "stored"))
         moved = {key.partition("/")[2]: None for key in records if key.startswith("placement/")}
         for shard in moved:
             placement = view.placements[shard]
@@ -335,6 +335,10 @@ class Node:
         for shard, replica in self.replicas.items():
             replica.halt(lambda shard=shard: stored(shard))  # type: ignore[misc]
         stored("")
+
+    def _halted(self) -> m.Halted:
+        untold = [s for s, r in self.replicas.items() if r.state and r.state.untraced == "untold"]
+        return m.Halted(self._disks(), untold)
 
     def _sessions(self) -> Iterator[RankSession]:
         for replica in self.replicas.values():

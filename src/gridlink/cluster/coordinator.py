@@ -185,6 +185,7 @@ class Coordinator:
             self._stopping.flushed(broker, message)
         elif isinstance(message, m.Halted):
             broker.disks, broker.stored = message.disks, True
+            self._stopping.untold.update(message.untold)
             self._brokers.changed = True
         if self._brokers.changed:
             self._review_alarm.set(self._records.pace)

@@ -63,6 +63,8 @@ class Stopping:
         """What each life is known to have on disk of each shard."""
         self._voters: set[int] = set()
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
+        self.untold: set[str] = set()
+        """The shards whose replays cannot be compared, which the next job will let pass."""
         self.over = False
         self.failure: Failure | None = None
 
@@ -143,8 +145,23 @@ class Stopping:
                 "seeds' disks."
             )
             self.failure = Failure("NotSaved", text)
-        else:
+        if text := self._uncompared():
+            self.failure = Failure(
+                "NotSaved", f"{self.failure.text} {text}" if self.failure else text
+            )
+        if not self.failure:
             self._publish("run", replace(run, saved_in=run.generation))
+
+    def _uncompared(self) -> str:
+        for name, spec in self._view.spec.components.items() if self.untold else ():
+            struck = self.untold & self._view.components[name].shards.keys()
+            if struck and spec.outputs and spec.replay == "exact":
+                return (
+                    f"The run has stopped, but a power cut may have taken steps of {name} that "
+                    "others have read, and no disk has their digests. The next job cannot compare "
+                    "the replay: unless the models restart to the same bits, use `gridlink rewind`."
+                )
+        return ""
 
     def _returning(self) -> bool:
         """Whether a machine whose broker has just died may yet be told that all has finished."""

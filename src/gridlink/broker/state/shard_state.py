@@ -300,7 +300,7 @@ class ShardState(Struct):
                 for cursor in member.cursors.values() if member.closed else ():
                     cursor.finished = cursor.unread
                 member.closed, member.address = False, ""  # It may live on, in another history.
-        if exact and self.untraced == "told":
+        if exact:  # `down` has told of it, or the run has been rewound.
             self.untraced = ""
         self.generation = generation
         self.recovered |= not exact

@@ -223,6 +223,8 @@ class Halted(Message):
     """The sender has stopped serving, and its disk has this."""
 
     disks: dict[str, DiskState]
+    untold: list[str] = []
+    """The shards whose replays cannot be compared, and have refused no producer for that."""
 
 
 class NameClaimed(Message):
