@@ -2,7 +2,6 @@
 
 import shutil
 import time
-from contextlib import suppress
 
 import pytest
 
@@ -12,7 +11,7 @@ from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.wire.segment import RankSegment
 from tests.harness import cli, wait_until
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import Pending, exchange, model, pair, put, read, table, values
+from tests.runs.stories import Pending, exchange, model, pair, put, read, values
 from tests.runs.test_replays_after_a_power_cut import put_other_values
 
 _FAULTS = """
@@ -167,17 +166,13 @@ def test_puts_wait_while_every_disk_is_stuck(begin):
 
 
 def test_a_put_that_a_move_lets_past_stuck_disks_is_not_replaced_in_silence(begin):
-    run, ocean, air = begin(table("timeouts", lost=10))
+    run, ocean, air = begin()
     spoil(run, "stuck", *EVERY_BROKER)
-    wait_until(lambda: saves(ocean, 30))
+    held = Pending(put, ocean, 30).still_waits()
+    run.kill_broker("b1")  # So far is the source, and its piece stands.
+    held.result()
     with pytest.raises(gridlink.ReplayMismatch):
         put(ocean := restart(run, [ocean, air]), 20), put_other_values(ocean, 30)
-
-
-def saves(ocean, t):
-    with suppress(gridlink.NotSaved):
-        put(ocean, t)
-        return True
 
 
 def test_puts_go_on_when_every_disk_is_full(story, tmp_path, monkeypatch):
