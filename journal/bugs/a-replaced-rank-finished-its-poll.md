@@ -29,3 +29,5 @@ timeout. Both assumed that the timeout could not give way. But only a wait can t
 **A second reading.** A developer (a model) who had not written the change found that test as strict as before about what it is for: the
 delivery still comes only after its poll has ended, and must be sent once. The old mock could be satisfied only by the unsafe rule, which
 `get.m` now has as the variant `poll_keeps_answer`. The rewritten mutation `get_does_not_wait_for_the_last_cursor` removes the same two waits.
+
+A tester of this fix read that a failed get with no timeout left the next an endless wait. Only a timeout is now doubled.

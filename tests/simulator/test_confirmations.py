@@ -6,9 +6,10 @@ from gridlink import errors
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import Breach, sleep
+from tests.simulator.puppet import Puppet, joined, result
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import INPUT
-from tests.simulator.scripting import AIR, after, expect, holding, one_way
+from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way
 from tests.simulator.world import World
 
 
@@ -89,3 +90,15 @@ def test_a_confirmation_that_came_between_two_polls_does_not_serve_a_replaced_li
 
     scenario = one_way(air={"produces": False, "delivery": "bundled"}, hiccups=0)
     World(scenario, seed=0, model=Polling).play(script)
+
+
+def test_a_get_with_no_timeout_that_has_failed_lends_the_next_no_patience():
+    def script(world):
+        ocean, air = joined(world, OCEAN), joined(world, AIR)
+        result(ocean.put(0, 1)), result(air.get(0))
+        for timeout, error in (None, errors.PeerLost), (0, errors.Timeout):
+            sleep(2)
+            with holding(world, m.ConfirmLife), pytest.raises(error):
+                result(air.begin(lambda link, timeout=timeout: link.get(INPUT, 1, timeout)))
+
+    World(one_way(air={"delivery": "bundled"}, run={"lost": 6.0}), 0, model=Puppet).play(script)

@@ -5,6 +5,8 @@ than the timeout would then starve a poll. So once a late answer has shown that 
 get that has its frame waits longer.
 """
 
+from math import inf
+
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.poll import Poll
 from gridlink.client.net.session import Session
@@ -36,7 +38,7 @@ class Confirmation:
                 self._patience, poll.heard = 2 * self._missed_after, True
         deadline = max(deadline, began + self._patience)
         if call.reply is None:
-            if self._missed is None:
+            if self._missed is None and deadline < inf:
                 self._missed, self._missed_after = call, deadline - began
             session.poller.wait(0)  # The frame may have taken all of the timeout.
             session.wait_until(call, None, deadline, poll=poll, keeps=True)
