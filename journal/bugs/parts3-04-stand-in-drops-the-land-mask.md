@@ -11,7 +11,7 @@ who calls `coverage`.
 
 **Fix.** That part is undone: cells that never have a value are masked, whoever reads them.
 
-**Cost.** A later job whose ice reaches further needs `--redecompose`, unless the grid has `mask = false` (`user/02`).
+**Cost.** A later job whose ice reaches further begins twice, unless the grid has `mask = false` (`user/02`).
 
 **Test.** `test_land_is_masked_though_another_missing_cell_moves` in `tests/bindings/test_stand_in_rejoins.py`.
 

@@ -47,11 +47,22 @@ a new command would gain an edit's conditions, such as a shared folder and a cle
 
 On the way: files with no value at all, such as a summer without ice, were taken to have values everywhere, and refused.
 
-**Left.** The script gives no `--redecompose`, so its job is still refused. A developer (a model) who had not written
-this judged that the script is right, so that stays open. Widening unasked would have to be decided before the brokers start, by a launcher that reads no forcing files.
-Reads that were made before the mask widened had
+**By default.** The script gives no `--redecompose`. A refused stand-in now leaves the file `widen` in the run's folder, and the next
+start takes the carryover for it. If that is refused the job still starts, since it may have `--keep-mask` by now. `gridlink run` makes that
+next start itself, once, if every component is one that it would restart after a crash. A model with outputs and no checkpoints is not: it
+may have put a step already, and would go on from `next_time` with its old state.
+
+Two ways to know beforehand were rejected. Running the stand-in's command as a probe repeats whatever else that shell line does, and reads
+every job's files twice. Starting the models only after the stand-ins have joined slows every job.
+
+**A reader on the same grid.** The stand-in notes each pair of digests in `widened/`, so after the carryover any rank may join with the wider
+grid, and the archiver finds its work folder under the earlier digest. Still refused is an archiver that fills, whose repeated read would differ
+from its file, and one whose grid is also another source's, which a new run refuses too.
+
+**Left.** By hand, or beside a model that cannot restart, the job fails once (`tests/known_issues/test_files_and_settings.py`). The second
+start was not tried under Slurm. Reads that were made before the mask widened had
 `fill` and `coverage` by the old one; nothing could have known better.
 
-**Cost.** A later job reads its whole sample, even once it has seen cells move. After an edit it opens its files a third time.
+**Cost.** A later job reads its whole sample, even once it has seen cells move. After an edit it opens its files a third time. A job that needs a wider mask starts twice.
 
-**Test.** `tests/bindings/test_stand_in_rejoins.py`.
+**Test.** `tests/bindings/test_stand_in_rejoins.py` and `test_spreading_ice.py`.

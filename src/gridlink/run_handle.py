@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 from gridlink.client import admin
-from gridlink.client.carryover import widening
 from gridlink.client.earlier_grids import (
     carried_spec,
     joined_cells,
@@ -25,6 +24,7 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.earlier_release import as_in_0_4, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.launch import staying
+from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 from gridlink.wire.report import ProgressSummary
@@ -161,12 +161,17 @@ class RunHandle:
         """What it was before, in a job to which an edit or `--redecompose` carried its steps."""
         return carried_spec(self._folder, component)
 
-    def widening(self, digests: Mapping[str, str]) -> AbstractContextManager[None]:
-        """Within this, such a job's `join` takes grids that mask fewer cells than the stored ones.
+    def request_widening(self) -> None:
+        """Asks the run's next start for a carryover, without which no mask can widen."""
+        widening.request(self.path).touch()
 
-        `digests` has, by name, those that they would have with the stored masks.
-        """
-        return widening(digests)
+    def note_widening(self, narrow: Grid, wide: Grid) -> None:
+        """After a carryover, a `join` then takes `wide`, which masks fewer cells, for `narrow`."""
+        widening.note(self.path, narrow.digest, wide.digest)
+
+    def lineage(self, grid: Grid) -> list[str]:
+        """Its digest, and then those that it had before its mask widened."""
+        return widening.lineage(self.path, grid.digest)
 
     def covers(self, timeout: float = 10) -> dict[tuple[str, str], Bools]:
         """By component and grid, a coarse longitude-latitude map of where its cells lie.

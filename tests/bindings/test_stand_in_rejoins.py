@@ -121,15 +121,25 @@ def test_a_chain_whose_ice_spreads_reads_what_an_unbroken_run_does(ranks, start_
 def test_a_mask_that_has_widened_stays_so_with_files_that_have_less(start_run, tmp_path):
     run = start_run(run_file())
     job(run, tmp_path, (2, 2), "0").result()
-    assert "--redecompose" in refusal(job(run, tmp_path, (2, 0), "0"))
-    up_anew(run)
-    job(run, tmp_path, (2, 1), "0").result()
-    assert "--redecompose" in refusal(job(run, tmp_path, (2, 0), "0"))
+    assert "start it again" in refusal(job(run, tmp_path, (2, 0), "0"))
+    run.down()
+    job(run.up(), tmp_path, (2, 1), "0").result()
+    assert "start it again" in refusal(job(run, tmp_path, (2, 0), "0"))
     job(run, tmp_path, (2, 3), "0").result()
     run.down()
     job(run.up(), tmp_path, (2, 1), "1d").result()
     with run.join("model", grid=grid_of(4)) as link:
         assert second_day(link) == pytest.approx([None, 2, 2, 2])
+
+
+def test_a_refused_job_has_its_values_at_the_next_start(start_run, tmp_path):
+    run = start_run(run_file())
+    job(run, tmp_path, (1, 2), "0").result()
+    refusal(job(run, tmp_path, (0, 0), "1d"))
+    run.up().down()
+    job(run.up(), tmp_path, (0, 0), "1d").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        assert second_day(link) == pytest.approx([2] * 4)
 
 
 def refusal(process):
@@ -180,8 +190,8 @@ def test_an_added_field_does_not_end_the_filling_of_another(name, field, start_r
     assert first_cell(run, name) == pytest.approx({field: 1})
 
 
-def test_the_mask_stays_for_an_archiver_that_has_taken_it(start_run, tmp_path):
-    run = start_run(run_file())
+def test_the_mask_stays_for_an_archiver_that_has_taken_it_and_fills(start_run, tmp_path):
+    run = start_run(run_file(read="fill = 0.0"))
     job(run, tmp_path, (1, 1), "0").result()
     run.start(archiver := gridlink_command("archive", "--component", "model")).result()
     up_anew(run)

@@ -16,8 +16,8 @@ def test_four_of_five_records_that_are_missing_at_an_end_are_a_gap(tmp_path):
 
 
 @open_bug("user/02")
-def test_a_stand_in_goes_on_by_itself_with_ice_that_reaches_further(start_run, tmp_path):
+def test_a_stand_in_that_is_started_by_hand_goes_on_at_once_with_more_ice(start_run, tmp_path):
     run = start_run(run_file())
     job(run, tmp_path, (1, 2), "0").result()
     run.down()
-    promised(job(run.up(), tmp_path, (0, 2), "1d").wait() == 0, "it needs --redecompose")
+    promised(job(run.up(), tmp_path, (0, 2), "1d").wait() == 0, "the run must start once more")

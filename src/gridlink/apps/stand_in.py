@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from gridlink import ConfigError, EndOfStream, GridlinkError, Link, RunHandle, join
 from gridlink.apps.wider_masks import as_stored_or_wider
-from gridlink.forcing import Forcing, ForcingData
+from gridlink.forcing import Forcing, ForcingData, HiddenValues
 
 log = logging.getLogger(__name__)
 
@@ -18,21 +18,30 @@ _CHECKPOINT, _PUT, _GET = range(3)
 def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
     try:
         link, data = _join(handle, component, forcing)
-    except ConfigError:
+    except ConfigError as error:
         if not (earlier := _as_in_0_4(handle, component, forcing)):
-            raise
+            if not isinstance(error, HiddenValues):
+                raise
+            handle.request_widening()
+            _declare(handle, component)  # Its refused join has undone that.
+            raise ConfigError(str(error)) from None
         link, data = _joined(handle, component, earlier), earlier
         log.warning(
             "%s goes on with its grid as Gridlink 0.4.0 made it. A new run would correct its "
             "cells, mask or the angle of its vectors, or refuse it.",
             component,
         )
-    if link.rank == 0 and link.run_id and not link.spec.checkpoint_every:
-        handle.declare_timeless(component)
+    if link.rank == 0 and link.run_id:
+        _declare(handle, component)
     if data.narrowed:
         log.warning("%s puts only the region that the run reads. The rest is masked.", component)
     with link:
         _serve(link, data)
+
+
+def _declare(handle: RunHandle, component: str) -> None:
+    if not handle.spec().components[component].checkpoint_every:
+        handle.declare_timeless(component)
 
 
 def _joined(handle: RunHandle, component: str, data: ForcingData) -> Link:
@@ -48,9 +57,8 @@ def _join(handle: RunHandle, component: str, forcing: Forcing) -> tuple[Link, Fo
         begun = handle.stored_cells(component)
         if not (begun or data.narrowed):
             raise
-    data, narrower = as_stored_or_wider(handle, component, forcing, begun)
-    with handle.widening(narrower):
-        return _joined(handle, component, data), data
+    data = as_stored_or_wider(handle, component, forcing, begun)
+    return _joined(handle, component, data), data
 
 
 def _as_in_0_4(handle: RunHandle, component: str, forcing: Forcing) -> ForcingData | None:

@@ -1,7 +1,7 @@
 """A stand-in's later files may have values where the earlier ones had none, as when ice spreads.
 
-A job that begins with an edit or `--redecompose` makes its weights anew, so the mask can widen
-then. The new cells are invalid in the saved steps, as in a run that had all the files at its start.
+A job that begins with a carryover makes its weights anew, so the mask can widen then. The new
+cells are invalid in the saved steps, as in a run that had all the files at its start.
 """
 
 import logging
@@ -13,18 +13,17 @@ from gridlink import ConfigError, Grid, RunHandle
 from gridlink.apps.archive.target import bare
 from gridlink.forcing import Forcing, ForcingData
 from gridlink.geometry import Cells
-from gridlink.spec import ComponentSpec, InputSpec, MergedCoupling, inputs_of
+from gridlink.spec import ComponentSpec, Coupling, InputSpec, MergedCoupling, inputs_of
 
 log = logging.getLogger(__name__)
 
 
 def as_stored_or_wider(
     handle: RunHandle, component: str, forcing: Forcing, begun: Mapping[str, Cells]
-) -> tuple[ForcingData, dict[str, str]]:
-    """With the stored digests of the grids whose masks are wider than `begun`'s."""
+) -> ForcingData:
     make = partial(ForcingData, handle, component, narrow=False)
     if (before := handle.carried_spec(component)) is None:
-        return make(forcing, begun=begun), {}
+        return make(forcing, begun=begun)
     stored = make(replace(forcing, keep_mask=True), begun=begun).grids
     rejoined = handle.joined_cells(component)
     data = make(forcing, begun=rejoined or begun, widen=not rejoined)
@@ -35,7 +34,9 @@ def as_stored_or_wider(
         if why := _obstacle(handle, component, before, name, stored[name]):
             raise ConfigError(f"{found}, but {why} To go on without those values, add --keep-mask.")
         log.warning("%s. From now on, %s does not mask them.", found, component)
-    return data, {name: stored[name].digest for name in wider}
+    for name in () if rejoined else wider:
+        handle.note_widening(stored[name], data.grids[name])
+    return data
 
 
 def _obstacle(
@@ -52,7 +53,8 @@ def _obstacle(
             if (part.producer, part.output.grid) != (component, name):
                 continue
             theirs = handle.stored_grids(part.consumer).get(part.input.grid, ())
-            if part.consumer != component and digests.intersection(theirs):
+            is_shared = part.consumer != component and digests.intersection(theirs)
+            if is_shared and not (stored.digest in theirs and _can_follow(handle, part)):
                 return f"{part.key} has that very grid, whose mask cannot change. {anew}"
             merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
             if added and (merge_fills or _fills(part.input)):
@@ -61,6 +63,19 @@ def _obstacle(
                     f'"{added[0]}" in an output with a `grid` name of its own.'
                 )
     return ""
+
+
+def _can_follow(handle: RunHandle, read: Coupling) -> bool:
+    """An archiver cannot if it fills, or has taken one grid from several sources, or from 0.3.0."""
+    components = handle.spec().components
+    sources = {
+        (part.producer, part.output.grid)
+        for whole in inputs_of(components, read.consumer).values()
+        for part in whole.each_part()
+        if part.input.grid == read.input.grid
+    }
+    is_bound = len(sources) > 1 or handle.begun_by_0_3 or _fills(read.input)
+    return bool(components[read.consumer].outputs) or not is_bound
 
 
 def _fields(spec: ComponentSpec, grid: str) -> set[str]:

@@ -91,16 +91,22 @@ def command(
         prefix = f"{run.name}-{time.strftime('%Y%m%d-%H%M%S')}-"
         folder = Path(tempfile.mkdtemp(prefix=prefix, dir="gridlink-runs"))
     place = RunFolder(folder)
-    launcher: Launcher
-    if in_allocation() and not (local or brokers or simulate_machines):
-        launcher = Allocation(run, place, margin, port, redecompose, spares, network)
-    else:
-        launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose)
-    typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
-    with recording(RunHandle(place)):
-        status = supervisor.run(
-            launcher, cwd=run_file.parent, restarts=restarts, echo=None if quiet else typer.echo
-        )
+
+    def job(redecompose: bool, repeatable: bool) -> int:
+        launcher: Launcher
+        if in_allocation() and not (local or brokers or simulate_machines):
+            launcher = Allocation(run, place, margin, port, redecompose, spares, network)
+        else:
+            launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose)
+        typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
+        echo = None if quiet else typer.echo
+        with recording(RunHandle(place)):
+            return supervisor.run(
+                launcher, cwd=run_file.parent, restarts=restarts, echo=echo, repeatable=repeatable
+            )
+
+    if (status := job(redecompose, repeatable=True)) == supervisor.AGAIN:
+        status = job(redecompose=False, repeatable=False)
     if not status:
         typer.echo("gridlink: All components finished.", err=True)
     raise typer.Exit(status)

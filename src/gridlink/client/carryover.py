@@ -1,8 +1,6 @@
 """Cuts a rank's carryover from those of the ranks that had its cells in the last decomposition."""
 
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
-from contextvars import ContextVar
+from collections.abc import Callable, Mapping
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -34,23 +32,10 @@ from gridlink.wire.carryover import (
     uncomparable,
     unreadable,
 )
+from gridlink.wire.widening import lineage
 
 _Sources = list[tuple[KeptStream, Cut]]
 _SHORT = len(UNCHECKED)
-_widened: ContextVar[Mapping[str, str]] = ContextVar("widened")
-
-
-@contextmanager
-def widening(digests: Mapping[str, str]) -> Iterator[None]:
-    """The grids with these names had these digests, and differ only in masking fewer cells.
-
-    Those cells are invalid in the steps that were kept.
-    """
-    token = _widened.set(digests)
-    try:
-        yield
-    finally:
-        _widened.reset(token)
 
 
 class _OldRank(NamedTuple):
@@ -121,7 +106,7 @@ def inherit(
 
     for grid, share in registration.grids.items():
         if grid in carried.digests:
-            _check_grid(carried, grid, share, old_rank)
+            _check_grid(carried, grid, share, old_rank, lineage(place.parents[1], share.digest))
     streams = {
         name: cut_stream(name, output)
         if carried.has_output(component, name, output)
@@ -178,13 +163,18 @@ def _are_its_cells(rank: int, grids: Mapping[str, LocalCells], owners: Mapping[s
 
 
 def _check_grid(
-    carried: ComponentCarryover, grid: str, share: LocalCells, old_rank: Callable[[int], _OldRank]
+    carried: ComponentCarryover,
+    grid: str,
+    share: LocalCells,
+    old_rank: Callable[[int], _OldRank],
+    digests: list[str],
 ) -> None:
+    """Cells that were masked under the earlier of its `digests` are invalid in the kept steps."""
     changed = ConfigError(
         f"{grid_label(grid)} or its mask differs from the one that the run had before its "
         "decomposition changed. Join with the same one, or start the run in a new folder."
     )
-    if _widened.get({}).get(grid, share.digest) != carried.digests[grid]:
+    if carried.digests[grid] not in digests:
         raise changed
     cells = share.cells
     owners = carried.owners_of(grid)[cells.index]

@@ -2,5 +2,6 @@
 
 from gridlink.forcing.cycle import Years, parse_cycle
 from gridlink.forcing.data import Forcing, ForcingData
+from gridlink.forcing.grid import HiddenValues
 
-__all__ = ["Forcing", "ForcingData", "Years", "parse_cycle"]
+__all__ = ["Forcing", "ForcingData", "HiddenValues", "Years", "parse_cycle"]

@@ -80,8 +80,8 @@ def grid_for(
     given = dict(source.options) if source else {"variable": first.name}
     try:
         grid, cells = _read(path, given, source, variables, narrow, masking)
-    except HiddenValues as error:
-        raise ConfigError(str(error)) from None
+    except HiddenValues:
+        raise
     except ConfigError as error:
         grid, cells = Grid.despite(error, path, given), None
     grid.read_from = path, given
@@ -160,7 +160,7 @@ def _mask(
             f"These files have values of {listing(each.name for each in variables)} in "
             f"{len(hidden)} cells that the run's earlier jobs found missing, and masked: "
             f"{np.array2string(hidden, threshold=6)}. To unmask them, stop the run, and start it "
-            "again with --redecompose. To go on without those values, add --keep-mask."
+            "again with `gridlink up` or `run`. To go on without those values, add --keep-mask."
         )
     kept[hidden] = True
     return kept

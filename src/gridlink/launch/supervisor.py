@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from gridlink.client import admin
 from gridlink.cluster.rewinding import time_text
+from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, RunStopped
 from gridlink.launch import locks, staying
 from gridlink.launch.asking import ask
@@ -22,6 +23,7 @@ from gridlink.launch.launcher import Launcher
 from gridlink.launch.restart_policy import RestartPolicy
 from gridlink.launch.strays import kill_orphans
 from gridlink.launch.tasks import Task, TaskProcess, end
+from gridlink.wire import widening
 from gridlink.wire.records import RESTARTING, REWOUND, STOPPED
 from gridlink.wire.status import Status
 
@@ -31,6 +33,8 @@ T = TypeVar("T")
 
 OUT_OF_TIME = 75
 """The exit status of a run that stopped for the next job: EX_TEMPFAIL."""
+AGAIN = -1
+"""No exit status: the run has stopped so that a stand-in's mask can widen at its next start."""
 RESTARTS = 5
 TICK = 0.1
 CAUSE_PATIENCE = 3.0
@@ -47,11 +51,13 @@ def run(
     cwd: Path | None = None,
     restarts: int = RESTARTS,
     echo: Callable[[str], None] | None = None,
+    repeatable: bool = False,
 ) -> int:
     """Give 0 if all components finished, `OUT_OF_TIME`, or 128 + the signal that stopped them.
 
     Raises `RunFailed` with the root cause. In every case no process is left. `echo` is given each
-    line that a component writes, which is in the folder's logs too.
+    line that a component writes, which is in the folder's logs too. Only a `repeatable` job may
+    give `AGAIN`.
     """
     if not any(spec.command for spec in launcher.run.components.values()):
         raise ConfigError(
@@ -63,7 +69,7 @@ def run(
             log.warning(
                 "%s has no command: start it with GRIDLINK_RUN=%s", name, launcher.folder.path
             )
-    supervisor = _Supervisor(launcher, cwd, restarts, echo)
+    supervisor = _Supervisor(launcher, cwd, restarts, echo, repeatable)
     launcher.folder.hold()
     with (
         locks.sole_supervisor(launcher.folder),
@@ -101,9 +107,10 @@ class _Supervisor:
         cwd: Path | None,
         restarts: int,
         echo: Callable[[str], None] | None,
+        repeatable: bool = False,
     ) -> None:
         self._launcher, self._cwd, self._restarts, self._echo = launcher, cwd, restarts, echo
-        self._tasks = launcher.tasks()
+        self._tasks, self._repeatable = launcher.tasks(), repeatable
         self._lives: dict[Task, TaskProcess] = {}
         self._crashes: list[Crash] = []
         self._tries = RestartPolicy(launcher.folder, restarts)
@@ -201,11 +208,27 @@ class _Supervisor:
                 raise RunStopped(reason)
             crashes = self._collect()
             self._heed()
+            if crashes and self._must_begin_again():
+                log.warning("The job begins again, to widen a stand-in's mask.")
+                raise _Leaving(AGAIN)
             self._recover(crashes)
             self._confirm_exits()
             launcher.watch()
         if reason := launcher.folder.displacement():
             raise RunStopped(reason)
+
+    def _must_begin_again(self) -> bool:
+        """Only if every component is one that could be restarted after a crash, or a stand-in."""
+        folder, specs = self._launcher.folder, self._launcher.run.components
+        if not (self._repeatable and widening.request(folder.path).exists()):
+            return False
+        records = self._ask(partial(admin.browse, folder, self._patience)).components
+        return all(spec.command for spec in specs.values()) and all(
+            records[task.component].timeless
+            or own_program(specs[task.component]) == "stand-in"
+            or (self._restart_group(task) and not task.finished and task not in self._exited)
+            for task in self._tasks
+        )
 
     def _heed(self) -> None:
         if self._signal:

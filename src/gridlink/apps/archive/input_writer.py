@@ -71,7 +71,9 @@ class InputWriter:
         if monthly:
             self._check_months()
         name, read, grid = self._coupling.name, self._coupling.input, target.grid
-        content, begun = _content(token, read.original or read, grid), self._begun_by_0_3(token)
+        contents = [_content(token, read.original or read, each) for each in handle.lineage(grid)]
+        content = next((each for each in contents if self._work_folder(each).exists()), contents[0])
+        begun = self._begun_by_0_3(token)
         self._plain = begun is not None
         if begun:
             content, shown = begun
@@ -426,7 +428,8 @@ class InputWriter:
         if any(self.out.glob(f"{HIDDEN}/{self._coupling.name}-{'?' * 16}")):
             for shown in (grid, bare(grid)):
                 for kept in range(len(read.vectors) + 1):  # The run may have gained some.
-                    content = _hash(token, replace(read, vectors=read.vectors[:kept]), shown)[:16]
+                    then = replace(read, vectors=read.vectors[:kept])
+                    content = _hash(token, then, shown.digest)[:16]
                     if self._work_folder(content).exists():
                         return content, shown
         return None
@@ -442,15 +445,13 @@ def _stands_for(coupling: Coupling, t: int) -> tuple[int, int]:
     return (first, last + period) if coupling.input.lag == period else (first - period, last)
 
 
-def _content(token: str, read: InputSpec, grid: Grid) -> str:
+def _content(token: str, read: InputSpec, digest: str) -> str:
     """Differs whenever the files' content would, but not by what may change between jobs."""
     files = {"weights": basename(read.weights), "initial": basename(read.initial)}
-    return _hash(token, replace(read, vectors=(), **files), grid)[:20]
+    return _hash(token, replace(read, vectors=(), **files), digest)[:20]
 
 
-def _hash(token: str, read: InputSpec, grid: Grid) -> str:
+def _hash(token: str, read: InputSpec, digest: str) -> str:
     read = replace(read, max_behind=1, delivery="auto", grid="", gained_vectors=msgspec.UNSET)
     read = replace(read, first_read=msgspec.UNSET)
-    return hashlib.sha256(
-        msgspec.json.encode([token, read, grid.digest], order="sorted")
-    ).hexdigest()
+    return hashlib.sha256(msgspec.json.encode([token, read, digest], order="sorted")).hexdigest()

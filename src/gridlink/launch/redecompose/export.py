@@ -20,6 +20,7 @@ from gridlink.launch import locks, map_digests
 from gridlink.launch.ownership import require_own
 from gridlink.launch.redecompose.last_edit import mend_manifest
 from gridlink.util.durable import sync_folder
+from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER
 
@@ -27,19 +28,33 @@ log = logging.getLogger(__name__)
 
 
 def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
-    """Do it if `run` needs it, or on `new_cells`. The caller has the folder's turn."""
+    """Do it if `run` needs it, or on `new_cells`. The caller has the folder's turn.
+
+    It is also done if a stand-in has asked. The job may no longer need that, and so starts without.
+    """
+    is_done, request = _carry_over(run, folder, new_cells), widening.request(folder.path)
+    if request.exists() and not locks.running(folder):
+        if not is_done:
+            try:
+                _carry_over(run, folder, new_cells=False, new_masks=True)
+            except ConfigError as error:
+                log.warning("A stand-in's mask cannot widen yet. %s", error)
+        request.unlink()
+
+
+def _carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool = False) -> bool:
     require_own(folder)
     complete(folder)
     if not has_store(folder):
-        return
+        return False
     mend_manifest(folder)
     drop_taken(folder)
     manifest = folder.manifest()
     refuse_earlier_carryovers(run, folder)
     maps = map_digests.rewritten(run, folder)
-    asked = new_cells or maps or other_edits(manifest.run, run)
+    asked = new_cells or new_masks or maps or other_edits(manifest.run, run)
     if not (asked or gains_are_an_edit(manifest.run, run, folder)):
-        return
+        return False
     from gridlink.launch.redecompose.draft import prepare
     from gridlink.launch.redecompose.stored_run import StoredRun
 
@@ -65,6 +80,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
     complete(folder)
     map_digests.record(run, folder)
     log.info("The run goes on with %s.", "a new decomposition" if reshaped else "its edits")
+    return True
 
 
 def has_store(folder: RunFolder) -> bool:

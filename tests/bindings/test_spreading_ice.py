@@ -1,0 +1,89 @@
+"""Under `gridlink run`, a chain whose forcing comes to cover more cells goes on by itself."""
+
+import subprocess
+import sys
+
+import pytest
+import xarray
+
+from tests.bindings.test_stand_in_rejoins import spreading_ice
+from tests.harness import gridlink_command
+
+MODEL = """
+import gridlink, numpy as np
+grid = gridlink.Grid.rectilinear(np.linspace(0, 360, 4), np.linspace(-90, 90, 3))
+with gridlink.join("model", grid=grid) as link:
+    saves = link.spec.checkpoint_every
+    for t in range(link.restart_time if saves else link.next_time("air"), link.run.end, 86400):
+        link.put("air", t, {"y": np.ones((2, 3))})
+        print("read", t, link.get("in", t)["x"].tolist())
+        if saves:
+            link.checkpoint(t + 86400)
+"""
+
+
+def job(tmp_path, folder, files, reader):
+    (file := tmp_path / "run.toml").write_text(f"""
+        run = {{ start = "2030-01-01", end = "{4 * len(files)}d" }}
+        [components.files]
+        ranks = 2
+        command = "gridlink stand-in files {" ".join(map(str, files))}"
+        outputs.out = {{ every = "1d", fields = ["x"] }}
+        {reader}
+    """)
+    command = gridlink_command("run", file, "--dir", tmp_path / folder)
+    return subprocess.run(command, capture_output=True, text=True, timeout=240, check=False)
+
+
+def whole_and_chain(tmp_path, reader):
+    paths, outputs = spreading_ice(tmp_path), []
+    for folder, files in ("whole", paths), ("chain", paths[:1]), ("chain", paths):
+        done = job(tmp_path, folder, files, reader)
+        assert not done.returncode, done.stdout + done.stderr
+        outputs.append(done.stdout)
+    return outputs[0], outputs[1] + outputs[2]
+
+
+def model(tmp_path, more=""):
+    (tmp_path / "model.py").write_text(MODEL)
+    return f"""
+        [components.model]
+        ranks = 1
+        command = "{sys.executable} model.py"
+        outputs.air = {{ every = "1d", fields = ["y"] }}
+        inputs.in = "files.out"
+        {more}
+    """
+
+
+@pytest.mark.parametrize(("ranks", "option"), [(1, "--grid 3x2"), (1, ""), (2, ""), (3, "")])
+def test_its_archive_is_that_of_an_unbroken_run(ranks, option, tmp_path):
+    archiver = f"""
+        [components.archiver]
+        ranks = {ranks}
+        command = "gridlink archive {option}"
+        inputs.day = "files.out"
+        inputs.late = {{ from = "files.out", lag = "1d" }}
+        inputs.mean = {{ from = "files.out", every = "2d", reduce = "mean" }}
+    """
+    whole_and_chain(tmp_path, archiver)
+    whole, chain = (sorted(tmp_path.glob(f"{each}/archive/*.nc")) for each in ("whole", "chain"))
+    assert len(whole) > 16
+    assert [file.name for file in chain] == [file.name for file in whole]
+    for pair in zip(whole, chain, strict=True):
+        xarray.testing.assert_equal(*map(xarray.load_dataset, pair))
+
+
+def test_a_model_with_checkpoints_reads_what_it_does_in_an_unbroken_run(tmp_path):
+    outputs = whole_and_chain(tmp_path, model(tmp_path, 'checkpoint_every = "1d"'))
+    whole, chain = ([line for line in each.splitlines() if "] read " in line] for each in outputs)
+    assert len(whole) == 8
+    assert chain == whole
+
+
+def test_a_model_that_cannot_restart_is_not_started_twice(tmp_path):
+    paths = spreading_ice(tmp_path)
+    assert not job(tmp_path, "chain", paths[:1], model(tmp_path)).returncode
+    refused = job(tmp_path, "chain", paths, model(tmp_path))
+    assert refused.returncode == 1
+    assert "start it again" in refused.stderr
