@@ -3,6 +3,7 @@
 import pytest
 
 import gridlink
+from tests.runs.mishaps import cut_power
 from tests.runs.stories import NORTH, SOUTH, exchange, pair, put
 from tests.runs.test_redecompose import resume
 from tests.runs.test_replays_after_a_power_cut import cut_the_power, put_other_values
@@ -66,6 +67,23 @@ def test_so_must_other_cells(edited):
     edited.down()
     rewind(edited, "--to", 20)
     assert edited.up().link("ocean", cells=NORTH).next_time("out") == 20
+
+
+def test_any_edit_must_if_the_digests_are_gone_too(story):
+    run = story(pair(CUTS, CUTS, max_behind=20), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    exchange(ocean, air, 0, 10)
+    ocean.checkpoint(20), air.checkpoint(20)
+    exchange(ocean, air, 20)
+    cut_power(run, [ocean, air])
+    for file in run.dir.glob("data/*/*.digests"):
+        file.unlink()
+    run.up().link("air"), run.down()
+    more = pair(CUTS, CUTS | {"ranks": 2}, max_behind=20)
+    with pytest.raises(gridlink.ConfigError, match="could not be compared"):
+        resume(run, more)
+    rewind(run, "--to", 20)
+    assert resume(run, more).link("ocean").next_time("out") == 20
 
 
 def test_but_not_after_a_rewind(edited):

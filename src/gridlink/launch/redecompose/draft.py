@@ -72,6 +72,7 @@ class _Change:
         map_digests.refuse_if_repeated(maps, reached.past_restart)
         self.run = run = edited(view.spec, run, reached)
         refusals.refuse_lost_checkpoints(stored_run, run, reached)
+        refusals.refuse_untraced(stored_run, run)
         before, staying = with_settings(view.spec, run), couplings(run.components)
         view.couplings = {key: each for key, each in view.couplings.items() if key in staying}
         self._known = [name for name in run.components if name in view.spec.components]

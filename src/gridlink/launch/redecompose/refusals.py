@@ -83,6 +83,18 @@ def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, gain
         )
 
 
+def refuse_untraced(stored_run: StoredRun, run: RunSpec) -> None:
+    """A new shard would not know that a power cut has taken puts, and their digests too."""
+    for state in stored_run.states.values():
+        for name in sorted(state.members.keys() & run.components.keys()):
+            if state.untraced == "untold" and state.cannot_compare(run.components[name]):
+                raise ConfigError(
+                    f"a power cut may have taken puts of {name} that others have read, and its "
+                    "replay could not be compared with them. First go back with `gridlink rewind`, "
+                    "or run it as it was."
+                )
+
+
 def refuse_uncompared(name: str, carried: ComponentCarryover, run: RunSpec, history: int) -> None:
     """Only a digest is left of a piece that a power cut took. A rank checks its own cells."""
     for output, stream in carried.streams.items() if carried.must_compare(history) else ():
