@@ -56,3 +56,7 @@ values of the other sign in cells with no source. The test of extremes now uses 
 refused until all were at one read, which they never could be. Such an edit is now taken, with a warning. The reads in between are then by the
 map at some ranks and of first order at others: right in each cell, but not conserved across the seam. To refuse at every rank, each would
 need every producer's mask. Test: `test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank`.
+
+**A second reading** (by a model) found the test of totals stricter than the old. The case of `"cell"` and the expected failure became
+refusals, not passes: such a map beside any mask that it uses now stops the run, midway for invalid cells. The changelog has the upgrade step.
+The refusal also caught a first-order map: see `values7/03`.

@@ -1,5 +1,6 @@
 """Through a map file, totals are kept or the map is refused, and no value depends on the ranks."""
 
+from contextlib import nullcontext
 from functools import partial
 
 import netCDF4
@@ -124,6 +125,26 @@ def test_a_second_order_map_shares_a_total_out_by_area_beside_absent_sources(tmp
     assert fractions.tolist() == (~RIVERS.mask).repeat(2).tolist()
     scattered = Exchange(coupling, source, target, dealt(source, 3), dealt(target, 5), (1, 1))
     assert bits(scattered.read({"f": RIVERS})) == bits(found)
+
+
+@pytest.mark.parametrize("sign", ["conventions", "three weights", "S2", "none"])
+@pytest.mark.parametrize("mask", [None, [[1, 1, 0]]], ids=["invalid", "masked"])
+def test_scrips_weights_are_of_first_order_though_one_is_negative(tmp_path, sign, mask):
+    """With no sign of SCRIP, it may be ESMF's second-order map, renamed for OASIS."""
+    weight = np.array([-0.01, 0.51, 0.5])
+    variables = {"src_grid_dims": ("rank", [3, 1]), "dst_grid_dims": ("rank", [1, 1])}
+    names = ("col", "row", "S") if sign == "S2" else ("src_address", "dst_address", "remap_matrix")
+    for name, values in zip(names, ([1, 2, 3], [1, 1, 1], weight), strict=True):
+        variables[name] = ("links", values)
+    if sign == "three weights":
+        variables["remap_matrix"] = ("links three", np.outer(weight, [1, 0, 0]))
+    if sign == "S2":
+        variables["S2"] = ("links two", np.zeros((3, 2)))
+    said = {"conventions": "SCRIP"} if sign == "conventions" else {}
+    path = write(tmp_path / "map.nc", variables, map_method="Conservative remapping", **said)
+    with pytest.raises(ConfigError, match="second-order") if sign == "none" else nullcontext():
+        exchange = Exchange(couple(weights=str(path)), globe(3, 1, mask), globe(1, 1))
+        assert exchange.read({"f": np.ma.masked_equal([2, 2, 9.0], 9)})["f"][0].tolist() == [2]
 
 
 @pytest.mark.parametrize("said", [{"map_method": "Conservative remapping"}, {}])

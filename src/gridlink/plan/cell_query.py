@@ -73,7 +73,7 @@ def query(
         from gridlink.regrid import mapfile
 
         linked = mapfile.needed(read.weights, cells)
-        by_edges = mapfile.misstates_overlaps(read.weights) or mapfile.is_second_order(read.weights)
+        by_edges = mapfile.misstates_overlaps(read.weights) or mapfile.needs_negatives(read.weights)
         if not (read.fills_nearest or by_edges):
             return _put_to(patches, Query(cells=linked))
 

@@ -108,13 +108,14 @@ def _by_map(
             mapfile.refuse_unconserving(path)
     if not by_cell:
         mapfile.refuse_local(path)
-    rows, is_second_order = mapfile.read_rows(path, source, target), mapfile.is_second_order(path)
+    rows, needs_negatives = mapfile.read_rows(path, source, target), mapfile.needs_negatives(path)
     # With slopes, these could not both conserve and be fraction times value.
     is_shared_out = (
         extensive or field_group.weighted or (by_cell and read.merge_begins is not UNSET)
     )
-    if (is_second_order and is_shared_out) or (extensive and mapfile.misstates_overlaps(path)):
+    if (needs_negatives and is_shared_out) or (extensive and mapfile.misstates_overlaps(path)):
         return mapfile.true_overlaps(path, source, target), "", False
+    is_second_order = needs_negatives and not mapfile.is_by_scrip(path)
     if is_second_order and excused is not None:
         excused.append(_NEEDS_ALL_SOURCES)
         return rows, path, False

@@ -64,7 +64,7 @@ def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Row
     return rows
 
 
-def is_second_order(path: str | os.PathLike[str]) -> bool:
+def needs_negatives(path: str | os.PathLike[str]) -> bool:
     """Whether it conserves, and needs negative weights to do so.
 
     From a fine grid to a coarse one all weights are small, so they are compared with the largest.
@@ -74,6 +74,15 @@ def is_second_order(path: str | os.PathLike[str]) -> bool:
         says_so = "second" in file.text(None, "ESMF_regrid_method").lower()
         least = _ROUNDING if says_so else _SLIVER * min(weight.max(initial=0), 1)
         return bool((weight < -least).any()) and not _why_unconserving(file)
+
+
+def is_by_scrip(path: str | os.PathLike[str]) -> bool:
+    """Its second order has weights of its own, so a negative one of the first is only an error.
+
+    The names of the variables do not tell, since ESMF's maps are renamed for OASIS.
+    """
+    with open_file(path) as file:
+        return file.text(None, "conventions") == "SCRIP" or bool(_unused(file))
 
 
 def misstates_areas(path: str | os.PathLike[str]) -> bool:
@@ -155,7 +164,7 @@ def has_negatives(path: str | os.PathLike[str]) -> bool:
 
 
 def _unused(file: File) -> str:
-    if file.shape(_weights_name(file))[1:] != (3,):
+    if file.shape(_weights_name(file))[1:] != (3,) and "S2" not in file:
         return ""
     return (
         "this map has three weights for each link, and is used as first order: the two for "
