@@ -42,6 +42,14 @@ def stored_grids(folder: RunFolder, component: str) -> dict[str, set[str]]:
     return found
 
 
+def has_joined(folder: RunFolder, component: str) -> bool:
+    """Whether all its ranks have, so that each one's cells will be compared with stored ones."""
+    if (folder.inheritance_dir / component / COMPONENT_FILE).exists():
+        return True
+    view = admin.browse(folder, max(20, folder.manifest().run.lost))
+    return view.components[component].registration == "sealed"
+
+
 def stored_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
     """By grid, the cells with which the component's ranks have joined. Empty until all have."""
     if not ((place := folder.inheritance_dir / component) / COMPONENT_FILE).exists():

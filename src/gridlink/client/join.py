@@ -35,7 +35,7 @@ from gridlink.config.earlier_fields import for_a_model
 from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
-from gridlink.grids.earlier_release import refusals_deferred
+from gridlink.grids.earlier_release import copies_unchecked, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
@@ -90,7 +90,8 @@ def join(
             return replay(grid)
         except ConfigError:
             for release in ("0.3.0", "0.4.0"):
-                with suppress(ConfigError, KeyError):  # The tracks compare the digests themselves.
+                # The tracks compare the digests themselves.
+                with suppress(ConfigError, KeyError), copies_unchecked():
                     recorded = read_label(Path(recording)).run.components[component]
                     return _on_its_grids(replay, grid, component, recorded, lambda _: True, release)
             raise
@@ -125,7 +126,7 @@ def join(
     try:
         return live(grid)
     except ConfigError:
-        from gridlink.client.earlier_grids import changed_since_0_4, stored_digests
+        from gridlink.client.earlier_grids import changed_since_0_4, has_joined, stored_digests
 
         with refusals_deferred():
             grids = _grids(spec, _grid_names(spec), grid)
@@ -135,7 +136,8 @@ def join(
         stored_digests(folder, component),
         "0.3.0" if manifest.begun_by_0_3 else "0.4.0",
     )
-    return _on_its_grids(live, grid, component, spec, stored.__contains__, release)
+    with copies_unchecked(has_joined(folder, component)):
+        return _on_its_grids(live, grid, component, spec, stored.__contains__, release)
 
 
 def _on_its_grids(

@@ -34,3 +34,5 @@ as_in_0_4 = _Switch()
 """Files are read with the masks, angles and edges that that release got wrong."""
 refusals_deferred = _Switch(VARIABLE)
 """A grid that only 0.3.0 would make is made all the same, and carries its `refusal`."""
+copies_unchecked = _Switch()
+"""Where the first copy of a cell stands, the others may be anything. For cells that are stored."""

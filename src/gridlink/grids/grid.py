@@ -27,7 +27,7 @@ from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
 from gridlink.grids.cells import Cells
 from gridlink.grids.centres import check_centres
 from gridlink.grids.copies import Copies
-from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4, refusals_deferred
+from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4, copies_unchecked, refusals_deferred
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
 from gridlink.grids.labelled import check_arguments
@@ -334,9 +334,11 @@ class Grid:
         if self._copies is None:
             return cells
         flat = checked_indices(index, self.size)
-        owned = self._copies.corrections(flat, np.zeros(len(flat), bool) if halo is None else halo)
-        polygons.check(owned.lon, owned.lat, owned.mask, owned.index, self.shape)
-        if self._first_stands:  # Only now, so that no new run gets round those checks.
+        if not (self._first_stands and copies_unchecked):
+            halo = np.zeros(len(flat), bool) if halo is None else halo
+            owned = self._copies.corrections(flat, halo)
+            polygons.check(owned.lon, owned.lat, owned.mask, owned.index, self.shape)
+        if self._first_stands:
             firsts = self._copies.firsts()
             owned = firsts.take(np.isin(firsts.index, flat))
         return structs.replace(Cells.merge([owned, cells]), parallels=cells.parallels)
