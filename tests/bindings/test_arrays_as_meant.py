@@ -211,8 +211,11 @@ def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(start_run, par
         lambda land: np.ma.array(0 * TRUTH, mask=land[:4]),
         lambda land: np.ma.array((0 * DEEP)[1], mask=land),
         lambda land: -np.ma.array(0 * TRUTH, mask=land),
+        lambda land: np.ma.array(np.ma.zeros(TRUTH.shape), mask=land),
+        lambda land: np.ma.array(np.ma.zeros(TRUTH.shape).copy(), mask=np.ma.array(land)),
+        lambda land: np.ma.array(np.ma.zeros(DEEP.shape)[1], mask=land[:4]),
     ],
-    ids=["whole", "rows of land", "one level", "computed"],
+    ids=["whole", "rows of land", "one level", "computed", "masked", "a copy", "a masked level"],
 )
 def test_a_get_leaves_the_array_that_a_mask_was_made_from_alone(start_run, masked):
     land, run = TRUTH < 3, run_of(start_run, '["t"]')
@@ -240,6 +243,20 @@ def test_a_view_of_an_array_with_its_own_mask_follows_later_gets(start_run, made
         south = sst[0]
         b.get("in", 1, out={"t": sst})
     assert south.mask.sum() == 7
+
+
+@pytest.mark.parametrize(
+    "values", [np.zeros, np.ma.zeros, lambda size: np.ma.zeros(size).copy(), np.ma.masked_all]
+)
+@pytest.mark.parametrize("part", [np.s_[:], np.s_[10:-10]], ids=["whole", "inner"])
+def test_a_reshaped_view_sets_the_mask_of_its_array(start_run, values, part):
+    size, run = 40 if part == np.s_[:] else 60, run_of(start_run, '["t"]')
+    flat = np.ma.array(values(size), mask=np.zeros(size, bool))
+    view = (flat if size == 40 else flat[part]).reshape(TRUTH.shape)
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
+        b.get("in", 0, out={"t": view})
+    assert flat[part].mask.sum() == 7
 
 
 def test_a_kept_frame_keeps_its_mask_and_an_early_view_follows_if_asked_to(start_run):

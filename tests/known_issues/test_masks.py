@@ -17,6 +17,16 @@ def test_a_get_into_a_view_leaves_the_array_that_its_mask_was_made_from_alone(st
     promised(not land.any(), "land has the read's mask")
 
 
+@open_bug("values7/01")
+def test_a_get_into_slices_of_values_and_mask_leaves_that_mask_alone(start_run):
+    land, run = np.zeros((6, 10), bool), run_of(start_run, '["t"]')
+    sst = np.ma.array(np.zeros(land.shape)[1:-1], mask=land[1:-1])
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
+        outcome(b.get, "in", 0, out={"t": sst})
+    promised(not land.any(), "land has the read's mask")
+
+
 @open_bug("reports/12")
 def test_a_read_that_a_second_order_map_refused_has_one_order_at_all_ranks(story, tmp_path):
     halves = read_across_the_edit(story, tmp_path)

@@ -64,18 +64,25 @@ def _borrows_mask(array: NDArray[Any]) -> bool:
     A mask that nothing else refers to is marked as the array's own, so views may be taken later.
     """
     state, base = vars(array), array.base
-    if state.get(_OWNS_MASK) or isinstance(base, np.ma.MaskedArray):
+    if state.get(_OWNS_MASK) or _may_be_a_view(array):
         return False
     held = [state["_mask"], state["_mask"].base]
-    if held[1] is not None and getattr(base, "base", None) is not None:
-        return (
-            False  # Values and mask are both views, as in `big[1:-1]`, which must write to `big`.
-        )
     if held[1] is not None and held[1] is base:
         return False  # A frame's field, whose values and mask lie in one buffer.
     is_alone = is_unused(held, 0, own_views=1) and (held[1] is None or is_unused(held, 1, 1))
     state[_OWNS_MASK] = is_alone
     return not is_alone
+
+
+def _may_be_a_view(array: NDArray[Any]) -> bool:
+    """Of a masked array `big`, whose mask it must then set."""
+    base, mask = array.base, np.ma.getmaskarray(array)
+    if not isinstance(base, np.ma.MaskedArray):  # `big[1:-1]` does not refer to `big`.
+        return mask.base is not None and getattr(base, "base", None) is not None
+    # `big.T` refers to `big`, or else to a masked array that gave `big` only its values.
+    is_whole_view = mask.base is not None and mask.nbytes == _owner(mask).nbytes
+    is_rearranged = (array.shape, array.strides) != (base.shape, base.strides)
+    return (is_whole_view and is_rearranged) or shares_memory(mask, np.ma.getmask(base))
 
 
 def _owner(array: NDArray[Any]) -> NDArray[Any]:
