@@ -24,3 +24,7 @@ descriptor, since the standard's has no span.
 returns: a put would read freed memory, and a get would write to it. `bind(c)`, `class(*)` and `asynchronous` dummies
 get the wrong address or the copy. `volatile` does not compile. A `bind(c)` dummy makes `state%sst` itself right, but
 hides the span, so the wrong section could not be refused.
+
+**The remedy was told in part.** `sst(0:, 0:) => state%sst` is refused if `state` is allocatable or a pointer. gfortran 12 copies
+`state`'s descriptor, with its type, and a derived type is the only sign of a `state%sst` that was passed with the wrong address. So
+the refusal stays. `state(:, :)%sst` gives right values at `-O0` and `-O2`, and the message and manual now ask for the subscripts.

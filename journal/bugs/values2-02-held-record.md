@@ -37,3 +37,6 @@ before it, which is what 0.4.0's manual says. Only the calendar's slack is left,
 It costs a forecast that gets sparser a `.drop_vars("time")`, which the message names, and the refused put can be made again.
 Test: `test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date`. It replaces the tests that let a record be held longer, and
 the test of `clients/13` is back at 04:00. A date that never moves in a rank's life is still not checked: it is also that of a constant field.
+
+**Open again, as a refusal.** A second reader (a model) found the tests of the rule of one spacing stricter on stale puts, and
+noted that it refuses this bug's right programs again. The README lists that, and the changelog has the upgrade step.

@@ -17,3 +17,6 @@ as those of a series with a record missing, so the test of `clients/13` had to m
 **Test.** `test_the_record_in_force_is_taken`.
 
 **Tightened** to four times the last spacing. See `values5-06-stale-record-for-days.md`.
+
+**Open again, as a refusal.** A second reader (a model) found the tests of the rule of one spacing stricter on stale puts, and
+noted that it refuses this bug's right programs again. The README lists that, and the changelog has the upgrade step.

@@ -18,3 +18,6 @@ A weak reference to the `out` array would miss `big[1:-1]`, which is gone after 
 **Undone.** The scan caused `values5/09` and `clients6/07`. A scratch mask also cannot be told from a land mask that the get would
 spoil (`clients1/13`), and 0.4.0's manual asks for a mask for each array. So it is refused again, and that test is gone. Such a model
 reads into its plain arrays, and finds the missing cells in `frame[name].mask`.
+
+A second reader (a model) noted that the new test is the opposite of the old, and allowed it since the input is ambiguous. It
+breaks a program that ran under 0.4.0, so the changelog has the upgrade step.

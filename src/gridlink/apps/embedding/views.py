@@ -37,7 +37,8 @@ def _view(array: bytes, what: str) -> NDArray[Any]:
         raise UsageError(
             f"{what} is a component of an array of a derived type, or a pointer to one, whose "
             "address this compiler may pass wrongly. Give a plain array. For a field, a whole "
-            "pointer whose lower bound is not 1 will also do: sst(0:, 0:) => state(1:n, 1:m)%sst."
+            "pointer will also do, if its lower bound is not 1 and its target has subscripts: "
+            "sst(0:, 0:) => state(:, :)%sst."
         )
     if kind not in _TYPES or not 0 <= dims <= 4:
         raise UsageError(f"{what} must hold 32- or 64-bit numbers, in at most 4 dimensions.")
