@@ -10,9 +10,12 @@
 
 **Fix.** A replay finds them in the corners that all the ranks have recorded.
 
-**Left.** Recordings of 0.4.0 have no corners. A read from an `initial` file has the same fault in the run, in both `sent` and `received`: it is answered
-before the other ranks have joined, and no fix was tried.
+A read from an `initial` file had the same fault in the run. It is answered before the other ranks have joined, so its budget is now worked out
+when it is first asked for, from their registrations. Waiting in the get was rejected, as it would hold up programs that ask for no budget, and
+so was taking the areas from the plan, which needs the producer too.
 
-**Cost.** Each such rank reads the whole grid once.
+**Left.** Recordings of 0.4.0 have no corners.
+
+**Cost.** Each such rank reads the whole grid once. The budget of such an `initial` read waits for the component's other ranks, and needs the brokers.
 
 **Test.** `tests/runs/test_recording_of_own_corners.py`.

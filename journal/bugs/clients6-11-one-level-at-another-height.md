@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_a_single_level_is_compared_too`.
+
+**Later.** The fix of images' `height` dimension took that name's role away, and this test failed. A `height` of one value is a level again.

@@ -41,3 +41,9 @@ copy is still just a move. Refusing every rewind past a crossing was rejected, s
 
 Identity can do no more for the files. An archive could refuse to move what another crossing wrote, but would then refuse a moved run
 that is rewound too.
+
+## A recording's later frames
+
+The same proof serves a recording. Rank 0 signs it in each life, and a folder on a new file system that lacks the last signature is refused
+before it takes the recording over, so it moves nothing (`test_a_copy_takes_over_no_recording_that_its_original_has_gone_on_with`). An older backup that is
+restored on another file system needs a new recording too. A copy that was taken during the original's last job has that job's name, and still passes for a move.

@@ -27,8 +27,8 @@ def job(run, days, out, ranks=(0, 1), value=0):
     return statuses
 
 
-def even_job(run, days, out, value=0):
-    ranks = [start_archiver(run, "--out", out, rank=rank) for rank in range(2)]
+def even_job(run, days, out, value=0, count=2):
+    ranks = [start_archiver(run, "--out", out, rank=rank) for rank in range(count)]
     with run.join("ocean", grid=NO_LAND) as ocean:
         put_daily(ocean, days, value)
     results(ranks)
@@ -152,3 +152,24 @@ def test_after_a_rewind_only_those_before_the_cut_are_finished(start_run, tmp_pa
     assert job(run, range(4, 7), tmp_path / "b", [1, 0], value=100) == [0, 0]
     assert means(tmp_path / "a") == [0, 1, 2, 3]
     assert means(tmp_path / "b")[-3:] == [104, 105, 106]
+
+
+def test_a_new_folder_is_not_owed_days_that_the_old_one_has_whole(start_run, tmp_path):
+    """One rank alone makes those reads again, as it may after a power cut too."""
+    run = even_job(start_run(TWO_RANKS), range(2), old := tmp_path / "old")
+    assert job(run, range(2, 5), old, [0]) == [0]
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    assert job(run, [], old, [1]) == [0]
+    assert job(restore(run, tmp_path), range(5, 7), tmp_path / "new") == [0, 0]
+    assert means(old) + means(tmp_path / "new")[-2:] == list(range(7))
+
+
+def test_a_folder_whose_files_are_all_finished_is_left_untouched(start_run, tmp_path):
+    text = TWO_RANKS + 'checkpoint_every = "10d"'
+    run = even_job(start_run(text), range(2), old := tmp_path / "old")
+    even_job(run.up(), range(2, 4), old)
+    before = sorted(old.rglob("*"))
+    assert any(each.suffix == ".compared" for each in before)
+    edit(run, text.replace("ranks = 2", "ranks = 3"))
+    even_job(run.up(), range(4, 6), tmp_path / "new", count=3)
+    assert sorted(old.rglob("*")) == before

@@ -26,7 +26,7 @@ def backed_up_during_the_job(start_run, tmp_path):
     run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
     shutil.copytree(run.dir, backup := tmp_path / "backup", symlinks=True)
     assert job(run, range(2, 5), tmp_path / "a", [0]) == [0]
-    shutil.copytree(run.dir / "archive-lives", backup / "archive-lives", dirs_exist_ok=True)
+    shutil.copytree(run.dir / "lives", backup / "lives", dirs_exist_ok=True)
     shutil.rmtree(run.dir)
     backup.rename(run.dir)
     return run

@@ -4,9 +4,6 @@ import shutil
 import tempfile
 from pathlib import Path
 
-import numpy as np
-import xarray
-
 import gridlink
 from gridlink.wire.folder import RunFolder
 from tests.known_issues.verdict import open_bug, outcome, promised
@@ -14,7 +11,6 @@ from tests.runs import stored
 from tests.runs.stories import SOUTH, pair, put
 from tests.runs.test_identity import copy, stopped
 from tests.runs.test_recording_is_faithful import NORTHERN_SEA, tape
-from tests.runs.test_recording_of_own_corners import columns, first_frames
 
 __all__ = ["tape"]
 
@@ -57,12 +53,3 @@ def test_a_copy_whose_original_is_out_of_sight_is_another_run(story):
         found = branch.up().link("air").run_id
         branch.down()
     promised(found != original, "the copy has its original's run_id")
-
-
-@open_bug("clients6/02")
-def test_the_budget_of_an_initial_read_counts_another_ranks_copies_once(story, tmp_path):
-    xarray.Dataset({"x": (("j", "i"), np.ones((6, 14)))}).to_netcdf(file := tmp_path / "first.nc")
-    run = story(pair(air={"ranks": 2}, budget=True, lag=10, initial=str(file)))
-    links = (run.link("air", rank, **columns(7 * rank, 7 * rank + 7, width=14)) for rank in (0, 1))
-    total = sum(frame.budget("x").received for frame in first_frames(links))
-    promised(np.isclose(total, 4 * np.pi), f"the sphere has an area of {total}")

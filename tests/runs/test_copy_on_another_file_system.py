@@ -12,16 +12,20 @@ from tests.runs.test_identity import copy, stopped, swap_in
 from tests.runs.test_recording_is_faithful import tape  # noqa: F401
 
 
+def copy_and_hide(run, branch, place, put_in="far/away/elsewhere"):
+    branch.dir = Path(place, "copy")
+    branch.folder = RunFolder(branch.dir)
+    copy(run.dir, branch.dir)
+    (run.path / put_in).parent.mkdir(parents=True)
+    run.dir = run.dir.rename(run.path / put_in)
+    run.folder = RunFolder(run.dir)
+
+
 @pytest.mark.parametrize("put_in", ["old/run", "far/away/elsewhere"])
 def test_their_disks_cannot_be_mixed(story, put_in):
     run, branch = stopped(story), story(pair(), up=False)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
-        branch.dir = Path(place, "copy")
-        branch.folder = RunFolder(branch.dir)
-        copy(run.dir, branch.dir)
-        (run.path / put_in).parent.mkdir(parents=True)
-        run.dir = run.dir.rename(run.path / put_in)
-        run.folder = RunFolder(run.dir)
+        copy_and_hide(run, branch, place, put_in)
         for _ in range(2):
             air = branch.up().link("air")
             branch.down()
@@ -33,23 +37,32 @@ def test_their_disks_cannot_be_mixed(story, put_in):
             run.up()
 
 
-def test_a_recording_does_not_take_frames_from_both_in_turn(story, tape):  # noqa: F811
-    def job(run, *times):
-        put(run.up().link("ocean"), *times)
-        read(tape.record(run), *times)
-        run.down()
+def recorded_job(tape, run, *times):  # noqa: F811
+    put(run.up().link("ocean"), *times)
+    read(tape.record(run), *times)
+    run.down()
 
+
+def test_a_recording_does_not_take_frames_from_both_in_turn(story, tape):  # noqa: F811
     run, branch = story(pair()), story(pair(), up=False)
-    job(run, 0)
+    recorded_job(tape, run, 0)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
-        branch.dir = Path(place, "copy")
-        branch.folder = RunFolder(branch.dir)
-        copy(run.dir, branch.dir)
-        (run.path / "far/away").mkdir(parents=True)
-        run.dir = run.dir.rename(run.path / "far/away/elsewhere")
-        run.folder = RunFolder(run.dir)
-        job(branch, 10)
+        copy_and_hide(run, branch, place)
+        recorded_job(tape, branch, 10)
         with pytest.raises(gridlink.ConfigError, match="a copy of this run"):
-            job(run, 10)
-        job(branch, 20)
+            recorded_job(tape, run, 10)
+        recorded_job(tape, branch, 20)
     read(tape.replay(), 0, 10, 20)
+
+
+def test_a_copy_takes_over_no_recording_that_its_original_has_gone_on_with(story, tape):  # noqa: F811
+    run, branch = story(pair()), story(pair(), up=False)
+    recorded_job(tape, run, 0)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        copy_and_hide(run, branch, place)
+        recorded_job(tape, run, 10, 20)
+        with pytest.raises(gridlink.ConfigError, match="a copy of this run"):
+            tape.record(branch.up())
+        branch.down()
+    recorded_job(tape, run, 30)
+    read(tape.replay(), 0, 10, 20, 30)

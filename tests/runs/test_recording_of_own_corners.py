@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray
 
 from gridlink import ConfigError, Grid
 from tests.harness import PATIENCE
@@ -50,6 +51,17 @@ def test_a_cell_that_another_rank_repeats_counts_once(story, tape):
     live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
     again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
     assert np.allclose([each.budget("x") for each in again], [each.budget("x") for each in live])
+
+
+def test_it_does_in_an_initial_read_too_which_waits_for_no_other_rank(story, tape, tmp_path):
+    xarray.Dataset({"x": (("j", "i"), np.ones((6, 14)))}).to_netcdf(file := tmp_path / "first.nc")
+    run = story(pair(air={"ranks": 2}, budget=True, lag=10, initial=str(file)))
+    halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
+    live = [tape.record(run, r, **half).get("ocean", 0) for r, half in enumerate(halves)]
+    live[0]["x"][:] = 5
+    again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
+    for frames in live, again:
+        assert np.sum([each.budget("x") for each in frames], 0) == pytest.approx([4 * np.pi] * 2)
 
 
 @pytest.mark.parametrize("reduce", ["max", "min"])

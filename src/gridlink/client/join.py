@@ -15,6 +15,7 @@ from numpy.typing import ArrayLike
 from gridlink.client.carryover import inherit
 from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame, Out, copy_out
+from gridlink.client.initial_budgets import share_with_repeats
 from gridlink.client.input import Input
 from gridlink.client.link import Link
 from gridlink.client.merged_input import MergedInput, PartInput
@@ -39,7 +40,7 @@ from gridlink.grids.earlier_release import copies_unchecked, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
-from gridlink.plan.registration import Registration, grid_label, register
+from gridlink.plan.registration import LocalCells, Registration, grid_label, register
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import STOPPED
@@ -270,7 +271,8 @@ def enter(
     }
     starting = {i.coupling.input.grid for i in inputs.values() if i.coupling.input.initial}
     kept = {name: (grids[name], registration.grids[name]) for name in starting}
-    initial = partial(_initial, present, kept, bool(run.start))
+    repeats = cache(partial(share_with_repeats, locator.folder, component, registration))
+    initial = partial(_initial, present, kept, bool(run.start), repeats if spec.ranks > 1 else None)
     link = make_link(locator.folder, run, spec, registration, session, outputs, inputs, initial)
     link.couplings = present
     return link
@@ -339,6 +341,7 @@ def _initial(
     inputs: dict[str, Coupling],
     grids: dict[str, Any],
     dated: bool,
+    with_repeats: Callable[[str], LocalCells] | None,
     name: str,
     time: int,
     out: Out | None,
@@ -347,4 +350,4 @@ def _initial(
 
     coupling = inputs[name]
     grid, share = grids[coupling.input.grid]
-    return copy_out(initial_frame(coupling, grid, share, time, dated), out)
+    return copy_out(initial_frame(coupling, grid, share, time, dated, with_repeats), out)

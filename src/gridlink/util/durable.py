@@ -1,6 +1,7 @@
 """Writes that survive a power cut."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -22,3 +23,12 @@ def sync_folder(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def make_folder(path: Path) -> None:
+    """Make a folder and its parents durably."""
+    if not path.parent.exists():
+        make_folder(path.parent)
+    with suppress(FileExistsError):  # `exist_ok` looks again, when it may have gone.
+        path.mkdir()
+    sync_folder(path.parent)

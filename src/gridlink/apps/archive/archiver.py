@@ -12,6 +12,7 @@ from gridlink.apps.archive.earlier_folders import (
     Handover,
     earlier_folders,
     has_drafts,
+    has_shares,
     is_first_of_a_copy,
     note_folder,
 )
@@ -87,7 +88,7 @@ def archive(
             _persistently(partial(writer.withdraw, link), link, out)
             if link.run_id and consumer.inputs is None and writer.cells:
                 folders[name] = earlier_folders(consumer.handle, link, name, out)
-            for folder in filter(has_drafts, folders.get(name, [])):
+            for folder in filter(has_shares, folders.get(name, [])):
                 with suppress(ConfigError):  # It has another run's files by now.
                     old = new_writer[name](writer.cells, folder)
                     _persistently(partial(old.withdraw, link), link, folder)
@@ -126,16 +127,18 @@ def archive(
             earlier[read.name] = {
                 each: EarlierFolder(partial(writers_of, read, shares, each), store)
                 for each in left
-                if each in handovers[read.name]
+                if each in handovers[read.name] and has_drafts(each)
             }
         is_elsewhere = [folder.finishes(read) for folder in earlier[read.name].values()]
-        for each in () if any(is_elsewhere) else earlier[read.name]:
-            _persistently(partial(handovers[read.name][each].copy, read), read.link, out)
+        if at_work[read.name] and not any(is_elsewhere):
+            for handover in handovers[read.name].values():
+                _persistently(partial(handover.copy, read), read.link, out)
         for writer in at_work[read.name]:
             store(writer, read)
         is_owed = not (read.repeated or any(is_elsewhere) or is_first_of_a_copy(read.link, out))
         if at_work[read.name] and is_owed:
-            _persistently(partial(writers[read.name].owe, read.time), read.link, out)
+            owe = partial(writers[read.name].owe, read, folders.get(read.name, []))
+            _persistently(owe, read.link, out)
 
     at_work: dict[str, list[InputWriter]] = {}
     """For each input that has been read. This rank's own cells come first."""

@@ -15,10 +15,9 @@ from pathlib import Path
 from gridlink import Link, RunHandle
 from gridlink.apps.archive.input_writer import HIDDEN, InputWriter
 from gridlink.apps.archive.peers import shared
-from gridlink.apps.archive.series import make_folder
 from gridlink.apps.consumer import Read
 from gridlink.errors import ConfigError
-from gridlink.util.durable import write_whole
+from gridlink.util.durable import make_folder, write_whole
 
 
 def note_folder(handle: RunHandle, link: Link, out: Path) -> None:
@@ -60,7 +59,11 @@ def earlier_folders(handle: RunHandle, link: Link, name: str, out: Path) -> list
 
 
 def has_drafts(folder: Path) -> bool:
-    """Or files that only some ranks may have found to be of this history."""
+    return any(folder.glob(f"{HIDDEN}/*/steps/*.draft"))
+
+
+def has_shares(folder: Path) -> bool:
+    """Drafts, or files that only some ranks may have found to be of this history."""
     return any(folder.glob(f"{HIDDEN}/*/steps/*"))
 
 

@@ -129,10 +129,14 @@ class InputWriter:
         is_first = all(order(file.name) > order(name) for file in self._steps.files(self._pattern))
         return is_first and not self._steps.is_owed(name)
 
-    def owe(self, t: int) -> None:
-        """No other folder has this read, so its file may not be left out as one of the first."""
-        if not self._guest and not self._had_files and t > self._blank_to:
-            self._steps.owe(self.file_of(t))
+    def owe(self, read: Read, earlier: Sequence[Path]) -> None:
+        """Unless an earlier folder has its file, that may not be left out as one of the first."""
+        if self._guest or self._had_files or read.time <= self._blank_to:
+            return
+        (layout, fit), name = self._version(read), self.file_of(read.time)
+        files = filter(Path.exists, (folder / name for folder in earlier))
+        if not any(layout.is_in(file, fit(read.frame), self.cells) for file in files):
+            self._steps.owe(name)
 
     def inherit_blanks(self, folders: Sequence[Path], rewinds: Sequence[int]) -> None:
         """If another rank wrote these cells last, in an earlier folder, go on from where it was."""

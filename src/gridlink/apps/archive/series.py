@@ -31,7 +31,7 @@ from pathlib import Path
 
 from gridlink.apps.archive.peers import Peers, shared
 from gridlink.errors import ConfigError, DataLost
-from gridlink.util.durable import sync_folder
+from gridlink.util.durable import make_folder, sync_folder
 from gridlink.util.exclusive import unused
 
 log = logging.getLogger(__name__)
@@ -458,12 +458,3 @@ def _drop(draft: Path) -> None:
         for mark in draft.glob("*written"):
             mark.unlink(missing_ok=True)
     shutil.rmtree(draft, ignore_errors=True)
-
-
-def make_folder(path: Path) -> None:
-    """Make a folder and its parents durably."""
-    if not path.parent.exists():
-        make_folder(path.parent)
-    with suppress(FileExistsError):  # `exist_ok` looks again, when it may have gone.
-        path.mkdir()
-    sync_folder(path.parent)

@@ -13,8 +13,7 @@ from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
-from gridlink.apps.archive.series import make_folder
-from gridlink.util.durable import sync_folder
+from gridlink.util.durable import make_folder, sync_folder
 
 _BLANK = "blank"
 """In place of a run, for cells without sources: they are the same in every history."""

@@ -1,7 +1,6 @@
 """A link whose puts and gets use a C or Fortran model's own arrays."""
 
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import combinations
 from typing import Any, NamedTuple
@@ -42,7 +41,7 @@ class _Read(NamedTuple):
     """What can be asked of a frame after the get. Keeping the frame would keep its memory."""
 
     window: tuple[int, int]
-    budgets: dict[str, Any]
+    budgets: Mapping[str, Any]
     parts: Mapping[str, Callable[[str], Floats]]
 
 
@@ -132,10 +131,7 @@ class Joined:
             set_truths(valid, _validity(frame, bundle, name, "valid"), self._truth)
         for name, fraction in bundle.fractions.items():
             fraction[...] = _validity(frame, bundle, name, "fraction")
-        read = self._last[input] = _Read(frame.window, {}, frame._parts or {})
-        for name in frame if self.link.couplings[input].input.budget else ():
-            with suppress(UsageError):
-                read.budgets[name] = frame.budget(name)
+        self._last[input] = _Read(frame.window, frame._budgets or {}, frame._parts or {})
 
     def window(self, input: str) -> tuple[int, int]:
         return self._last_read("window", input).window

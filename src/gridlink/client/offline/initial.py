@@ -1,11 +1,13 @@
 """Reads before an input's first window, answered from its `initial` file."""
 
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from gridlink.client.budgets import from_storage
-from gridlink.client.frame import Frame
+from gridlink.client.budgets import budgeted, from_storage
+from gridlink.client.frame import Budget, Frame
+from gridlink.client.initial_budgets import LateBudgets
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
@@ -19,11 +21,17 @@ if TYPE_CHECKING:
 
 
 def initial_frame(
-    coupling: Coupling, grid: Grid, share: LocalCells, t: int, dated: bool = False
+    coupling: Coupling,
+    grid: Grid,
+    share: LocalCells,
+    t: int,
+    dated: bool = False,
+    with_repeats: Callable[[str], LocalCells] | None = None,
 ) -> Frame:
     """The file is on the consumer's grid. It has one record for all such reads, or one for each.
 
-    Only a run that is `dated` heeds how far apart they are.
+    Only a run that is `dated` heeds how far apart they are. If there are other ranks,
+    `with_repeats` gives a grid's share with their cells taken into account.
     """
     from gridlink.client.offline.stored_field import GridCheck, StoredField, check_together
     from gridlink.grids.files.netcdf import open_file
@@ -47,7 +55,14 @@ def initial_frame(
         for name, plain in values.items()
     }
     fractions = {name: (~values.mask).astype(np.float64) for name, values in fields.items()}
-    budgets = from_storage(coupling, budget_areas(coupling, share), fields, fractions)
+    is_late = with_repeats and share.partial and coupling.input.budget
+    as_read = {name: field.copy() for name, field in fields.items()} if is_late else fields
+
+    def integrate() -> dict[str, Budget]:
+        counted = with_repeats(coupling.input.grid) if with_repeats and is_late else share
+        return from_storage(coupling, budget_areas(coupling, counted), as_read, fractions)
+
+    budgets = LateBudgets(budgeted(coupling), integrate) if is_late else integrate()
     return Frame(t, coupling.window(t), fields, fractions.__getitem__, budgets, specs)
 
 

@@ -14,6 +14,7 @@ from gridlink.config.coupling import couplings, inputs_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.lives import begin_life, is_abandoned
 from gridlink.wire.folder import RunFolder
 
 FORMAT = 2
@@ -86,23 +87,38 @@ def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> 
             f"{path} was begun before an edit of `budget`, `normalize`, `areas`, `vectors` or "
             "`extensive`, which change its budgets. Record into another folder."
         )
-    _follow_crossing(path, folder.manifest().crossing)
+    _follow_crossing(path, folder)
 
 
-def _follow_crossing(path: Path, crossing: str) -> None:
+def _follow_crossing(path: Path, folder: RunFolder) -> None:
     """A folder that has come to another file system takes the recording over, as if it was moved.
 
-    If the folder that it came from then goes on too, it was a copy.
+    If the folder that it came from goes on too, before or after that, it was a copy.
     """
-    last = ""
+    last, crossing = "", folder.manifest().crossing
+    refusal = _taken(path, "a copy of this run, on another file system")
     for number in count(1):
         file = path / f".crossing.{number}"
         if last == crossing:
             if file.exists():
-                raise _taken(path, "a copy of this run, on another file system")
+                raise refusal
             return
+        life = path / ".life"
+        is_takeover = life.exists() and not file.exists()
+        if is_takeover and is_abandoned(folder.path, _place(folder), life.read_text()):
+            raise refusal
         _write_first(file, crossing.encode())
         last = file.read_text()
+
+
+def sign(path: Path, folder: RunFolder) -> None:
+    """One rank does, so that no folder from before this job can take the recording over."""
+    if life := begin_life(folder.path, _place(folder)):
+        write_whole(path / ".life", life.encode(), BY_UMASK)
+
+
+def _place(folder: RunFolder) -> str:
+    return home.mark if (home := folder.manifest().home) else ""
 
 
 def adopt(path: Path, run_id: str, run: RunSpec) -> None:

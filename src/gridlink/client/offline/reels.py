@@ -331,8 +331,11 @@ class Sent(Reel):
     def __init__(self, root: Path, coupling: Coupling) -> None:
         planes = [(name, "f8", (spec.levels or 1,)) for name, spec in budgeted(coupling).items()]
         super().__init__(root / coupling.name / "sent", coupling, np.dtype(sorted(planes)))
+        self._first = coupling.first
 
     def write(self, frame: Frame) -> None:
+        if frame.time < self._first:  # An `initial` file sent just what was received.
+            return
         stored = np.zeros((), self.layout)
         for name in self.layout.names or ():
             stored[name] = frame.budget(name).sent if name in frame else np.nan

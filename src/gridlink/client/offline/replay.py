@@ -26,7 +26,7 @@ from gridlink.client.offline.merges import (
     recorded_coverage,
 )
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import adopt, read_label, write_label
+from gridlink.client.offline.recording import adopt, read_label, sign, write_label
 from gridlink.client.offline.reels import CountedTrack, Sent, Track, of_counted, take_back
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -78,6 +78,8 @@ class RecordingLink(Link):
     def _prepare(self) -> None:
         root, inputs = self._root, inputs_of(self.run.components, self.component)
         adopt(root, self.run_id, self.run)
+        if self.rank == 0:
+            sign(root, self.folder)
         if self.rewinds or (root / "history").exists():
             take_back(root, inputs.values(), self.rewinds)
         for name, coupling in inputs.items():

@@ -254,7 +254,7 @@ def _single_levels(file: File, variable: str) -> list[str]:
         if name in file
         and file.is_numeric(name)
         and file.shape(name) in ((), (1,))
-        and role_in(file, name) == "z"
+        and (role_in(file, name) == "z" or name.lower() == "height")
     ]
 
 

@@ -1,0 +1,53 @@
+"""The budgets of a read from an `initial` file, for a rank that knows only its own cells.
+
+Its copies of other ranks' cells must not count. The get waits for nobody, so those ranks are waited
+for only when a budget is asked for.
+"""
+
+import time
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import suppress
+from functools import cache
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridlink.client.earlier_grids import joined_cells
+from gridlink.client.frame import Budget
+from gridlink.errors import PeerStalled, Timeout
+from gridlink.plan.registration import LocalCells, Registration
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.records import STOPPED
+
+
+def share_with_repeats(
+    folder: RunFolder, component: str, own: Registration, grid: str
+) -> LocalCells:
+    share, deadline = own.grids[grid], time.monotonic() + folder.manifest().run.stalled
+    while time.monotonic() < deadline:
+        if folder.stopped_file.exists():
+            raise STOPPED.error()
+        with suppress(Timeout):
+            if cells := joined_cells(folder, component):
+                places = np.searchsorted(cells[grid].index, share.cells.index)
+                return replace(share, repeats=cells[grid].repeats()[places])
+        time.sleep(0.2)
+    raise PeerStalled(f"This budget needs all of {component}'s ranks to have joined.", component)
+
+
+class LateBudgets(Mapping[str, Budget]):
+    def __init__(self, names: Collection[str], make: Callable[[], dict[str, Budget]]) -> None:
+        self._names, self._made = names, cache(make)
+
+    def __getitem__(self, name: str) -> Budget:
+        return self._made()[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (self._made(),)

@@ -1,0 +1,31 @@
+"""Tells what this history of a run wrote outside its folder from what another history did.
+
+A writer's life notes a random name in the run's folder, and signs its work with it. A backup or a
+copy of the folder lacks the names of the lives that came after it. `place` is the folder's own id.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from gridlink.util.durable import make_folder, sync_folder
+
+
+def begin_life(folder: Path, place: str) -> str:
+    """Gives its name, which is empty if it may not write to the folder."""
+    if place and os.access(folder, os.W_OK):
+        with suppress(PermissionError):
+            make_folder(notes := folder / "lives" / place)
+            (notes / (name := os.urandom(8).hex())).touch()
+            sync_folder(notes)
+            return f"{place}-{name}"
+    return ""
+
+
+def is_abandoned(folder: Path, place: str, life: str) -> bool:
+    """Machines that share no run folder know only of their own lives."""
+    if not place:
+        return False
+    theirs, _, name = life.partition("-")
+    notes = folder / "lives" / theirs
+    return (theirs == place or notes.exists()) and not (notes / name).exists()
