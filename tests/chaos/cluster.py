@@ -211,6 +211,10 @@ class Cluster:
         states = [line for line in lines if b".member: etcd member:" in line]
         return bool(states) and states[-1].endswith(b"serving")
 
+    def seeds_vote(self):
+        status = self.status()
+        return status is not None and all(broker.votes is not False for broker in status.brokers)
+
     def has_two_copies(self):
         """Whether the coordinator says that every rank's data is on two running brokers."""
         status = self.status()

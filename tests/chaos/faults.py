@@ -73,8 +73,14 @@ class Faults:
 
     def drain(self, machine):
         cluster = self._cluster
+        if machine in SEEDS:  # Until then the drain is refused.
+            cluster.wait("the seeds to vote", cluster.seeds_vote)
         broker = cluster.brokers.pop(machine)
-        admin.drain(cluster.folders[machine - 1], cluster.names[machine], PATIENCE)
+        try:
+            admin.drain(cluster.folders[machine - 1], cluster.names[machine], PATIENCE)
+        except BaseException:
+            cluster.brokers[machine] = broker  # It is still to be killed at the end.
+            raise
         self._await_exit(broker)
         yield
         self._restart(machine)
