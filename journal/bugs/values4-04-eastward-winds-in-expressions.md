@@ -14,6 +14,10 @@ pair could be a guest's vector along the grid: one that is named so, or two vari
 
 **Cost.** A run that 0.4.0 began keeps its grid's angle, with the usual warning.
 
-**What is left.** In that last case a guest's eastward pair is still turned. A grid has one angle, and a guest is not known in advance.
+**That last case.** A grid has one angle, and a guest is not known in advance. So the stand-in notes such fields in the run's folder, and `attach`
+refuses a vector of them (`test_a_guest_is_refused_a_vector_that_would_be_turned_twice`). Turning them to the grid's axes would spoil them for readers of single
+fields, and naming them in the registration would lock stored runs out.
+
+**What is left.** A guest that attaches before the stand-in's first join, or on a machine that does not share its first rank's folder, sees no note.
 
 **Test.** `test_eastward_winds_are_not_turned_though_no_pair_names_them`.

@@ -15,6 +15,7 @@ from gridlink.client.earlier_grids import (
     stored_cells,
     stored_grids,
 )
+from gridlink.client.eastward_fields import note_eastward
 from gridlink.client.join import as_archiver
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
@@ -191,6 +192,10 @@ class RunHandle:
     def declare_timeless(self, component: str) -> None:
         """Says that it keeps no state, so that the run may be rewound without its checkpoints."""
         admin.declare_role(self._folder, component, "stand-in")
+
+    def declare_eastward(self, component: str, fields: Mapping[str, set[str]]) -> None:
+        """Names, by output, components that ignore the grid's angle. No guest may pair them."""
+        note_eastward(self._folder, component, fields)
 
     def declare_archiver(self, component: str) -> None:
         """Says that it writes every saved step, in the fields and units that the step had."""

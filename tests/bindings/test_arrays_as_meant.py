@@ -139,6 +139,18 @@ def test_a_record_may_be_held_through_a_longer_month(start_run):
             a.put("out", day, {"t": field.assign_coords(time=month.astype("M8[ns]"))})
 
 
+def test_a_years_short_last_record_does_not_shorten_the_next(start_run):
+    run = start_run("""
+        run.start = "2001-12-19"
+        components.a = { ranks = 1, outputs.out = { every = "1d", fields = ["t"] } }
+    """)
+    records = np.array(["2001-12-19", "2001-12-27", "2002-01-01"], "M8[ns]")
+    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2002-01-12"):
+        for day in np.arange("2001-12-19", "2002-02-01", dtype="M8[D]"):
+            dated = xr.DataArray(TRUTH).assign_coords(time=records[records <= day][-1])
+            a.put("out", day, {"t": dated})
+
+
 class Negated(Tensor):
     """As PyTorch's `z.conj().imag`, whose memory holds the opposite of its values."""
 

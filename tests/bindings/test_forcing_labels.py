@@ -3,11 +3,12 @@
 import numpy as np
 import pytest
 
-from gridlink import ConfigError
+from gridlink import ConfigError, attach
 from tests.bindings.forced import run_file, saved
-from tests.bindings.netcdf_files import dataset
+from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_forcing_dates import opened, put
 from tests.bindings.test_forcing_times import uniform
+from tests.harness import gridlink_command
 
 VECTORS = ', vectors = [["u", "v"], ["a", "b"]]'
 
@@ -84,6 +85,27 @@ def test_vectors_lie_along_the_angle_that_they_name(angle, tmp_path):
     grids = opened([data], tmp_path, run_file('["u", "v", "a", "b"]' + VECTORS)).grids
     for grid in grids.values():
         np.testing.assert_allclose(grid.cells().angle, 90)
+
+
+def winds_on_a_turned_grid(start_run, tmp_path):
+    """A run, its stand-in's command, and what attaches a guest that reads a pair as a vector."""
+    (path,) = saved([currents(90.0, "degree", ("eastward_wind", "northward_wind"))], tmp_path)
+    grid = f'grid = {{ file = "{path}", angle = "angle" }}'
+    run = start_run(run_file('["u", "v", "a", "b"]', grid=grid))
+
+    def guest(*pair):
+        inputs = {"in": {"from": "files.out", "vectors": [list(pair)]}}
+        return attach("guest", inputs, grid=grid_of(4), run=run.folder.path)
+
+    return run, gridlink_command("stand-in", "files", path, "--until", "0"), guest
+
+
+def test_a_guest_is_refused_a_vector_that_would_be_turned_twice(start_run, tmp_path):
+    run, stand_in, guest = winds_on_a_turned_grid(start_run, tmp_path)
+    run.start(stand_in).result()
+    with pytest.raises(ConfigError, match='"a" is eastward or northward'):
+        guest("a", "b").close()
+    guest("u", "v").close()
 
 
 def test_an_eastward_vector_does_not_make_an_unnamed_one_eastward(tmp_path):

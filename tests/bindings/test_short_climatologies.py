@@ -105,6 +105,13 @@ def test_means_without_bounds_are_not_taken_for_their_last_snapshots(operator, e
     assert data.at("out", 200 * DAY)["x"].mean() == pytest.approx(200, abs=0.05)
 
 
+def test_monthly_means_of_weekly_snapshots_stand_for_their_months(tmp_path):
+    firsts = MONTHS[:13]
+    data = uniform((firsts[1:] + firsts[:-1]) / 2, (firsts[1:] - 1) // 7 * 7, since="2001-01-01")
+    files = [data.assign_attrs(history="cdo setyear,2001 -ymonmean weeks.nc mean.nc")]
+    assert put(opened(files, tmp_path, cycle=Years(1)), [200]) == [200]
+
+
 @pytest.mark.parametrize(("operator", "dates"), [("ymon", MONTHS[:12] + 15), ("yday", range(365))])
 def test_a_climatology_of_one_snapshot_a_month_or_day_keeps_its_dates(operator, dates, tmp_path):
     data = uniform(dates, dates, since="2001-01-01").assign_attrs(history=f"cdo {operator}mean a b")

@@ -1,9 +1,10 @@
 """Open bugs of input that is hard to tell from other input: it is misread."""
 
+import numpy as np
+
 from gridlink import ConfigError
-from tests.bindings.forced import run_file, saved
 from tests.bindings.test_forcing_dates import opened
-from tests.bindings.test_forcing_labels import currents
+from tests.bindings.test_forcing_labels import winds_on_a_turned_grid
 from tests.bindings.test_forcing_times import uniform
 from tests.known_issues.verdict import open_bug, outcome, promised
 
@@ -16,8 +17,9 @@ def test_files_that_are_missing_at_a_forecasts_spacing_are_a_gap(tmp_path):
 
 
 @open_bug("values4/04")
-def test_eastward_winds_beside_unnamed_variables_are_not_turned_for_a_guest(tmp_path):
-    data = currents(90.0, "degree", ("eastward_wind", "northward_wind"))
-    grid = f'grid = {{ file = "{saved([data], tmp_path)[0]}", angle = "angle" }}'
-    (made,) = opened([data], tmp_path, run_file('["u", "v", "a", "b"]', grid=grid)).grids.values()
-    promised(made.cells().angle is None, "they are put along the grid's axes")
+def test_eastward_winds_are_not_turned_for_a_guest_that_comes_first(start_run, tmp_path):
+    run, stand_in, guest = winds_on_a_turned_grid(start_run, tmp_path)
+    with guest("a", "b") as link:
+        run.start(stand_in).result()
+        got = outcome(link.get, "in", 0, timeout=60)
+    promised(isinstance(got, ConfigError) or np.allclose(got["a"], 1), "they are turned")

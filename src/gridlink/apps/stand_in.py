@@ -32,6 +32,7 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
             component,
         )
     if link.rank == 0 and link.run_id:
+        handle.declare_eastward(component, data.eastward)
         _declare(handle, component)
     if data.narrowed:
         log.warning("%s puts only the region that the run reads. The rest is masked.", component)

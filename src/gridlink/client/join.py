@@ -173,11 +173,13 @@ def attach(
 
     `inputs` has the keys of the run file's inputs. Reading begins at `link.next_time(input)`.
     """
+    from gridlink.client.eastward_fields import refuse_eastward_vectors
     from gridlink.config.runfile import guest
 
     folder = find_folder(run)
     manifest = folder.manifest()
     spec = guest(manifest.run, name, ranks, inputs)
+    refuse_eastward_vectors(folder, name, spec)
     check_world(name, ranks)
     rank = find_rank(name, ranks, rank)
     locator = RunLocator.of_rank(folder, manifest, name, rank)

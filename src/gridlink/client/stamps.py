@@ -53,9 +53,11 @@ class Stamps:
                 "Select the record of that time, and check that its file reaches so far. If this "
                 f'record is meant, as where records get sparser, use .drop_vars("{dates[0]}").'
             )
-        self._last[key] = stamp
+        before, self._last[key] = self._last[key], stamp
         if step and (step < _YEAR // 2 or not spacing):
-            self._spacings[key] = step
+            # Records may begin anew each year, which cuts its last one short.
+            is_new_year = self._date(before).year != self._date(stamp).year
+            self._spacings[key] = max(step, spacing) if is_new_year else step
 
     def _is_near(self, stamp: int, t: int, allowed: int) -> bool:
         if abs(stamp - t) < _YEAR // 2:

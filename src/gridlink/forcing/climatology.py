@@ -21,6 +21,7 @@ from gridlink.grids.arrays import Ints
 from gridlink.grids.files.netcdf import File
 
 _SHORTEST_YEAR = 360 * DAY
+_LATEST_MIDDLE = 17
 _CDO_GROUPS = "(?:y(?:seas|mon|day|hour)|dhour)"
 _CDO_OPERATOR = re.compile(
     rf"\b(?P<groups>{_CDO_GROUPS})(?:mean|avg|min|max|std|var|pctl)"
@@ -40,19 +41,32 @@ def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years, files: in
         axis = _in_one_cycle(file, axis, axis.bounds, units, cycle)
     elif records == 4:
         axis = _seasons(file, axis, units)
-    elif axis.method in ("", "point") and _is_dated_by_its_last(file, axis, units):
-        axis = replace(axis, method="mean")
+    elif axis.method in ("", "point"):
+        axis = _of_snapshots(file, axis, units)
     return axis
 
 
-def _is_dated_by_its_last(file: File, axis: TimeAxis, units: str) -> bool:
-    """Whether CDO made it of several snapshots a month or a day. It may leave out the bounds."""
+def _of_snapshots(file: File, axis: TimeAxis, units: str) -> TimeAxis:
+    """CDO dates a mean of several snapshots a month or a day by the last, and may give no bounds.
+
+    Late dates may also be those of a single snapshot, unless they wander through the month.
+    """
     last = _CDO_OPERATOR.search(file.text(None, "history"))
     if last is None or last["groups"] not in ("ymon", "yday"):
-        return False
+        return axis
     with any_year():
         dates = cftime.num2date(axis.stamps, units, axis.calendar)
-    return all(d.day >= 28 if last["groups"] == "ymon" else d.hour > 12 for d in dates)
+        if last["groups"] == "yday":
+            return replace(axis, method="mean") if all(d.hour > 12 for d in dates) else axis
+        days = {date.day for date in dates}
+        if max(days, default=0) <= _LATEST_MIDDLE:
+            return axis
+        if len(days) == 1 or min(days) >= 28:
+            return replace(axis, method="mean")
+        firsts = [date.replace(day=1, hour=0, minute=0, second=0) for date in dates]
+        begins = np.asarray(np.rint(cftime.date2num(firsts, units, axis.calendar)), np.int64)
+    ends = begins + DAY * np.array([date.daysinmonth for date in dates])
+    return replace(axis, method="mean", bounds=np.column_stack([begins, ends]))
 
 
 def _in_one_cycle(

@@ -24,7 +24,7 @@ from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import Years, refuse_drift
-from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for
+from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for, turns
 from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, record_units
@@ -171,6 +171,10 @@ class ForcingData:
         sampled = set() if forcing.keep_mask else checks.keys() - spec.grids.keys() - earlier
         masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
         self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
+        self.eastward = {
+            key: _eastward(records[key], grids[each.grid]) for key, each in spec.outputs.items()
+        }
+        """By output, the components that do not lie along their grid's axes."""
         self.last = last
         """The last time for which there is a put."""
         self._outputs, self._series, self._masked = spec.outputs, series, masked
@@ -240,6 +244,12 @@ def _records(
     for x, y in vectors:
         check_vector(records[x][0].field, records[y][0].field)
     return records
+
+
+def _eastward(records: Mapping[str, list[Record]], grid: Grid) -> set[str]:
+    names = {n for n, r in records.items() if r[0].field.component in ("eastward", "northward")}
+    has_angle = names and grid.cells([]).angle is not None
+    return names if has_angle and turns(grid.cells().angle) else set()
 
 
 def _refuse_totals(output: OutputSpec, records: Mapping[str, list[Record]]) -> None:

@@ -227,9 +227,9 @@ def _angle(
     turned, stated = None if as_in_0_4 else along or unnamed, None
     if turned and not isinstance(options.angle, str) and (declared or not east):
         stated = _angle_beside(turned, outline)
-    if east and turned and declared and (_turns(stated) or (unnamed and _turns(given))):
+    if east and turned and declared and (turns(stated) or (unnamed and turns(given))):
         raise _mixed(turned, east)
-    if _turns(stated):
+    if turns(stated):
         return stated
     if outline.edges is not None and not isinstance(options.angle, str):
         return None if along or east else given  # x is east, however the columns run.
@@ -248,7 +248,7 @@ def _angle(
     return given
 
 
-def _turns(angle: Floats | None) -> bool:
+def turns(angle: Floats | None) -> bool:
     return angle is not None and bool((np.nan_to_num(angle) % 360).any())
 
 
