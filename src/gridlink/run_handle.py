@@ -17,6 +17,7 @@ from gridlink.client.earlier_grids import (
 )
 from gridlink.client.eastward_fields import note_eastward
 from gridlink.client.join import as_archiver
+from gridlink.client.mask_gate import note_masks
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -196,6 +197,10 @@ class RunHandle:
     def declare_eastward(self, component: str, fields: Mapping[str, set[str]]) -> None:
         """Names, by output, components that ignore the grid's angle. No guest may pair them."""
         note_eastward(self._folder, component, fields)
+
+    def declare_masking(self, component: str) -> None:
+        """Says that a later job may need a wider mask, so no rank begins one before it joins."""
+        note_masks(self._folder, component)
 
     def declare_archiver(self, component: str) -> None:
         """Says that it writes every saved step, in the fields and units that the step had."""

@@ -10,12 +10,12 @@ from tests.bindings.test_stand_in_rejoins import spreading_ice
 from tests.harness import gridlink_command
 
 MODEL = """
-import gridlink, numpy as np
+import os, gridlink, numpy as np
 grid = gridlink.Grid.rectilinear(np.linspace(0, 360, 4), np.linspace(-90, 90, 3))
-with gridlink.join("model", grid=grid) as link:
+with gridlink.join("model", grid=grid, cells=grid.index[int(os.environ["GRIDLINK_RANK"])]) as link:
     saves = link.spec.checkpoint_every
     for t in range(link.restart_time if saves else link.next_time("air"), link.run.end, 86400):
-        link.put("air", t, {"y": np.ones((2, 3))})
+        link.put("air", t, {"y": np.ones(3)})
         print("read", t, link.get("in", t)["x"].tolist())
         if saves:
             link.checkpoint(t + 86400)
@@ -45,10 +45,11 @@ def whole_and_chain(tmp_path, reader):
 
 
 def model(tmp_path, more=""):
+    """One of its ranks has no sources in the first job, so its gets wait for nobody."""
     (tmp_path / "model.py").write_text(MODEL)
     return f"""
         [components.model]
-        ranks = 1
+        ranks = 2
         command = "{sys.executable} model.py"
         outputs.air = {{ every = "1d", fields = ["y"] }}
         inputs.in = "files.out"
@@ -77,8 +78,8 @@ def test_its_archive_is_that_of_an_unbroken_run(ranks, option, tmp_path):
 def test_a_model_with_checkpoints_reads_what_it_does_in_an_unbroken_run(tmp_path):
     outputs = whole_and_chain(tmp_path, model(tmp_path, 'checkpoint_every = "1d"'))
     whole, chain = ([line for line in each.splitlines() if "] read " in line] for each in outputs)
-    assert len(whole) == 8
-    assert chain == whole
+    assert len(whole) == 16
+    assert sorted(chain) == sorted(whole)
 
 
 def test_a_model_that_cannot_restart_is_not_started_twice(tmp_path):
@@ -87,3 +88,6 @@ def test_a_model_that_cannot_restart_is_not_started_twice(tmp_path):
     refused = job(tmp_path, "chain", paths, model(tmp_path))
     assert refused.returncode == 1
     assert "start it again" in refused.stderr
+    assert "] read " not in refused.stdout
+    again = job(tmp_path, "chain", paths, model(tmp_path))
+    assert (again.returncode, again.stdout.count("] read ")) == (0, 8)

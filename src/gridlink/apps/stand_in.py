@@ -33,6 +33,8 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
         )
     if link.rank == 0 and link.run_id:
         handle.declare_eastward(component, data.eastward)
+        if not all(data.grids[each.grid].mask.all() for each in link.spec.outputs.values()):
+            handle.declare_masking(component)
         _declare(handle, component)
     if data.narrowed:
         log.warning("%s puts only the region that the run reads. The rest is masked.", component)

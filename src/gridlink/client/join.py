@@ -18,6 +18,7 @@ from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.initial_budgets import share_with_repeats
 from gridlink.client.input import Input
 from gridlink.client.link import Link
+from gridlink.client.mask_gate import pass_gates
 from gridlink.client.merged_input import MergedInput, PartInput
 from gridlink.client.mpi_world import check_world
 from gridlink.client.net.discovery import (
@@ -112,7 +113,7 @@ def join(
 
     def live(grids: Grids) -> Link:
         poller = Poller(folder, manifest.run)
-        return enter(
+        link = enter(
             poller,
             locator,
             component,
@@ -123,6 +124,8 @@ def join(
             halo,
             component_carryover=component_carryover,
         )
+        pass_gates(folder, manifest.run, component, rank)
+        return link
 
     try:
         return live(grid)

@@ -33,6 +33,8 @@ class Launcher(ABC):
     """The longest that its supervisor sleeps."""
     stagger = 0.0
     """Seconds from one task's start to the next."""
+    starts_all = True
+    """Whether it has all of the run's tasks, and not one machine's share."""
     heir = False
     """Whether it takes over from a launcher that was lost, in the middle of a job."""
 

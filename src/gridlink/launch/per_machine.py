@@ -91,6 +91,7 @@ def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerCon
 
 class PerMachineLauncher(Launcher):
     rest = _LOOK_SECONDS
+    starts_all = False
 
     def __init__(self, run: RunSpec, folder: RunFolder, config: BrokerConfig, heir: bool) -> None:
         """An heir has taken the share over from a lost machine."""

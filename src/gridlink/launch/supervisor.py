@@ -12,6 +12,7 @@ from threading import current_thread, main_thread
 from typing import TypeVar
 
 from gridlink.client import admin
+from gridlink.client.mask_gate import set_gates
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, RunStopped
@@ -200,6 +201,7 @@ class _Supervisor:
         if launcher.heir:
             self._restart(self._tasks)
         else:
+            set_gates(launcher.folder, launcher.run, shut=launcher.starts_all)
             self._relaunch(self._tasks, job=True)
             self._start(self._tasks)
         while self._lives or not launcher.is_over():
