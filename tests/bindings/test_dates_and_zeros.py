@@ -77,6 +77,21 @@ def test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date(
     assert refused == list(overdue)
 
 
+@pytest.mark.parametrize(
+    ("records", "first_refused"),
+    [([0, 8, 13, 21], 32), ([0, 4, 5, 8, 12], 17), ([0, 8, 9, 10, 11], 13)],
+    ids=["a year's remainder", "an extra record", "denser for good"],
+)
+def test_an_interval_that_was_cut_short_is_no_new_spacing(start_run, records, first_refused):
+    run = start_run(run_file(every="1d", read="max_behind = 99"))
+    with run.join("files", grid=grid_of(4)) as link, pytest.raises(UsageError, match="is dated"):
+        for day in range(40):
+            age = np.timedelta64(max(each for each in records if each <= day), "D")
+            date = np.datetime64("2030-01-01", "ns") + age
+            link.put("out", day * 24 * HOUR, dataset(np.ones((2, 4))).assign_coords(time=date))
+    assert day == first_refused
+
+
 @pytest.mark.parametrize("days", [[7, 7.5], [7, 8]])
 def test_initial_records_are_as_far_apart_as_their_reads(start_run, tmp_path, days):
     (path,) = saved(

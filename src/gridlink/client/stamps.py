@@ -29,8 +29,8 @@ class Stamps:
     def __init__(self, run: RunSpec) -> None:
         self._run = run
         self._last: dict[tuple[str, str], int] = {}
-        self._spacings: dict[tuple[str, str], int] = {}
-        """Between the last two records, leaving out a climatology's jump to its start."""
+        self._spacings: dict[tuple[str, str], list[int]] = {}
+        """Between the last four records, leaving out a climatology's jump to its start."""
 
     def check(self, output: str, name: str, array: "xarray.DataArray", t: int, every: int) -> None:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
@@ -43,7 +43,8 @@ class Stamps:
         except UsageError:
             return  # A climatology's, in another calendar.
         key = output, name
-        step, spacing = abs(stamp - self._last.setdefault(key, stamp)), self._spacings.get(key, 0)
+        recent = self._spacings.get(key, [0, 0, 0])
+        step, spacing = abs(stamp - self._last.setdefault(key, stamp)), _spacing(*recent)
         allowed = step or spacing
         if not step and spacing >= _UNEVEN:
             allowed += min(spacing // 4, _MOST_LONGER)
@@ -53,11 +54,9 @@ class Stamps:
                 "Select the record of that time, and check that its file reaches so far. If this "
                 f'record is meant, as where records get sparser, use .drop_vars("{dates[0]}").'
             )
-        before, self._last[key] = self._last[key], stamp
+        self._last[key] = stamp
         if step and (step < _YEAR // 2 or not spacing):
-            # Records may begin anew each year, which cuts its last one short.
-            is_new_year = self._date(before).year != self._date(stamp).year
-            self._spacings[key] = max(step, spacing) if is_new_year else step
+            self._spacings[key] = [*recent, step][-3:]
 
     def _is_near(self, stamp: int, t: int, allowed: int) -> bool:
         if abs(stamp - t) < _YEAR // 2:
@@ -68,3 +67,8 @@ class Stamps:
 
     def _date(self, t: int) -> Any:
         return start_date(self._run) + datetime.timedelta(seconds=t)
+
+
+def _spacing(first: int, second: int, last: int) -> int:
+    """A new year may cut one interval short, and an extra record splits one in two."""
+    return first if second + last == first else max(second, last)
