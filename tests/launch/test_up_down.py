@@ -160,3 +160,10 @@ def test_a_broker_added_and_another_drained_lose_no_step(start_run):
         put(ocean, 10)
     with run.join("viewer", grid=GRID) as viewer:
         assert [viewer.get("sea", t)["sst"].max() for t in (0, 10)] == [280, 290]
+
+
+def test_drain_does_not_wait_for_a_run_that_has_stopped(start_run):
+    run = start_run(RUN)
+    run.down()
+    drain = cli("drain", "b1", "--dir", run.dir)
+    assert drain.returncode == 1 and "has stopped" in drain.stderr

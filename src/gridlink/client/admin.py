@@ -135,7 +135,12 @@ def drain(folder: RunFolder, broker: str, timeout: float = 600, lost: bool = Fal
     With `lost`, a broker that does not answer is given up at once, with whatever only it has.
     Of one that answers, the unreadable copies that shards wait for are.
     """
-    _ask(folder, m.Drain(1, broker, 1 + secrets.randbits(62), lost), timeout)
+
+    def check() -> None:
+        if folder.stopped_file.exists() and not _at_work(folder, _PATIENCE, None):
+            raise RunStopped(f"The run in {folder.path} has stopped. {_NEEDS_UP}")
+
+    _ask(folder, m.Drain(1, broker, 1 + secrets.randbits(62), lost), timeout, check=check)
 
 
 def finish(
@@ -347,10 +352,12 @@ def _ask(
     timeout: float,
     via: BrokerInfo | None = None,
     wait_on: Callable[[], bool] = bool,
+    check: Callable[[], None] = lambda: None,
 ) -> Any:
     """Any broker passes a request on, also to the next coordinator. Each may be repeated.
 
     `wait_on` says whether to wait for another `timeout`. The answer may come while it decides.
+    `check` may raise, when the last broker that was asked is gone.
     """
     if via:
         with calling(folder) as caller:
@@ -371,6 +378,8 @@ def _ask(
         waiting = True
         while waiting:
             for attempt in caller.attempts(timeout, patience, pause=0.02):
+                if attempt > 1 and not caller.open:
+                    check()
                 if address := locator.address(attempt):
                     caller.send(address, request)
             waiting = caller.reply is None and wait_on()
