@@ -120,7 +120,11 @@ def _tune_process() -> None:
 
 
 def _carried() -> int:
-    cards = psutil.net_io_counters(pernic=True).items()
+    """At the limit of open files, only a speed test's own echoes can be counted."""
+    try:
+        cards = psutil.net_io_counters(pernic=True).items()
+    except OSError:
+        return 0
     return sum(card.bytes_sent + card.bytes_recv for name, card in cards if name != "lo")
 
 
