@@ -17,7 +17,9 @@ from tests.launch.runs import coupled, free_seeds, start_machine
 _SLOW_START = """
 import os, sys, time
 
-while "gridlink.launch.broker_config" in sys.orig_argv and os.path.exists({!r}):
+while "gridlink.launch.broker_config" in sys.orig_argv and (
+    os.path.exists({!r}) or os.path.exists(sys.orig_argv[-2] + ".slow-start")
+):
     time.sleep(0.1)
 """
 
@@ -52,6 +54,29 @@ def test_a_spare_that_was_not_needed(held, end):
                 with suppress(psutil.NoSuchProcess):
                     process.kill()
     assert spare.wait() == (end != "finish"), spare.output
+
+
+def test_a_spare_that_comes_second_to_a_restarted_broker_stands_by_again(held):
+    def has(disk):
+        brokers = admin.status(RunFolder(run.path / "disk0"), PATIENCE).brokers
+        return any(b.state == "up" and b.pid != first and disk in b.data_dir for b in brokers)
+
+    run, seeds, machines = held
+    spare = start_machine(run, seeds, 4, "spare")
+    wait_until(lambda: "Standing by" in spare.output)
+    (run.path / "disk3.slow-start").touch(), (run.path / "disk4.slow-start").touch()
+    os.kill(first := RunFolder(run.path / "disk3").card("m3").pid, signal.SIGKILL)
+    wait_until(lambda: "Taking over" in spare.output)
+    (run.path / "disk3.slow-start").unlink()
+    wait_until(lambda: has("disk3"))
+    (run.path / "disk4.slow-start").unlink()
+    wait_until(lambda: spare.output.count("Standing by") == 2 or not spare.alive)
+    assert spare.alive, spare.output
+    for process in [lost := psutil.Process(machines[3].pid), *lost.children(recursive=True)]:
+        process.kill()
+    wait_until(lambda: has("disk4"))
+    (run.path / "hold-ocean-6").unlink()
+    assert [each.wait() for each in (*machines[:3], spare)] == [0] * 4, spare.output
 
 
 def test_a_spare_outwaits_seeds_that_are_frozen(held):

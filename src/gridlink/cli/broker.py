@@ -1,3 +1,4 @@
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -56,7 +57,13 @@ def command(
     from gridlink.config.runfile import load
     from gridlink.launch import broker_setup, supervisor
     from gridlink.launch.broker_config import BrokerConfig
-    from gridlink.launch.per_machine import SPARE, PerMachineLauncher, parse_share, stand_by
+    from gridlink.launch.per_machine import (
+        SPARE,
+        NameTaken,
+        PerMachineLauncher,
+        parse_share,
+        stand_by,
+    )
     from gridlink.util.logs import log_as_broker
     from gridlink.wire.folder import RunFolder
 
@@ -75,15 +82,14 @@ def command(
     )
     addresses = seeds.replace(",", " ").split()
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
-    if share == SPARE:
-        if not (heir := stand_by(run, place, config)):
+    while share:
+        if not (own := stand_by(run, place, config) if share == SPARE else config):
             return
-        config = heir
-    if share:
-        launcher = PerMachineLauncher(run, place, config, heir=share == SPARE)
+        launcher = PerMachineLauncher(run, place, own, heir=share == SPARE)
         echo = None if quiet else typer.echo
-        raise typer.Exit(
-            supervisor.run(launcher, cwd=run_file.parent, restarts=restarts, echo=echo)
-        )
+        with suppress(NameTaken):
+            raise typer.Exit(
+                supervisor.run(launcher, cwd=run_file.parent, restarts=restarts, echo=echo)
+            )
     log_as_broker(place.log_file(config.name))
     config.serve(place)

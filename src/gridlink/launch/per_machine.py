@@ -47,6 +47,10 @@ _UNTOLD = (
 )
 
 
+class NameTaken(Exception):
+    """Another broker, such as the lost one's next life, was there before this spare's."""
+
+
 def parse_share(text: str) -> tuple[int, int]:
     match = re.fullmatch(r"(\d{1,9})/(\d{1,9})", text)
     if not match or int(match[1]) >= int(match[2]):
@@ -263,12 +267,22 @@ class PerMachineLauncher(Launcher):
         """Once the run knows this broker, have the lost ranks' components restart everywhere."""
         give_up = time.monotonic() + self.run.lost
         while not (counts := admin.restarts(self.folder, self._card)):
+            if not self._broker_process.running and self._is_name_taken():
+                log.warning("This spare is not needed: %s is up again.", self._config.name)
+                raise NameTaken
             if time.monotonic() > give_up:
                 raise Timeout("This spare's broker has not reached the coordinator.")
             time.sleep(0.05)
         self._restarts = counts
         for component in sorted(self._components):
             self.announce_restart(component)
+
+    def _is_name_taken(self) -> bool:
+        card, brokers = self._card, admin.status(self.folder, self.run.lost).brokers
+        return any(
+            (each.name, each.state) == (card.name, "up") and each.address != card.address
+            for each in brokers
+        )
 
     def _is_left_behind(self) -> bool:
         """A broker that was cut off or starved while the run stopped will never be told."""
