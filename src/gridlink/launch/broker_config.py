@@ -1,5 +1,6 @@
 """One broker in this process, and what it must know about its machine and the seeds."""
 
+import logging
 import os
 import socket
 import sys
@@ -223,5 +224,6 @@ if __name__ == "__main__":
     try:
         msgspec.json.decode(sys.argv[2], type=BrokerConfig).serve(RunFolder(sys.argv[1]))
     except (GridlinkError, OSError) as error:
+        logging.shutdown()  # The launcher reads the last line.
         print(f"{type(error).__name__}: {error}", file=sys.stderr)
         sys.exit(os.EX_CONFIG if isinstance(error, ConfigError) else 1)

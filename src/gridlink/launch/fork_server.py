@@ -8,6 +8,7 @@ The brokers' parent stays to collect them when they end: the init of a container
 """
 
 import gc
+import logging
 import os
 import sys
 import traceback
@@ -58,11 +59,13 @@ def _become(config: BrokerConfig, folder: RunFolder, turn: int) -> NoReturn:
         config.serve(folder, claimed=let_go, failed=_die)
     except BaseException as error:
         _die(error)
+    logging.shutdown()
     os._exit(0)
 
 
 def _die(error: BaseException) -> NoReturn:
     try:
+        logging.shutdown()
         if isinstance(error, GridlinkError):
             print(f"{type(error).__name__}: {error}", file=sys.stderr, flush=True)
         else:

@@ -4,12 +4,52 @@ import logging
 import os
 from contextlib import suppress
 from pathlib import Path
+from queue import SimpleQueue
+from threading import Event, Thread
+
+_PATIENCE = 0.1
 
 
 class _LogFile(logging.FileHandler):
     def flush(self) -> None:
         with suppress(OSError):  # Its disk may be full. Standard error has the line.
             super().flush()
+
+
+class _Unblocking(logging.Handler):
+    """A broker that waited for a stalled file system to take a line would pass for dead.
+
+    It does wait for a moment, so that a crash leaves the lines before it.
+    """
+
+    def __init__(self, handlers: list[logging.Handler]) -> None:
+        super().__init__()
+        self._handlers = handlers
+        self._lines: SimpleQueue[tuple[str, Event]] = SimpleQueue()
+        self._written = Event()
+        self._written.set()
+        Thread(target=self._write, name="log", daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            line = self.format(record)
+        except Exception:
+            return self.handleError(record)
+        keeps_up, self._written = self._written.is_set(), Event()
+        self._lines.put((line, self._written))
+        if keeps_up:
+            self._written.wait(_PATIENCE)
+
+    def flush(self) -> None:
+        self._written.wait()
+
+    def _write(self) -> None:
+        while True:
+            line, written = self._lines.get()
+            with suppress(Exception):  # This thread must outlive a shortage of memory.
+                for handler in self._handlers:
+                    handler.handle(logging.makeLogRecord({"msg": line}))
+            written.set()
 
 
 def log_as_broker(file: Path | None = None) -> None:
@@ -19,7 +59,9 @@ def log_as_broker(file: Path | None = None) -> None:
         file.parent.mkdir(parents=True, exist_ok=True)
         handlers.append(_LogFile(file))
     line = "%(asctime)s %(levelname)s %(name)s: %(message)s"
-    logging.basicConfig(level=logging.INFO, format=line, handlers=handlers, force=True)
+    logging.basicConfig(
+        level=logging.INFO, format=line, handlers=[_Unblocking(handlers)], force=True
+    )
 
 
 def open_log(path: Path) -> int:
