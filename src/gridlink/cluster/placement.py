@@ -274,7 +274,7 @@ class Placer:
         dispensable = cold and needs_no_disk
         # A damaged spill that no checkpoint needs is worse than none.
         if sound or (dispensable and not old.synced):
-            copies = sound
+            copies = self._without_former_holders(old, sound) if dispensable else sound
         elif copies and away:
             return "disk", []
         newest = max(copies.values(), default=None)
@@ -309,6 +309,15 @@ class Placer:
         names = " and ".join(holder.name for holder in old.complete)
         advice = _GO_BACK if copies or needs_no_disk else _RESTORE
         return "disk", f"both of its holders, {names}, lost their copies. {advice}"
+
+    def _without_former_holders(
+        self, old: Placement, copies: dict[Holder, Stamp]
+    ) -> dict[Holder, Stamp]:
+        """A rollback hears two brokers, and either of the last holders may lack some digests."""
+        returned = self._returned(old)
+        if not old.traced or len(returned) < len(old.complete):
+            return copies
+        return {h: at for h, at in copies.items() if h in returned or at[0] >= old.complete_epoch}
 
     def _acked(self, old: Placement, copies: dict[Holder, Stamp]) -> Stamp:
         """The highest mark, on a disk or in the records. A copy that is behind it is not whole.
