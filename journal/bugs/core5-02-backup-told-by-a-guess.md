@@ -35,3 +35,5 @@ as a new run. The expected failure of `core5/02` demanded silence, and now deman
 **A second reading.** A developer (a model) who had not written the change found the new test to be the old one's opposite for a restore in
 place, not as strict a one. The change is sound, since the two folders have the same bytes, and no page promised that such a backup goes on
 in silence. A run that is moved by `cp` becomes a new run, so that case stays a known issue.
+
+`tests/known_issues/test_disks.py` shows a new run that is copied from a folder with two bad disks, and goes back in silence.

@@ -15,3 +15,4 @@ needs that `down`.
 **Cost.** That `down` exits with 1. Whoever goes on without a rewind gets a replay that is not compared.
 
 **Test.** `test_down_tells_if_no_producer_was_told`, in `tests/runs/test_digest_comes_first.py`. It replaces one in which the next job told.
+`test_one_job_is_refused_however_many_shards_lack_their_digests` is for `disks7/06`.

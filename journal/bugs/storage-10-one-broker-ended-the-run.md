@@ -18,3 +18,4 @@ refusal, since it may be another run's disk, so the next `up` names it.
 **Elsewhere.** Under Slurm and `--share`, such a broker's machine counts as lost. Under Slurm, the first node's ends the job.
 That was read again, and kept. The first node's broker is the job's only seed, so no checkpoint or failover is possible without
 it. Any other's machine goes to a spare, or the job stops for the next. Each ends loudly, and loses nothing.
+`tests/known_issues/test_slurm.py` shows the first node's case. A fix needs a second seed, or a seed that can run without a disk.

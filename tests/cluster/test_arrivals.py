@@ -53,3 +53,13 @@ def test_a_new_coordinator_gives_many_brokers_longer_to_find_it():
     assert brokers.awaited(slow)
     growing_after(brokers, 1)
     assert not brokers.awaited(slow)
+
+
+def test_no_second_spare_is_called_while_a_broker_s_next_life_is_being_let_in():
+    brokers = no_brokers()
+    arrive(brokers, range(3), of=3)
+    brokers.closed(brokers.by_name["b2"].peer)
+    assert brokers.vacancy(1, 1, 0, bool).name == "b2"
+    card = BrokerInfo(name="b2", life=9, address="", machine="m2", share="2/3")
+    brokers.enlist(Mock(), m.RegisterBroker(card, {}, Health(), ""), 1)
+    assert brokers.vacancy(2, 1, 0, bool) is None

@@ -1,13 +1,13 @@
 """Open bugs that show after a power cut."""
 
-from concurrent.futures import wait
+import subprocess
 
 import gridlink
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.mishaps import cut_power, stored
-from tests.runs.stories import Pending, exchange, put, table, values
+from tests.runs.stories import exchange, put, values
 from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
-from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, wipe
+from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, crash, cut_short, recorded_mark, wipe
 
 
 @open_bug("known/12")
@@ -22,15 +22,6 @@ def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  #
     exchange(ocean, air, 30)
     got = outcome(replay)
     promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
-
-
-@open_bug("disks7/03")
-def test_a_put_into_memory_outlasts_a_long_stall_of_every_disk(begin):  # noqa: F811
-    run, ocean, _ = begin(table("timeouts", lost=3))
-    spoil(run, "stuck", *EVERY_BROKER)
-    wait([held := Pending(outcome, put, ocean, *range(30, 100, 10))], 20)
-    mend(run)
-    promised(held.result() is None, held.result())
 
 
 @open_bug("copies2/04")
@@ -52,3 +43,12 @@ def test_a_disk_that_is_only_moments_old_is_not_taken_for_the_whole_shard(story)
     wipe(run, near)
     got = outcome(lambda: run.up().link("ocean").next_time("out"))
     promised(isinstance(got, gridlink.GridlinkError) or got == 30, f"it goes on from {got}")
+
+
+@open_bug("core5/02")
+def test_a_new_run_from_a_folder_with_two_bad_disks_does_not_go_back_in_silence(story):
+    run, _ = crash(story, 0, cut_short, mark=recorded_mark)
+    branch = story(SYNCED, brokers=4, up=False)
+    subprocess.run(["cp", "-aT", run.dir, branch.dir], check=True)
+    got = outcome(lambda: branch.up().link("ocean").next_time("out"))
+    promised(isinstance(got, gridlink.DataLost) or got == 60, f"it goes on from {got}")

@@ -1,6 +1,8 @@
 """Nobody sees a step before a power cut would leave its digest, or show that it has not."""
 
+import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -8,9 +10,10 @@ import pytest
 import gridlink
 from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.digest_log import DigestLog
+from gridlink.client import admin
 from gridlink.wire.segment import RankSegment
-from tests.harness import cli, wait_until
-from tests.runs.mishaps import cut_power
+from tests.harness import PATIENCE, cli, gridlink_command, wait_until
+from tests.runs.mishaps import cut_power, stored
 from tests.runs.stories import Pending, exchange, model, pair, put, read, values
 from tests.runs.test_replays_after_a_power_cut import put_other_values
 
@@ -44,13 +47,15 @@ EVERY_BROKER = ["b0", "b1", "b2", "b3"]
 def begin(story, tmp_path, monkeypatch):
     """Gives the run, the ocean and the air, which are one step past a checkpoint."""
 
-    def start(more="", **settings):
+    def start(more="", checkpoint=True, **settings):
         (tmp_path / "sitecustomize.py").write_text(_FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-        run = story(more + pair({"checkpoint_every": 20} | settings, max_behind=20), brokers=4)
+        settings["checkpoint_every"] = 20 if checkpoint else 100
+        run = story(more + pair(settings, max_behind=20), brokers=4)
         ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
         exchange(ocean, air, 0, 10)
-        ocean.checkpoint(20)
+        if checkpoint:
+            ocean.checkpoint(20)
         exchange(ocean, air, 20)
         return run, ocean, air
 
@@ -65,6 +70,10 @@ def spoil(run, fault, *brokers):
 def mend(run):
     for file in run.dir.glob("data/b?.*"):
         file.unlink()
+
+
+def placement(run):
+    return admin.browse(run.folder, PATIENCE).placements["b1"]
 
 
 def restart(run, links, lost=()):
@@ -154,15 +163,14 @@ def test_a_put_that_waits_for_the_disks_is_no_part_of_a_deadlock(story, tmp_path
 
 
 def test_puts_wait_while_every_disk_is_stuck(begin):
-    """Each move lets one through, since no file of an earlier epoch passes for whole."""
     run, ocean, air = begin()
     spoil(run, "stuck", *EVERY_BROKER)
-    held = Pending(put, ocean, *range(30, 130, 10))
+    held = Pending(put, ocean, 30)
     wait_until(lambda: "cannot write to its disk" in cli("status", "--dir", run.dir).stdout)
     held.still_waits()
     mend(run)
     held.result()
-    read(air, *range(30, 130, 10))
+    read(air, 30)
 
 
 def test_a_put_that_a_move_lets_past_stuck_disks_is_not_replaced_in_silence(begin):
@@ -173,6 +181,37 @@ def test_a_put_that_a_move_lets_past_stuck_disks_is_not_replaced_in_silence(begi
     held.result()
     with pytest.raises(gridlink.ReplayMismatch):
         put(ocean := restart(run, [ocean, air]), 20), put_other_values(ocean, 30)
+
+
+@pytest.mark.parametrize("fault", ["stuck", "full"])
+def test_a_former_holder_s_disk_does_not_displace_the_one_with_the_digests(begin, fault):
+    run, ocean, air = begin(checkpoint=False)
+    former = run.holders("ocean")[1]
+    os.kill(run.folder.card(former).pid, signal.SIGTERM)
+    wait_until(lambda: stored(run, former) and former not in run.holders("ocean"))
+    spoil(run, fault, "b1")
+    exchange(ocean, air, 30)
+    put(ocean := restart(run, [ocean, air]), 0, 10)
+    assert_compared(ocean)
+
+
+@pytest.mark.parametrize("stuck", [0, 1], ids=["near stuck", "far stuck"])
+@pytest.mark.parametrize("leaver", [0, 1], ids=["near leaves", "far leaves"])
+@pytest.mark.parametrize("checkpoint", [False, True])
+def test_after_a_power_cut_inside_a_move_the_last_step_is_compared(
+    begin, checkpoint, leaver, stuck
+):
+    """The next holder's disk is stuck too, which keeps the move open for a second."""
+    run, ocean, air = begin(checkpoint=checkpoint)
+    holders, epoch = run.holders("ocean"), placement(run).epoch
+    spoil(run, "stuck", *set(EVERY_BROKER) - {holders[1 - stuck]})
+    exchange(ocean, air, 30)
+    drain = run.start(gridlink_command("drain", holders[leaver], "--dir", run.dir))
+    wait_until(lambda: placement(run).epoch > epoch)
+    drain.kill()
+    with pytest.raises(gridlink.ReplayMismatch):
+        ocean = restart(run, [ocean, air])
+        put(ocean, *range(ocean.restart_time, 30, 10)), put_other_values(ocean, 30)
 
 
 def test_puts_go_on_when_every_disk_is_full(story, tmp_path, monkeypatch):
@@ -197,6 +236,21 @@ def test_a_replay_that_no_disk_can_check_is_refused_until_the_next_job(untraced)
         restart(untraced, [])
     untraced.down()
     put(untraced.up().link("ocean"), 20, 30, 40)
+
+
+def test_one_job_is_refused_however_many_shards_lack_their_digests(story):
+    run = story(model("ocean", puts=True) + model("ice", puts=True))
+    links = run.link("ocean", broker="b1"), run.link("ice", broker="b2")
+    for link in links:
+        put(link, 0)
+    cut_power(run, links)
+    for file in run.dir.glob("data/*/*.digests"):
+        file.unlink()
+    with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
+        run.up().link("ocean")
+    down = cli("down", "--dir", run.dir)
+    put(run.up().link("ocean"), 0), put(run.link("ice"), 0)
+    assert down.returncode and "steps of ice" in down.stderr
 
 
 def test_or_until_a_rewind(untraced):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gridlink.broker.context import Context
 from gridlink.broker.disk import Disk
 from gridlink.broker.health.coordinator_client import CoordinatorClient
+from gridlink.broker.health.disk_test import DiskTester
 from gridlink.broker.health.disk_watch import DiskWatch
 from gridlink.broker.health.failure_detector import OFTEN, TICK, FailureDetector
 from gridlink.broker.health.heartbeat import StallDetector, progress_of
@@ -85,6 +86,7 @@ class Node:
         self._detector = FailureDetector(self._context)
         self._store, self._disk_watch = store, DiskWatch(self._context, disk)
         self._speed = SpeedTester(self._context, carried)
+        self._disk_tester = DiskTester(self._context, digests, self._health)
         self.refusal = ""
         """Why the coordinator has sent this broker away, if it has."""
         self._fingerprint = fingerprint(spec)
@@ -221,6 +223,8 @@ class Node:
             self._reassure()
         elif isinstance(message, m.TestSpeed):
             self._speed.begin(message)
+        elif isinstance(message, m.TestDisk):
+            self._disk_tester.begin(message)
         elif isinstance(message, m.CopyAhead):
             replica = self.replicas.get(message.shard) or self._replica(message.shard, {})
             replica.copy_ahead(message)
@@ -365,7 +369,9 @@ class Node:
         self._discount_pause()
         self._unsurveyed_ticks = 0
         answer = m.WaitReport(round, self._health(), [], [])
-        for replica in self.replicas.values():
+        for shard, replica in self.replicas.items():
+            if replica.stalled_for:
+                answer.stalled[shard] = replica.stalled_for
             ranks, wait_edges = report(replica, self._env.now(), self.view)
             answer.ranks += ranks
             answer.wait_edges += wait_edges

@@ -72,11 +72,6 @@ class Backlogs:
 
     def _works(self, old: Placement, new: Placement) -> bool:
         brokers = self._brokers
-        if not (old.active and old.holders and old.generation == new.generation):
+        if not (old.active and old.generation == new.generation and brokers.serve(old.holders)):
             return False
-        return not brokers.estranged(*old.holders) and all(
-            brokers.alive(holder)
-            and holder.life not in brokers.shunned
-            and not brokers.by_name[holder.name].health.disk_error
-            for holder in old.holders
-        )
+        return not any(brokers.by_name[holder.name].health.disk_error for holder in old.holders)

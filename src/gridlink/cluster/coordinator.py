@@ -27,6 +27,7 @@ from gridlink.cluster.backlogs import Backlogs
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import progress
+from gridlink.cluster.disk_tests import DiskTests
 from gridlink.cluster.generations import Generations, awaited
 from gridlink.cluster.guest_starts import GuestStarts
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds, is_full
@@ -83,6 +84,7 @@ class Coordinator:
         )
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
         self._backlogs = Backlogs(self._brokers)
+        self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
         self._served: set[str] = set()
         """The shards of which this coordinator has made an epoch active."""
@@ -165,6 +167,8 @@ class Coordinator:
             self._brokers.changed = True
         elif isinstance(message, m.CopiedAhead):
             self._backlogs.copied(broker, message)
+        elif isinstance(message, m.TestDiskReply):
+            self._disk_tests.tested(broker, message)
         elif isinstance(message, m.Suspect):
             self._brokers.suspect(broker, message.life)
         elif isinstance(message, m.NameInUse):
@@ -509,7 +513,7 @@ class Coordinator:
         view, brokers = self.view, self._brokers
         for shard in list(self._ready):
             self._activate(view.placements[shard])
-        placer = Placer(view, brokers, waited)
+        placer, preparations = Placer(view, brokers, waited), (self._disk_tests, self._backlogs)
         for shard, old in list(view.placements.items()):
             if not old.holders and not old.complete and brokers.growing:
                 brokers.changed = True
@@ -520,7 +524,8 @@ class Coordinator:
                 old = replace(old, damaged=(*old.damaged, broken.damaged))
             reason = placer.reason(old, broken is not None)
             if reason and (new := placer.review(old, broken is not None)):
-                if not (broken or self._stopping.request) and self._backlogs.delay(old, new):
+                urgent = broken or self._stopping.request
+                if not urgent and any(each.delay(old, new) for each in preparations):
                     continue
                 if new.lost:
                     log.error("shard %s is lost: %s", shard, new.lost)
@@ -531,7 +536,8 @@ class Coordinator:
                     names = " and ".join(holder.name for holder in new.holders)
                     log.info("shard %s moves to %s, because %s", shard, names, reason)
                 self._place(new)
-        self._backlogs.end_review()
+        for each in preparations:
+            each.end_review()
 
     def _retire_drained(self) -> None:
         deferred, self._deferred = self._deferred, []

@@ -322,7 +322,7 @@ class Membership:
             name: self._vacant_since.get(name, self.ticks)
             for name, record in self.known.items()
             if record.card.share and record.generation == generation
-            if not record.draining and not self.named(name)
+            if not (record.draining or self.named(name) or record.card.life in self._arriving)
         }
         for name, since in self._vacant_since.items():
             record = self.known[name]
@@ -400,6 +400,11 @@ class Membership:
         if not self.alive(holder) or record.draining or record.heir:
             return False
         return not (self.by_name[holder.name].health.disk_error or holder.life in self.shunned)
+
+    def serve(self, holders: tuple[Holder, ...]) -> bool:
+        """Whether these two can go on with a shard, whatever the state of their disks."""
+        able = all(self.alive(each) and each.life not in self.shunned for each in holders)
+        return bool(holders) and able and not self.estranged(*holders)
 
     def gone(self, holder: Holder) -> bool:
         """Whether this life is known to be over, and its memory with it."""

@@ -123,6 +123,12 @@ def not_back(names: Sequence[str]) -> str:
     )
 
 
+def stalled_disks(placement: Placement) -> str:
+    """What a shard's ranks wait for, while neither holder can write a put's digest."""
+    names = " and ".join(holder.name for holder in placement.holders)
+    return f"the disks of brokers {names}, which take no writes"
+
+
 class RunRecord(Struct, frozen=True, kw_only=True):
     generation: int = 1
     """Rises each time that all brokers start anew."""

@@ -2,7 +2,7 @@
 
 Both holders' disks should have its digest, so that either may be lost. A disk that has discarded
 its digests counts too, since it then shows that it cannot tell. One that is slow is done without,
-but only once the other has the digest.
+but only once the other has the digest. While neither has it, the ranks are told why they wait.
 """
 
 from collections import deque
@@ -16,6 +16,8 @@ from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 
 Action = Callable[[], None]
+_LOOK = 0.25
+"""A stall is counted in looks, so that the time for which a job is suspended is no part of it."""
 
 
 @dataclass(slots=True)
@@ -36,6 +38,10 @@ class DigestGate:
         self._number = 0
         self._sent: deque[tuple[m.NoteDigests, list[Action]]] = deque()
         self._sender, self._overdue = epoch.timer(self._send), epoch.timer(self._let_go)
+        self._watch = epoch.timer(self._look)
+        self._looks = 0
+        """Since a put was last let go."""
+        self.stalled_for = 0.0
 
     def note(self, put: m.PutDigest) -> None:
         self._puts.append(put)
@@ -61,6 +67,19 @@ class DigestGate:
         self._puts, self._behind_puts = [], []
         self._near.send(note)
         self._log.add(note, partial(self._noted, self._here))
+        self._watch.set(_LOOK)
+
+    def _look(self) -> None:
+        if self._sent:
+            self._looks += 1
+            self._watch.set(_LOOK)
+            if (seconds := (self._looks - 1) * _LOOK) > PATIENCE:
+                self._tell_ranks(seconds)
+
+    def _tell_ranks(self, stalled_for: float) -> None:
+        self.stalled_for = stalled_for
+        for peer in list(self._epoch.sessions.by_peer):
+            peer.send(m.DisksStalled(stalled_for))
 
     def _noted(self, disk: _Progress, answer: m.NoteDigestsReply) -> None:
         disk.answered, disk.written = answer.number, answer.written
@@ -79,5 +98,8 @@ class DigestGate:
                     return self._overdue.set(left)
                 behind[0].slow = True
             self._sent.popleft()
+            self._looks = 0
+            if self.stalled_for:
+                self._tell_ranks(0.0)
             for action in actions:
                 action()

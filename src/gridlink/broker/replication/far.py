@@ -71,6 +71,10 @@ class FarHolder:
         late = {key for key, (peer, at) in self._answered.items() if peer.closed or at <= due}
         return {key: pin for key, pin in self._pinned.items() if key in late or not self._gate}
 
+    @property
+    def stalled_for(self) -> float:
+        return self._gate.stalled_for if self._gate else 0.0
+
     def review(self) -> None:
         """The coordinator's records have changed."""
         view, state = self._view, self._state

@@ -61,6 +61,10 @@ class Replica:
     def disk_error(self) -> str:
         return self.store.trouble or (self._digests.error if self._digests else "")
 
+    @property
+    def stalled_for(self) -> float:
+        return self.role.stalled_for if isinstance(self.role, FarHolder) else 0.0
+
     def receive(self, peer: Peer, message: m.ForShard, body: Body | None) -> None:
         handler = self._handlers.get(type(message))
         if handler is not None and message.epoch == self._epoch:

@@ -45,6 +45,7 @@ class PendingCall(Generic[R]):
         placement: Placement | None,
         folder: Path,
         at_file_limit: bool,
+        stall: str,
     ) -> Failure:
         """Why the rank gives it up, when no broker has taken it in hand."""
         message = self.message
@@ -62,6 +63,8 @@ class PendingCall(Generic[R]):
             text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."
         elif at_file_limit:
             text = "this process is at its limit of open files, and cannot dial its brokers."
+        elif stall and isinstance(message, m.Call):
+            text = f"{stall} If they are only slow, raise timeouts.stalled."
         reads = isinstance(message, m.Get | m.GetOldestRead | m.GetCoverage | m.ConfirmLife)
         kind = "PeerLost" if reads else "NotSaved"
         return Failure(kind, text, *who, getattr(message, "time", None))

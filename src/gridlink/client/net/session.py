@@ -20,7 +20,7 @@ from gridlink.util.signals import warn
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import local_address
-from gridlink.wire.records import RESTARTING, STOPPED, Placement
+from gridlink.wire.records import RESTARTING, STOPPED, Placement, stalled_disks
 from gridlink.wire.report import Failure
 from gridlink.wire.segment import RankSegment
 from gridlink.wire.shared_memory import SharedMemory
@@ -35,6 +35,8 @@ _NOTICE_TICKS = 2
 _TO_HEAR = 0.02
 """A poll listens for so long before a tick that fell due since the last poll."""
 _LEAST_PATIENCE = 3.0
+_QUIET_STALL = 5.0
+"""A longer one is logged."""
 _COMMITTED = m.PutAck(0, "same", 0)
 _FOR_NEAR = (m.RequestCredit, m.GetOldestRead, m.GetCoverage)
 
@@ -43,6 +45,8 @@ class Session:
     def __init__(self, poller: Poller, locator: RunLocator) -> None:
         self.poller, self._locator = poller, locator
         self.patience = max(locator.manifest.run.lost, _LEAST_PATIENCE)
+        self._stall, self._longest_stall = 0.0, locator.manifest.run.stalled - self.patience
+        """For how long the holders have waited for their disks, and may before patience counts."""
         self.component, self.rank, self.shard = "", 0, ""
         self.rewinds: tuple[int, ...] = ()
         self.life = self.generation = self.restart_time = self._restarts = 0
@@ -183,13 +187,13 @@ class Session:
                 if failure := call.failure or self.fatal or self.evicted:
                     raise failure.error()
                 if now >= deadline:
-                    because = f": {call.why}" if call.why else "."
+                    because = f": {why}" if (why := call.why or self._why_stalled()) else "."
                     raise Failure("Timeout", f"the timeout ran out{because}").error()
                 poller.wait((tick_at if tick_at < deadline else deadline) - now)
                 if call.reply is None and (now := poller.now()) >= tick_at:
                     tick_at, ticks = now + TICK, ticks + 1
                     self.tend(ticks % _PING_TICKS == 0, waited=_LATE)
-                    taken = call.taken
+                    taken = call.taken or self._waits_for_disks(call)
                     if poll:
                         taken, poll.heard = taken or poll.heard, False
                     unserved = 0 if taken and not self._uneasy else unserved + 1
@@ -197,7 +201,7 @@ class Session:
                     if self._is_forsaken(call, seconds, patience or self.patience):
                         who, folder = (self.component, self.rank), self._locator.folder.path
                         where = self.placement, folder, poller.at_file_limit
-                        raise call.unserved(seconds, who, *where).error()
+                        raise call.unserved(seconds, who, *where, self._why_stalled()).error()
         except GridlinkError as error:
             if poll and type(error) is Timeout:
                 poll.tick_at, poll.ticks, poll.unserved = tick_at, ticks, unserved
@@ -210,6 +214,19 @@ class Session:
             raise
         if poll:
             poll.heard = True
+
+    def _waits_for_disks(self, call: PendingCall[Any]) -> bool:
+        return 0 < self._stall < self._longest_stall and isinstance(call.message, m.Call)
+
+    def _why_stalled(self) -> str:
+        if not (self._stall and self.placement) or self._uneasy:
+            return ""
+        return f"its calls have waited {self._stall:.0f} s for {stalled_disks(self.placement)}."
+
+    def _hear_of_stall(self, seconds: float) -> None:
+        before, self._stall = self._stall, seconds
+        if before < _QUIET_STALL <= seconds and (why := self._why_stalled()):
+            warn("%s rank %d: %s", self.component, self.rank, why)
 
     def _is_forsaken(self, call: PendingCall[Any], unserved: float, patience: float) -> bool:
         """Holders that took the rank in have answered. But a shard may move without end."""
@@ -293,7 +310,7 @@ class Session:
                 self._send(call)
 
     def _detach(self) -> None:
-        self.attached, self.segment, self.inbox = False, None, None
+        self.attached, self.segment, self.inbox, self._stall = False, None, None, 0.0
 
     def _attach(self) -> None:
         """The old connections stay open meanwhile, as the sign that this rank lives."""
@@ -371,6 +388,8 @@ class Session:
         elif self._holders and connection in self._holders:
             if type(message) is m.MakeRows:
                 self.row_plans[message.coupling.key] = message, body
+            elif type(message) is m.DisksStalled:
+                self._hear_of_stall(message.seconds)
             elif message is None:
                 self._detach()
 

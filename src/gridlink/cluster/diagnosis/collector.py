@@ -154,6 +154,7 @@ class WaitCollector:
             _merged(report for answer in answers.values() for report in answer.ranks),
             merge_wait_edges([edge for answer in answers.values() for edge in answer.wait_edges]),
             {shard: (ticks - since) * TICK for (shard, _), since in self._unserved_since.items()},
+            dict(each for answer in answers.values() for each in answer.stalled.items()),
         )
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
         roots, self._memory = graph.roots(), graph.memory

@@ -6,7 +6,7 @@ from math import inf
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
-from gridlink.wire.records import not_back
+from gridlink.wire.records import not_back, stalled_disks
 from gridlink.wire.report import Failure, RankReport, WaitEdge
 from gridlink.wire.status import CauseKind
 
@@ -42,12 +42,15 @@ class Findings:
     wait_edges: list[WaitEdge]
     unserved: dict[str, float]
     """For how long each shard has been without two working holders."""
+    stalled: dict[str, float] = field(default_factory=dict)
+    """For how long each has waited for its disks."""
 
 
 class RootCauseClassifier:
     def __init__(self, view: ClusterMetadata, registry: RankRegistry, findings: Findings) -> None:
         self._view, self._registry = view, registry
         self._ranks, self._unserved = findings.ranks, findings.unserved
+        self.stalled = {s: t for s, t in findings.stalled.items() if s not in self._unserved}
         self._at_work: set[str] | None = None
         self.grace = min(view.spec.lost / 2, _GRACE + _GRACE_A_SHARD * len(view.placements))
         """For how long brokers that are not known to have failed count as only slow."""
@@ -68,6 +71,8 @@ class RootCauseClassifier:
             return self._closed(key, report, coupling, puts, time)
         if report.away != 0:
             return self._departed(key, report, time, where)
+        if shard in self.stalled and not puts:
+            return self.disks(key, shard, time)
         if report.reason:
             where += f": {report.reason}"
         if not puts:
@@ -125,6 +130,11 @@ class RootCauseClassifier:
         names = self._names(shard) or "there are fewer than two"
         state = f"cannot be reached through its brokers ({names})"
         return _failing("brokers", key, time, state, "PeerLost", left)
+
+    def disks(self, key: Rank, shard: str, time: int) -> Root:
+        state = f"is held up by {stalled_disks(self._view.placements[shard])}"
+        left = self._view.spec.stalled - self.stalled[shard]
+        return _failing("brokers", key, time, state, "PeerStalled", left)
 
     def slow(self, key: Rank, shard: str, time: int) -> Root:
         """Nothing is known to be wrong with the shard, but its answer has not come."""

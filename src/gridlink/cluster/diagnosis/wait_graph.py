@@ -188,6 +188,9 @@ class WaitForGraph:
         for shard in wait.shards:
             if shard in self._unserved:
                 self._needs[key].append(self._shard_root(shard, other, wait.time))
+        if not self._needs[key] and (stalled := self._judge.stalled):
+            shard = next((each for each in wait.shards if each in stalled), min(stalled))
+            self._needs[key].append(self._shard_root(shard, other, wait.time))
         if not self._needs[key]:
             call = *key, self._ranks[key].life, wait.name, wait.time
             since = min(self._earlier.unexplained.get(call, inf), wait.seconds)
@@ -213,6 +216,7 @@ class WaitForGraph:
             )
             rank = self._registry.ranks(name).shards.index(shard) if name else 0
             judge = self._judge.slow if slow else self._judge.unreachable
+            judge = self._judge.disks if shard in self._judge.stalled else judge
             self._roots[shard, component, slow] = judge((name, rank), shard, time)
         return self._roots[shard, component, slow]
 

@@ -107,5 +107,12 @@ class Moved(Message):
     placement: Placement
 
 
+class DisksStalled(Message):
+    """From the far holder: the shard's calls wait, since neither disk has taken a put's digest."""
+
+    seconds: float
+    """So far, or 0 once it is over."""
+
+
 class Checkpointed(Message):
     time: int

@@ -141,6 +141,19 @@ class CopiedAhead(Message):
     epoch: int
 
 
+class TestDisk(Message):
+    """The receiver is to hold the shard after this epoch, if its disk is any better."""
+
+    shard: str
+    epoch: int
+
+
+class TestDiskReply(Message):
+    shard: str
+    epoch: int
+    health: Health
+
+
 class Suspect(Message):
     life: int
 
@@ -190,6 +203,8 @@ class WaitReport(Message):
     health: Health
     ranks: list[RankReport]
     wait_edges: list[WaitEdge]
+    stalled: dict[str, float] = {}
+    """For how long shards have waited for their disks."""
 
 
 class Diagnosis(Struct, array_like=True):
