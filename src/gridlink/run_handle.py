@@ -10,6 +10,7 @@ from typing import Any
 from gridlink.client import admin
 from gridlink.client.earlier_grids import (
     carried_spec,
+    carried_steps,
     joined_cells,
     kept_grids,
     stored_cells,
@@ -162,6 +163,10 @@ class RunHandle:
     def carried_spec(self, component: str) -> ComponentSpec | None:
         """What it was before, in a job to which an edit or `--redecompose` carried its steps."""
         return carried_spec(self._folder, component)
+
+    def carried_steps(self, component: str) -> tuple[dict[str, int], dict[str, int]]:
+        """In such a job: its next puts, and the first reads that none of its ranks had made."""
+        return carried_steps(self._folder, component)
 
     def request_widening(self) -> None:
         """Asks the run's next start for a carryover, without which no mask can widen."""

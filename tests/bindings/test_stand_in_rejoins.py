@@ -5,6 +5,9 @@ from functools import partial
 import numpy as np
 import pytest
 
+from gridlink import Timeout
+from gridlink.client.mask_gate import set_gates
+from gridlink.client.net.discovery import STARTED_BY
 from tests.bindings.forced import DAY, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.harness import gridlink_command
@@ -140,6 +143,35 @@ def test_a_refused_job_has_its_values_at_the_next_start(start_run, tmp_path):
     job(run.up(), tmp_path, (0, 0), "1d").result()
     with run.join("model", grid=grid_of(4)) as link:
         assert second_day(link) == pytest.approx([2] * 4)
+
+
+def test_no_mask_widens_under_reads_that_a_rank_without_sources_has_made(start_run, tmp_path):
+    def read():
+        with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
+            return second_day(link)
+
+    job(run := start_run(run_file()), tmp_path, (4, 4), "0").result()
+    assert read() == [None, None]
+    refusal(job(run, tmp_path, (4, 0), "1d"))
+    run.down()
+    assert "gridlink rewind" in refusal(job(run.up(), tmp_path, (4, 0), "1d"))
+    run.down()
+    run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "0")).result()
+    job(run.up(), tmp_path, (4, 0), "1d").result()
+    assert read() == pytest.approx([2, 2])
+
+
+def test_the_wait_for_a_stand_in_is_in_a_get_and_heeds_its_timeout(
+    start_run, tmp_path, monkeypatch
+):
+    job(run := start_run(run_file(grid='command = "a stand-in"')), tmp_path, (4, 4), "0").result()
+    set_gates(run.folder, run.folder.manifest().run, shut=True)
+    monkeypatch.setenv(STARTED_BY, f"{run.folder.run_id()}:{run.folder.path}")
+    with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
+        with pytest.raises(Timeout, match="files has yet to join"):
+            link.get("in", 0, timeout=0.2)
+        job(run, tmp_path, (4, 4), "1d").result()
+        assert second_day(link) == [None, None]
 
 
 def refusal(process):

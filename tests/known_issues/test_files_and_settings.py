@@ -2,7 +2,6 @@
 
 from gridlink import ConfigError
 from tests.bindings.forced import DAY, run_file
-from tests.bindings.netcdf_files import grid_of
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_times import uniform
 from tests.bindings.test_stand_in_rejoins import job
@@ -22,15 +21,3 @@ def test_a_stand_in_that_is_started_by_hand_goes_on_at_once_with_more_ice(start_
     job(run, tmp_path, (1, 2), "0").result()
     run.down()
     promised(job(run.up(), tmp_path, (0, 2), "1d").wait() == 0, "the run must start once more")
-
-
-@open_bug("values7/06")
-def test_a_rank_that_is_started_by_hand_reads_no_new_ice_as_missing(start_run, tmp_path):
-    run = start_run(run_file())
-    job(run, tmp_path, (4, 4), "0").result()
-    with run.join("model", grid=grid_of(4), cells=[0, 1]) as link:
-        got = [outcome(link.get, "in", t, timeout=10) for t in (0, DAY)][1]
-    job(run, tmp_path, (4, 0), "1d").wait()
-    run.down()
-    is_refused = job(run.up(), tmp_path, (4, 0), "1d").wait()
-    promised(is_refused or isinstance(got, Exception), "its read of that day lacks the ice")

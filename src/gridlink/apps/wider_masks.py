@@ -8,6 +8,7 @@ import logging
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
+from math import inf
 
 from gridlink import ConfigError, Grid, RunHandle
 from gridlink.apps.archive.target import bare
@@ -56,6 +57,11 @@ def _obstacle(
             is_shared = part.consumer != component and digests.intersection(theirs)
             if is_shared and not (stored.digest in theirs and _can_follow(handle, part)):
                 return f"{part.key} has that very grid, whose mask cannot change. {anew}"
+            if _is_ahead(handle, part):
+                return (
+                    f"a rank that had no sources has made reads of {part.key} that are yet to be "
+                    "put. Go back before those with `gridlink rewind`."
+                )
             merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
             if added and (merge_fills or _fills(part.input)):
                 return (
@@ -63,6 +69,19 @@ def _obstacle(
                     f'"{added[0]}" in an output with a `grid` name of its own.'
                 )
     return ""
+
+
+def _is_ahead(handle: RunHandle, read: Coupling) -> bool:
+    """Whether a read stands that needs a put which has not been made."""
+    (puts, _), (_, reads) = map(handle.carried_steps, (read.producer, read.consumer))
+    status = handle.status(max(20, handle.spec().lost))
+    ranks = (rank.inputs for rank in status.ranks if rank.component == read.consumer)
+    unread = max(each.get(read.name, read.first) for each in (reads, *ranks))
+    if read.checkpoint_every:
+        (reader,) = (each for each in status.components if each.name == read.consumer)
+        unread = min(unread, read.round_up(reader.restart_time))
+    last, unput = unread - read.input.every, puts.get(read.input.output, inf)
+    return last >= read.first and read.window(last)[1] >= unput
 
 
 def _can_follow(handle: RunHandle, read: Coupling) -> bool:

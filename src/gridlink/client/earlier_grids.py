@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 from gridlink.client import admin
+from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.spec import ComponentSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.cells import Cells
@@ -35,7 +36,7 @@ def stored_grids(folder: RunFolder, component: str) -> dict[str, set[str]]:
     """By name, the digests of the grids with which the component's ranks have joined."""
     if (carried := folder.inheritance_dir / component / COMPONENT_FILE).exists():
         return {name: {each} for name, each in load(carried, ComponentCarryover).digests.items()}
-    view, found = admin.browse(folder, max(20, folder.manifest().run.lost)), dict[str, set[str]]()
+    view, found = _view(folder), dict[str, set[str]]()
     for shard in view.footprints.get(component, {}).values():
         for name, each in shard.grids.items():
             found.setdefault(name, set()).update(each.digests)
@@ -46,7 +47,7 @@ def has_joined(folder: RunFolder, component: str) -> bool:
     """Whether all its ranks have, so that each one's cells will be compared with stored ones."""
     if (folder.inheritance_dir / component / COMPONENT_FILE).exists():
         return True
-    view = admin.browse(folder, max(20, folder.manifest().run.lost))
+    view = _view(folder)
     return view.components[component].registration == "sealed"
 
 
@@ -60,8 +61,12 @@ def stored_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
 
 def joined_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
     """Likewise, but only of joins since the last edit."""
-    view = admin.browse(folder, max(20, folder.manifest().run.lost))
+    view = _view(folder)
     return _cells_of(admin.registrations(folder, view, component))
+
+
+def _view(folder: RunFolder) -> ClusterMetadata:
+    return admin.browse(folder, max(20, folder.manifest().run.lost))
 
 
 def _cells_of(ranks: list[Registration]) -> dict[str, Cells]:
@@ -75,6 +80,19 @@ def carried_spec(folder: RunFolder, component: str) -> ComponentSpec | None:
         return None
     before = load(carried, ComponentCarryover).components or folder.manifest().run.components
     return before.get(component)
+
+
+def carried_steps(folder: RunFolder, component: str) -> tuple[dict[str, int], dict[str, int]]:
+    """While it has a carryover: its next puts, and the first reads that none of its ranks made."""
+    if not (file := folder.inheritance_dir / component / COMPONENT_FILE).exists():
+        return {}, {}
+    carried, reads = load(file, ComponentCarryover), dict[str, int]()
+    if carried.standing.history < _view(folder).run.history:  # A rewind has taken those back.
+        return {}, {}
+    for cursors in (carried.standing.cursors, *(own.cursors for own in carried.own.values())):
+        for name, (_, unread, _) in cursors.items():
+            reads[name] = max(unread, reads.get(name, unread))
+    return {name: stream.next for name, stream in carried.streams.items()}, reads
 
 
 def changed_since_0_4(grids: Grids) -> bool:

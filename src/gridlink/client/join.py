@@ -18,7 +18,7 @@ from gridlink.client.frame import Frame, Out, copy_out
 from gridlink.client.initial_budgets import share_with_repeats
 from gridlink.client.input import Input
 from gridlink.client.link import Link
-from gridlink.client.mask_gate import pass_gates
+from gridlink.client.mask_gate import open_own_gate
 from gridlink.client.merged_input import MergedInput, PartInput
 from gridlink.client.mpi_world import check_world
 from gridlink.client.net.discovery import (
@@ -124,7 +124,9 @@ def join(
             halo,
             component_carryover=component_carryover,
         )
-        pass_gates(folder, manifest.run, component, rank)
+        if rank == 0:
+            open_own_gate(folder, component)
+        link._is_gated = True
         return link
 
     try:

@@ -21,6 +21,7 @@ from gridlink.client.early_reads import EarlyReads
 from gridlink.client.frame import Frame, Out
 from gridlink.client.input import LEAST_TIMEOUT, Input
 from gridlink.client.labels import Labels
+from gridlink.client.mask_gate import await_gates
 from gridlink.client.merged_input import MergedInput
 from gridlink.client.model_time import model_time, step_seconds
 from gridlink.client.net.pending_call import PendingCall
@@ -71,6 +72,7 @@ class Link:
     """Made by `gridlink.join`. Calls from several threads take turns."""
 
     _aside: frozenset[str] = frozenset()
+    _is_gated = False
 
     def __init__(
         self,
@@ -154,6 +156,8 @@ class Link:
         With `wait=False` it returns before the acknowledgement. The output's next put, a
         checkpoint and close all wait for that, and raise its error if it has one.
         """
+        if self._is_gated:
+            self._pass_gates("put", output, t, inf)
         flow, expected = self._outputs.get(output), None
         try:
             with self._lock:
@@ -201,6 +205,9 @@ class Link:
 
         The read counts as made only once `keep` has been given the frame, and has given it back.
         """
+        if self._is_gated:
+            left = self._pass_gates("get", input, t, inf if timeout is None else timeout)
+            timeout = timeout and left
         flow, expected, early, backup = self._inputs.get(input), None, None, Backup()
         queued: list[bool] = []
         try:
@@ -260,6 +267,19 @@ class Link:
                     flow.cursor.take_back(expected)
             backup.restore()
             raise
+
+    def _pass_gates(self, call: str, name: str, t: Any, timeout: float) -> float:
+        """Gives what is left of the timeout."""
+        began = self._now()
+        try:
+            await_gates(
+                self.folder, self.run, timeout, lambda: self._closed or self._session.evicted
+            )
+        except GridlinkError as error:
+            with self._lock:
+                raise self._placed(error, call, name, t) from None
+        self._is_gated = False
+        return timeout - (self._now() - began)
 
     def _confirm_life(self, input: str, time: int, began: float, timeout: float | None) -> None:
         """For a get that the `initial` file answers."""

@@ -6,10 +6,12 @@ those cells missing, before a stand-in could say that its new files have values 
 
 import os
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from gridlink.client.net.discovery import STARTED_BY
 from gridlink.config.spec import RunSpec
+from gridlink.errors import PeerStalled, Timeout
 from gridlink.wire.folder import RunFolder
 
 
@@ -26,18 +28,25 @@ def set_gates(folder: RunFolder, run: RunSpec, shut: bool) -> None:
             _gate(folder, name).unlink(missing_ok=True)
 
 
-def pass_gates(folder: RunFolder, run: RunSpec, component: str, rank: int) -> None:
-    """For a rank that has just joined. Only a supervisor's waits, since it has set the gates."""
-    own = (_gate(folder, component), _note(folder, component)) if rank == 0 else ()
-    for file in filter(Path.exists, own):
+def open_own_gate(folder: RunFolder, component: str) -> None:
+    for file in filter(Path.exists, (_gate(folder, component), _note(folder, component))):
         file.unlink(missing_ok=True)
-    gates = {_gate(folder, name).name for name in run.components}
-    deadline = time.monotonic() + run.stalled
-    while STARTED_BY in os.environ and time.monotonic() < deadline:
+
+
+def await_gates(
+    folder: RunFolder, run: RunSpec, timeout: float, is_over: Callable[[], object]
+) -> None:
+    """Only a supervisor's ranks wait: it has set the gates for this job."""
+    began = time.monotonic()
+    while STARTED_BY in os.environ and folder.path.exists() and not is_over():
         names = os.listdir(folder.path)  # Over NFS, a listing is fresher than a look at one file.
-        if gates.isdisjoint(names) or folder.stopped_file.name in names:
+        shut = [name for name in run.components if _gate(folder, name).name in names]
+        if not shut or folder.stopped_file.name in names:
             return
-        time.sleep(0.1)
+        if (waited := time.monotonic() - began) >= min(timeout, run.stalled):
+            kind = Timeout if timeout < run.stalled else PeerStalled
+            raise kind(f"{shut[0]} has yet to join this job, and may need a wider mask.", shut[0])
+        time.sleep(min(0.1, timeout - waited))
 
 
 def _note(folder: RunFolder, component: str) -> Path:
