@@ -13,3 +13,19 @@ All ran on one 32-core machine that other work kept busy, so their times say not
 
 `gridlink demo --full` with its default steps of 2 s was stopped after five minutes in each layout, to free the machine. Its 96 coupled and
 96 uncoupled steps need over six.
+
+## Fault runs on the later fixes
+
+`make promises` at 6953ebf: 12 of 15 held, two failed, and one was cut off by a time limit.
+
+- Chaos seed 993460 drained a seed 40 ms after another had begun to serve, and stopped there. The error was lost in the clean-up; by the logs it
+  was the right refusal of that drain. The run now first waits until the coordinator knows that all seeds vote, and the seed holds.
+- In combination 993456, with `--uneven --archive`, a folder was copied after a power cut. The copy's archiver refused the archive in it, since the
+  original had written a read that the copy was to make again. Nothing is lost. It depends on timing, and is not fixed.
+- The four seeds of the run that was cut off have each held. But 993455 also failed once, on a busy machine, about a minute into a wait. Its
+  message was not kept.
+
+A tester's own checker of clients' records ran twelve seeds at 217603e, and found no wrong value, lost put or skipped read. In 7001, 7006 and
+7010 it found calls up to 28 s late, and polls that overran their timeout. All fell in the same few minutes as that failure of 993455, at a load of
+about 100. In two etcd lost its quorum, and in 7001 a member exited with status 2 when no fault was on. The three seeds then ran clean. So load is
+the likely cause, but that was not shown.
