@@ -246,7 +246,8 @@ def test_a_data_folder_deleted_under_a_live_broker_loses_nothing(story):
     run = story(table("storage", durability="disk") + pair())
     ocean, air = run.link("ocean", broker="b0"), run.link("air")
     put(ocean, 0, 10)
-    shutil.rmtree(run.folder.data_dir("b0"))
+    # At one stroke, since the broker may be making a file in it.
+    shutil.rmtree(run.folder.data_dir("b0").rename(run.path / "deleted"))
     put(ocean, 20, 30)
     ocean.abort()
     air.abort()
