@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from gridlink.client import admin
+from gridlink.launch.end_watch import EndWatch
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, results, wait_until
@@ -77,6 +78,19 @@ def test_a_spare_that_comes_second_to_a_restarted_broker_stands_by_again(held):
     wait_until(lambda: has("disk4"))
     (run.path / "hold-ocean-6").unlink()
     assert [each.wait() for each in (*machines[:3], spare)] == [0] * 4, spare.output
+
+
+def test_the_end_is_heard_beside_a_seed_that_is_frozen(held):
+    run, _, machines = held
+    folder = RunFolder(run.path / "disk3")
+    psutil.Process(RunFolder(run.path / "disk1").card("m1").pid).suspend()
+    watches = [EndWatch(folder) for _ in range(20)]
+    for watch in watches:
+        watch.start()
+    wait_until(lambda: any(b.state == "down" for b in admin.status(folder, PATIENCE).brokers))
+    cli("down", "--dir", run.path / "disk0")
+    machines[0].wait(), machines[2].wait()
+    assert all(watch.wait(PATIENCE / 10) is False for watch in watches)
 
 
 def test_a_spare_outwaits_seeds_that_are_frozen(held):

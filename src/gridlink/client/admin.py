@@ -1,7 +1,6 @@
 """What commands ask of a running run. Each raises `Timeout` if no coordinator answers in time."""
 
 import logging
-import random
 import secrets
 import time
 from collections.abc import Callable
@@ -156,13 +155,11 @@ def standby(folder: RunFolder, spare: int, timeout: float) -> m.SpareAssignment 
     return reply if isinstance(reply, m.SpareAssignment) else None
 
 
-def await_end(folder: RunFolder, machine: int, timeout: float) -> bool:
-    """Whether the run, once it stops, has finished. Only seeds are asked, each until it goes."""
-    seeds = folder.manifest().seeds
-    first = random.randrange(len(seeds))
+def await_end(folder: RunFolder, seed: str, asker: int, timeout: float) -> bool:
+    """Whether the run, once it stops, has finished. Only an asker's last question is answered."""
     with calling(folder) as caller:
-        for attempt in caller.attempts(timeout, timeout, pause=_SECOND_OPINION / 5):
-            caller.send(seeds[(first + attempt) % len(seeds)], m.AwaitEnd(1, machine))
+        for _ in caller.attempts(timeout, timeout, pause=_SECOND_OPINION / 5):
+            caller.send(seed, m.AwaitEnd(1, asker))
     if isinstance(caller.reply, m.Ended):
         return caller.reply.finished
     raise Timeout(f"The run has not stopped in {timeout:g} s.")
