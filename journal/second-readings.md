@@ -7,7 +7,8 @@ the bugs' own files. Only the one that says so was tried with its rule taken out
 | --- | --- |
 | The callers of `down_after_a_loss` | Stricter: `down` must now fail, and the rest is unchanged |
 | `test_down_tells_if_no_producer_was_told` | Other behaviour. The one error moves from the producer to `down`, so a script that ignores `down`'s status replays uncompared |
-| `test_puts_wait_while_every_disk_is_stuck` | Weaker: it passes with the gate's wait taken out. Two tests beside it then fail, so the rule is still guarded |
+| `test_puts_wait_while_every_disk_is_stuck` | With ten puts it passed with the gate's wait taken out. It makes one again, and now fails so |
+| `test_a_data_folder_deleted_under_a_live_broker_loses_nothing` | As strict: its own removal raced with the broker. A half-removed folder is no longer met by chance |
 | The expected failure of `disks7/03` | As strict, over more puts |
 | The two simulator cases that now hold a `ReadDone` | As strict: the loss that seed 0 gave is now forced |
 | `test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder` | Both orders are now certain. Ranks that start together are no longer tried |
