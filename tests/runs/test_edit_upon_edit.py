@@ -3,18 +3,11 @@
 import pytest
 
 from gridlink import ConfigError
-from gridlink.client import admin
-from tests.harness import PATIENCE, wait_until
 from tests.runs import test_gain_needs_other_producer_ranks as gain
 from tests.runs.stories import NORTH, SOUTH, pair, put, read
 from tests.runs.test_redecompose import resume
 
 CUTS = {"checkpoint_every": 40}
-
-
-def await_release(run, piece):
-    placements = admin.browse(run.folder, PATIENCE).placements.values()
-    wait_until(lambda: not any(admin.saved_piece(run.folder, each, piece) for each in placements))
 
 
 @pytest.mark.parametrize("air", [{}, CUTS], ids=["plain", "checkpoints"])
@@ -31,7 +24,7 @@ def test_unread_steps_outlive_a_job_that_a_rank_did_not_join(story, air, absent)
     put(south, 0, 10, cells=SOUTH), put(north, 0, 10, 20, cells=NORTH)
     with run.link("air", cells=SOUTH) as link:
         read(link, 0, cells=SOUTH)
-    await_release(run, "ocean 1 out 20")
+    gain.await_release(run, "ocean 1 out 20")
     run.down(), resume(run, text(delivery="direct"))
     run.link("ocean", 1, cells=NORTH)
     run.link("ocean" if absent == "air" else "air", cells=SOUTH)
@@ -42,7 +35,7 @@ def test_unread_steps_outlive_a_job_that_a_rank_did_not_join(story, air, absent)
 @pytest.mark.parametrize("taken", [False, True])
 def test_a_gain_is_refused_if_it_needs_cells_that_the_last_edit_filled_in(start_run, taken):
     gain.job(run := start_run(gain.TEXT), 3, (1, 3))
-    await_release(run.up(), "land 1 out 1"), run.down()
+    gain.await_release(run.up(), "land 1 out 1"), run.down()
     one_rank = "ranks = 2", "ranks = 1", 1
     resume(run, gain.TEXT.replace(*one_rank))
     if taken:

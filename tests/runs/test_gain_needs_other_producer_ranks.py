@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 
 import gridlink
-from tests.harness import cli
+from gridlink.client import admin
+from gridlink.launch.resume import resumed
+from tests.harness import PATIENCE, cli, wait_until
+from tests.plan.test_maps_keep_their_word import saved
 from tests.runs.test_edits import edit
 
 TEXT = """
@@ -16,6 +19,7 @@ ranks = 2
 inputs.in = { from = "land.out", max_behind = 8, fields.x = { from = "x", method = "nearest" } }
 """
 GAINED = TEXT.replace('"1"', '"1", extensive = true').replace("nearest", "conservative")
+AVERAGED = GAINED.replace(", extensive = true", "")
 EXPR = TEXT.replace('from = "x"', 'expr = "2 * x", units = "1"')
 LAND = gridlink.Grid.rectilinear([0, 10, 20], [0, 10])
 SEA = gridlink.Grid.rectilinear([0, 12, 20], [0, 10])
@@ -24,6 +28,11 @@ SEA = gridlink.Grid.rectilinear([0, 12, 20], [0, 10])
 
 def join(run, name, rank):
     return run.join(name, rank, grid=LAND if name == "land" else SEA, cells=np.array([rank]))
+
+
+def await_release(run, piece):
+    placements = admin.browse(run.folder, PATIENCE).placements.values()
+    wait_until(lambda: not any(admin.saved_piece(run.folder, each, piece) for each in placements))
 
 
 def job(run, puts, reads):
@@ -69,7 +78,46 @@ def test_it_is_taken_while_every_rank_has_kept_them(start_run):
     assert job(run.up(), 3, (3, 3)) == pytest.approx([12, 12])
 
 
-def test_a_gain_that_needs_no_other_ranks_is_taken_after_a_crash(start_run):
-    job(run := start_run(GAINED.replace(", extensive = true", "")), 3, (1, 3))
-    run.kill_broker(*run.up().broker_processes())
-    assert job(edit(run, GAINED).up(), 3, (3, 3)) == pytest.approx([12, 12])
+def test_a_gain_that_needs_no_other_ranks_is_taken_after_a_crash(start_run, monkeypatch):
+    """Nobody needs the land's second rank, which lets its steps go."""
+    monkeypatch.setitem(globals(), "SEA", gridlink.Grid.rectilinear([0, 4, 9], [0, 10]))
+    job(run := start_run(AVERAGED), 3, (1, 1))
+    await_release(run.up(), "land 1 out 1")
+    run.kill_broker(*run.broker_processes())
+    assert job(edit(run, GAINED).up(), 3, (3, 3)) == pytest.approx([4, 4])
+
+
+@pytest.mark.parametrize("more", ["", 'delivery = "bundled", '], ids=["alone", "in an edit"])
+def test_a_gain_waits_for_a_read_that_only_some_ranks_have_made(start_run, more):
+    """Or else that read's total would be 22, and not the 20 that were put."""
+    job(run := start_run(AVERAGED), 3, (1, 2))
+    run.file.write_text(gained := GAINED.replace("max_behind", more + "max_behind"))
+    for command in "check", "up":
+        assert "only some ranks of sea" in cli(command, run.file, "--dir", run.dir).stderr
+    assert job(run.up(), 3, (2, 2)) == pytest.approx([10])
+    assert job(edit(run, gained).up(), 3, (3, 3)) == pytest.approx([12])
+
+
+def test_a_gain_that_changes_no_value_does_not_wait(start_run, monkeypatch):
+    monkeypatch.setitem(globals(), "SEA", LAND)
+    job(run := start_run(AVERAGED.replace('"1"', '"kg s-1"')), 3, (1, 2))
+    edit(run, AVERAGED.replace('"1"', '"kg s-1", extensive = false'))
+    assert job(run.up(), 3, (3, 3)) == pytest.approx([10, 10])
+
+
+@pytest.mark.parametrize("units, maker", [("1", "CDO"), ("1", "other"), ("kg s-1", "CDO")])
+def test_a_machine_with_its_own_folder_refuses_a_total_that_may_need_other_ranks(
+    start_run, tmp_path, units, maker
+):
+    said = {"map_method": "Conservative remapping", "normalization": "destarea", maker: "2.1"}
+    path = saved(tmp_path, np.eye(2), LAND, SEA, **said)
+    mapped = 'fields.x = { from = "x", method = "conservative" }', f'weights = "{path}"'
+    before, after = (t.replace(*mapped).replace('"1"', f'"{units}"') for t in (AVERAGED, GAINED))
+    (run := start_run(before)).down()
+    run.folder.store_file.unlink()
+    gained = edit(run, after).spec
+    if (units, maker) == ("1", "CDO"):
+        with pytest.raises(gridlink.ConfigError, match="Take the gain out"):
+            resumed(gained, run.folder)
+    else:
+        assert resumed(gained, run.folder).components == gained.components

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
+from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
@@ -58,6 +59,10 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
             f"Brokers are running in {folder.path} with other settings: {'; '.join(changes)}. "
             "Stop them with `gridlink down` first."
         )
+    if not has_store(folder) and with_gains(saved, run) != saved:
+        from gridlink.launch.redecompose.gains import refuse_unseen
+
+        refuse_unseen(saved, updated)
     map_digests.record(run, folder)
     return updated
 

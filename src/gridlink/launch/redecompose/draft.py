@@ -15,6 +15,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
 from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_edit, refusals
 from gridlink.launch.redecompose.carryover import bequeath
+from gridlink.launch.redecompose.gains import refuse_within_a_read
 from gridlink.launch.redecompose.positions import Reading, reading
 from gridlink.launch.redecompose.progress import is_archiver, progress, restart_time
 from gridlink.launch.redecompose.stored_run import StoredRun
@@ -103,6 +104,7 @@ class _Change:
         for key, old in view.couplings.items():
             new, consumer = staying[key], old.consumer
             earlier_carryovers.refuse_other_cells(stored_run, old, [unedited[key], new])
+            refuse_within_a_read(stored_run, old, unedited[key])
             if earlier_plans.goes_by_one(stored_run, old):
                 refusals.refuse_half_made_read(stored_run, old, archived=False)
             if key in maps or changes_values(before, run, new):

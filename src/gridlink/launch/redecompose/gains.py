@@ -1,13 +1,18 @@
 """A gained `vectors` or `extensive` is a setting, unless its new weights may need steps that were
 not kept. Then it is checked, and made, as an edit is."""
 
-from gridlink.config.coupling import couplings
+from contextlib import suppress
+
+from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits import with_settings
 from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.earlier_carryovers import refuse_other_cells
-from gridlink.launch.redecompose.earlier_plans import lack_producers
+from gridlink.launch.redecompose.earlier_plans import lack_producers, last_ranks, planned
+from gridlink.launch.redecompose.refusals import refuse_half_made_read
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.plan.vectors_and_totals import plan_name
+from gridlink.plan import codec
+from gridlink.plan.vectors_and_totals import plan_name, undeclared
 from gridlink.wire.folder import RunFolder
 
 
@@ -16,14 +21,68 @@ def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bo
     were, now = couplings(stored.components), couplings(with_settings(stored, run).components)
     stored_run = StoredRun(folder)
     records = stored_run.view.components
+    gaining = {key: old for key, old in were.items() if plan_name(old) != plan_name(now[key])}
+    divided = [key for key, old in gaining.items() if stored.components[old.consumer].ranks > 1]
     replanned = [
         key
-        for key, old in were.items()
-        if plan_name(old) != plan_name(now[key])
+        for key, old in gaining.items()
         if stored.components[old.producer].ranks > 1 or old.name in records[old.consumer].whole_from
     ]
-    if replanned:
+    if replanned or divided:
         stored_run.open_states(after_a_crash=True)
     for key in replanned:
         refuse_other_cells(stored_run, were[key], [now[key]])
-    return any(lack_producers(stored_run, were[key], now[key], now[key]) for key in replanned)
+    if any(lack_producers(stored_run, were[key], now[key], now[key]) for key in replanned):
+        return True
+    for key in divided:
+        refuse_within_a_read(stored_run, were[key], now[key])
+    return False
+
+
+def refuse_within_a_read(stored_run: StoredRun, old: Coupling, gained: Coupling) -> None:
+    """Unless it changes no value, or the ranks that are behind cannot catch up without it."""
+    shards = stored_run.view.components[old.consumer].shards.keys()
+    plans = stored_run.plans(old)
+    if plan_name(old) == plan_name(gained) or (plans and shards - plans.keys()):
+        return
+    try:
+        refuse_half_made_read(stored_run, old, archived=False, replaces_map=True)
+    except ConfigError:
+        if _are_planned_differently(stored_run, old, gained):
+            raise
+
+
+def _are_planned_differently(stored_run: StoredRun, old: Coupling, gained: Coupling) -> bool:
+    """They are not if either is refused."""
+    sources, targets = (last_ranks(stored_run, name) for name in (old.producer, old.consumer))
+    if sources and targets:
+        with suppress(ConfigError):
+            was, now = (next(planned(stored_run, c, sources, [targets])) for c in (old, gained))
+            return codec.encode(was) != codec.encode(now)
+    return False
+
+
+def refuse_unseen(stored: RunSpec, gained: RunSpec) -> None:
+    """For a machine that cannot see which steps are kept. An input that cannot be planned until
+    its fields say whether they are totals has released none."""
+    from gridlink.regrid import mapfile
+
+    now = couplings(gained.components)
+    for key, old in couplings(stored.components).items():
+        if (
+            (path := old.input.weights)
+            and stored.components[old.producer].ranks > 1
+            and _has_totals(now[key])
+            and not (_has_totals(old) or undeclared(old, old.input.fields))
+            and (mapfile.misstates_overlaps(path) or mapfile.is_second_order(path))
+        ):
+            raise ConfigError(
+                f"{key} has gained `extensive`. A total needs cells that {path} does not link, "
+                "and their saved steps may not have been kept. Only `gridlink up` and `run` can "
+                "check that, in a folder that all the machines share. Take the gain out of the "
+                "run file, or use a new --dir for a new run."
+            )
+
+
+def _has_totals(coupling: Coupling) -> bool:
+    return any(field.extensive for field in coupling.fields.values())
