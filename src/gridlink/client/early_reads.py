@@ -20,7 +20,8 @@ class EarlyReads:
         if self.next is not None:
             return self.next
         if unread == self._coupling.first:
-            return next((t for t in self.times if t >= max(restart_time, self._unread)), unread)
+            start = max(restart_time, self._unread, self._coupling.initial_reads.start)
+            return next((t for t in self.times if t >= start), unread)
         return unread
 
     def check(self, time: int, later: int | None, kept: int) -> None:

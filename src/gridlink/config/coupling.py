@@ -65,6 +65,13 @@ class Coupling(Struct, frozen=True):
         """The time of the first read that exists."""
         return self.first_from(self.output.begin)
 
+    @property
+    def initial_reads(self) -> range:
+        """Those just before the first, as many as there would be if no edit had added the input."""
+        unedited = replace(self, input=replace(self.input, first_read=UNSET))
+        lead = unedited.first - self.round_up(self.output.begin)
+        return range(self.first - lead, self.first, self.input.every)
+
     def first_from(self, s: int) -> int:
         """The first read whose window begins at `s` or later."""
         return self.round_up(max(s + self.span + self.input.lag, self._earliest_read))

@@ -94,7 +94,7 @@ def with_versions(
             fitted = _fitted(versions, new, edited, until > awaited, archived)
             kept.append(_named(fitted, parts, len(kept)))
             begin = until
-    while kept and [v.fields for v in kept[-1]] == [explicit_fields(p.input) for p in parts]:
+    while kept and all(map(_is_todays, kept[-1], parts)):
         kept.pop()
     for k, (was, now) in enumerate(zip(before, parts, strict=True)):
         plain = replace(was.input, first_read=UNSET, versions=UNSET, original=UNSET)
@@ -107,6 +107,11 @@ def with_versions(
                 original=was.input.original or (plain if kept or plain != now.input else UNSET),
             ),
         )
+
+
+def _is_todays(version: Version, part: Coupling) -> bool:
+    """A vector that has been gained since holds for saved steps too."""
+    return version.fields == explicit_fields(part.input) and {*version.vectors} <= {*part.vectors}
 
 
 def for_a_model(run: RunSpec, component: str) -> RunSpec:
@@ -157,7 +162,9 @@ def _all_versions(old: Coupling, unput: int, refused: set[str]) -> list[Version]
         vectors = tuple(pair for pair in version.vectors if fields.keys() >= {*pair})
         return Version(min(version.until, unput), fields, vectors, archived=version.archived)
 
-    every = *(old.input.versions or ()), Version(unput, explicit_fields(old.input), old.vectors)
+    pairs = old.vectors  # One that is gained in the place of another is not for saved steps.
+    had = tuple(pair for k, pair in enumerate(pairs) if set().union(*pairs[:k]).isdisjoint(pair))
+    every = *(old.input.versions or ()), Version(unput, explicit_fields(old.input), had)
     return list(map(left, every))
 
 
@@ -267,6 +274,7 @@ def _named(versions: Sequence[Version], parts: Sequence[Coupling], number: int) 
         today = explicit_fields(part.input)
         own |= {name for name, field in version.fields.items() if today.get(name) != field}
         own.update(*(pair for pair in part.vectors if not version.fields.keys() >= {*pair}))
+        own.update(*(pair for pair in version.vectors if pair not in part.vectors))
     pairs = [p for v, part in zip(versions, parts, strict=True) for p in v.vectors + part.vectors]
     while mixed := [pair for pair in pairs if len(own.intersection(pair)) == 1]:
         own.update(*mixed)

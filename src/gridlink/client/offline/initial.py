@@ -68,10 +68,15 @@ def initial_frame(
 
 def _record(file: "File", field: "StoredField", coupling: Coupling, t: int, dated: bool) -> int:
     """Records answer the reads in the order of their times, if they have any."""
-    early = range(coupling.round_up(coupling.output.begin), coupling.first, coupling.input.every)
+    early = coupling.initial_reads
     reads = len(early)
     if field.records == 1:
         return 0
+    if t not in early:
+        raise file.error(
+            f'"{field.variable}" has {field.records} records, which are for the reads from '
+            f"t={early.start}, where an edit added {coupling.key}. For earlier ones, give one."
+        )
     if field.records != reads:
         raise file.error(
             f'"{field.variable}" has {field.records} records, but {coupling.key} has {reads} '

@@ -118,7 +118,7 @@ def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
         return min(unread + firsts, default=run.begin)
     outputs = stored_run.view.specs[component].outputs
     last_put = max(min(times) - outputs[name].every for name, times in puts.items())
-    return min([min(times) for times in puts.values()] + [t for t in unread if t > last_put])
+    return min([min(times) for times in puts.values()] + [t for t in unread if t >= last_put])
 
 
 def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:

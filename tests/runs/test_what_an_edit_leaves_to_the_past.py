@@ -1,0 +1,63 @@
+"""An edit gives no earlier read other values, and skips none."""
+
+import numpy as np
+import pytest
+
+from tests.grids.gridfiles import EAST, NORTH, write
+from tests.runs.stories import INDEX, globe, pair, put, read
+from tests.runs.test_redecompose import resume
+
+WINDS = """
+[components.ocean]
+ranks = 1
+outputs.out = { every = 10, fields = ["u", "v"] }
+[components.air]
+ranks = 1
+checkpoint_every = 80
+inputs.in = { from = "ocean.out", every = 20, lag = 10, reduce = "mean", vectors = ["u", "v"] }
+"""
+
+
+@pytest.mark.parametrize("records", [[-1], [-1, -2]])
+def test_a_new_input_has_as_many_initial_reads_as_in_a_new_run(story, tmp_path, records):
+    axes = {"lon": ("lon", [90.0, 270.0], EAST), "lat": ("lat", [-45.0, 45.0], NORTH)}
+    axes["time"] = "time", np.arange(len(records)), {"units": "days since 2000-01-01"}
+    x = "time lat lon", np.multiply.outer(records, np.ones((2, 2)))
+    path = write(tmp_path / "initial.nc", axes | {"x": x})
+    put((run := story(pair())).link("ocean"), 0, 10)
+    added = f'inputs.in = {{ from = "ocean.out", lag = 20, initial = "{path}" }}'
+    run.down(), resume(run, f"{pair()}[components.new]\nranks = 1\n{added}")
+    new = run.link("new", grid=globe(2, 2))
+    put(run.link("ocean"), 20)
+    assert new.next_time("in") == 20
+    assert [new.get("in", t)["x"].mean() for t in (20, 30)] == [-1, records[-1]]
+
+
+@pytest.mark.parametrize("instead", ["", ', vectors = ["v", "u"]'], ids=["removed", "swapped"])
+def test_saved_steps_keep_the_vectors_that_an_input_loses(story, instead):
+    def job(puts, reads):
+        ocean, air = run.link("ocean"), run.link("air", grid=globe(3, 2))
+        for t in puts:
+            ocean.put("out", t, {"u": np.ones(INDEX.shape), "v": np.full(INDEX.shape, 2.0)})
+        return [air.get("in", t, timeout=60)["u"].filled(0) for t in reads]
+
+    run = story(WINDS)
+    (turned,) = job([0, 10, 20], [20])
+    run.down(), resume(run, edited := WINDS.replace(', vectors = ["u", "v"]', instead))
+    got = job([30, 40, 50], [20, 40, 60])
+    run = story(edited)
+    (fresh,) = job([0, 10], [20])
+    assert not np.allclose(turned, fresh)
+    np.testing.assert_allclose(got, [turned, turned, fresh], 1e-12)
+
+
+def test_a_model_that_puts_at_the_end_of_its_step_gains_checkpoints_there(story):
+    text = pair() + '[components.air.outputs.out]\nevery = 10\nfields = ["x"]\n'
+    run = story(text)
+    with run.link("ocean") as ocean, run.link("air") as air:
+        put(ocean, 0, 10, 20), read(air, 0, 10), put(air, 0, 10, 20)
+    run.down()
+    resume(run, text.replace("[components.air]", "[components.air]\ncheckpoint_every = 40"))
+    _, air = run.link("ocean"), run.link("air")
+    assert air.restart_time == 20
+    put(air, 20), read(air, 20), put(air, 30)
