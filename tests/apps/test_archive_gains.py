@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 import xarray
 
-from gridlink import Grid
+from gridlink import ConfigError, Grid
+from gridlink.launch import local
 from tests.apps.test_archive import dataset, start_archiver
 from tests.harness import results, wait_until
 
@@ -34,7 +35,7 @@ def put_days(link, first, last):
 
 
 @pytest.mark.parametrize("behind", [0, 1])
-def test_no_file_has_values_of_both_meanings(start_run, behind):
+def test_no_file_has_values_of_both_meanings(start_run, behind, monkeypatch):
     run = start_run(TEXT)
     out = run.dir / "archive"
     ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]
@@ -47,6 +48,9 @@ def test_no_file_has_values_of_both_meanings(start_run, behind):
     ranks[behind].kill()
     run.down()
     run.spec = start_run(GAINED, up=False).spec
+    with pytest.raises(ConfigError, match="only some ranks of archiver"):
+        run.up()
+    monkeypatch.setattr(local, "carry_over", lambda *_: None)  # As without a shared folder.
     run.up()
     ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]
     with run.join("ocean", grid=GRID) as link:

@@ -74,7 +74,7 @@ def refuse_unseen(stored: RunSpec, gained: RunSpec) -> None:
             and stored.components[old.producer].ranks > 1
             and _has_totals(now[key])
             and not (_has_totals(old) or undeclared(old, old.input.fields))
-            and (mapfile.misstates_overlaps(path) or mapfile.is_second_order(path))
+            and (mapfile.misstates_overlaps(path) or mapfile.needs_negatives(path))
         ):
             raise ConfigError(
                 f"{key} has gained `extensive`. A total needs cells that {path} does not link, "
