@@ -17,11 +17,8 @@ absent. Or an edit could keep the shards of a producer whose ranks stay. Both se
 a branch could then not have other cells, and under Slurm a rank would be far from its shard for the rest of the run.
 
 The first of those was then built, in 40 lines, for producers whose part of the run file had not changed, and without `--redecompose`.
-The tester's script passed. Of the 48 tests of edits that were run before it was given up, two failed:
-
-- A producer that joined with other cells was refused at once, and sent to `--redecompose`. Today it may have them after any edit.
-- The hidden `down` raised `NotSaved` out of `up`, in the test of an untraced power cut. That news is given only once.
-
+The tester's script passed. Of the 48 tests of edits that were run before it was given up, one failed because of it: a producer
+that joined with other cells was refused at once, and sent to `--redecompose`. Today it may have them after any edit.
 It also did nothing for Slurm or a branch, and started the brokers twice. It was not kept. A sound fix needs a provisional member,
 which its rank's first join can replace on another shard while readers plan again. That is a change of the protocol.
 
