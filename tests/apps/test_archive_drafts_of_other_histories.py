@@ -173,3 +173,25 @@ def test_a_folder_whose_files_are_all_finished_is_left_untouched(start_run, tmp_
     edit(run, text.replace("ranks = 2", "ranks = 3"))
     even_job(run.up(), range(4, 6), tmp_path / "new", count=3)
     assert sorted(old.rglob("*")) == before
+
+
+@pytest.mark.parametrize(("value", "status", "days"), [(0, 0, 7), (100, 1, 5)])
+def test_a_copy_compares_the_days_that_its_own_archive_is_ahead_by(
+    start_run, tmp_path, value, status, days
+):
+    """As after a power cut, the brokers have forgotten reads that are in the files."""
+    run = start_run(TWO_RANKS)
+    even_job(run, range(2), out := run.dir / "archive")
+    other = copy_of(start_run, run, TWO_RANKS)
+    even_job(run.up(), range(2, 5), out)
+    shutil.rmtree(own := other.dir / "archive")
+    shutil.copytree(out, own)
+    assert job(other, range(2, 7), own, value=value) == [status] * 2
+    assert means(own) == list(range(days))
+
+
+def test_an_original_is_refused_in_its_own_folder_once_a_copy_has_written_there(start_run):
+    run = start_run(TWO_RANKS)
+    even_job(run, range(2), out := run.dir / "archive")
+    even_job(copy_of(start_run, run, TWO_RANKS).up(), range(2, 4), out)
+    assert job(run, range(2, 5), out) == [1, 1]

@@ -10,6 +10,7 @@ from gridlink import Grid, Link
 from gridlink.apps.archive.earlier_folders import (
     EarlierFolder,
     Handover,
+    archived_runs,
     earlier_folders,
     has_drafts,
     has_shares,
@@ -61,6 +62,7 @@ def archive(
             monthly=monthly,
             lives=lives,
             peers=partial(peers, name),
+            ancestors=archived_runs(consumer.handle),
         )
         writers[name] = new_writer[name](consumer.share(grid), out)
 

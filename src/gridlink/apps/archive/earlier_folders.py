@@ -19,6 +19,8 @@ from gridlink.apps.consumer import Read
 from gridlink.errors import ConfigError
 from gridlink.util.durable import make_folder, write_whole
 
+_NOTES = "archive-folders"
+
 
 def note_folder(handle: RunHandle, link: Link, out: Path) -> None:
     """A copy or a branch begins its own notes. A folder in the run's moves with it."""
@@ -67,8 +69,13 @@ def has_shares(folder: Path) -> bool:
     return any(folder.glob(f"{HIDDEN}/*/steps/*"))
 
 
+def archived_runs(handle: RunHandle) -> set[str]:
+    """The identities under which an archiver has joined this run, or one that it is a copy of."""
+    return {notes.suffix[1:] for notes in (handle.path / _NOTES).glob("*")}
+
+
 def _notes(handle: RunHandle, link: Link, component: str) -> Path:
-    return handle.path / "archive-folders" / f"{component}.{link.run_id}"
+    return handle.path / _NOTES / f"{component}.{link.run_id}"
 
 
 def is_first_of_a_copy(link: Link, out: Path) -> bool:

@@ -4,7 +4,7 @@ import hashlib
 import logging
 import os
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -49,10 +49,11 @@ class InputWriter:
         lives: Lives,
         peers: Callable[[], Peers],
         sourceless: bool = False,
+        ancestors: Collection[str] = (),
     ) -> None:
         """The `cells` are this rank's own, or else another's and `sourceless`.
 
-        `peers` is called once the rank has joined.
+        `peers` is called once the rank has joined. `ancestors` are the runs that this is a copy of.
         """
         self.sourceless, self._lives, self._peers = sourceless, lives, peers
         run, token = handle.spec(), handle.token()
@@ -88,6 +89,7 @@ class InputWriter:
         own = self._work_folder(content)
         self._content = content
         self._writers = self._writers_in(out)
+        self._writers.ancestors = ancestors if self._in_run_folder else ()
         # No file comes into sight before the work folder exists, so look for files first.
         pattern = re.compile(rf"{re.escape(name)}_-?\d{{4,}}-\d\d(-\d\d(T\d{{6}})?)?\.nc")
         strangers = self._writers.strangers()

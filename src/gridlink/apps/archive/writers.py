@@ -6,7 +6,7 @@ the archive ends. The other then finds a read there that it has not made, and is
 makes its entry before it looks at the others, so of two that come at once, one sees the other.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from itertools import pairwise, starmap
 from math import inf
@@ -41,6 +41,8 @@ class Writers:
         self._made: int | None = None
         """The last read that the run had made before this life of the rank."""
         self.run, self.history = "", 0
+        self.ancestors: Collection[str] = ()
+        """Runs whose files were copied with this one, so that all of them are of its own past."""
 
     def strangers(self) -> list[Entry]:
         """Those that write other content."""
@@ -136,8 +138,10 @@ class Writers:
     def _agree(self, entries: list[Entry], run: str, resumed: bool) -> bool:
         """Whether other runs have written only this one's past, and it is not itself far ahead."""
         assert self._made is not None
-        reach = max((e.time for e in entries if e.run not in (run, _BLANK)), default=self._made)
-        return reach <= self._made and (resumed or reach >= self._made - self._every)
+        others = [e for e in entries if e.run not in (run, _BLANK)]
+        is_past = all(e.time <= self._made or e.run in self.ancestors for e in others)
+        reach = max((e.time for e in others), default=self._made)
+        return is_past and (resumed or reach >= self._made - self._every)
 
     def _sharing(self) -> list[Entry]:
         """Those that have written any of these cells."""
