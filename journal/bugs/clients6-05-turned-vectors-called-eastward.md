@@ -13,3 +13,7 @@
 **Cost.** A name that is not in that table has its word replaced, and may then not be CF's. With no name, `initial` would fall back on the run file's.
 
 **Test.** `test_a_dataset_names_a_vector_by_the_axes_that_it_was_turned_to`.
+
+**The long name.** That first fix left `long_name = "Eastward wind"`, which is what a plot shows. Where the standard name changes, a long name is now
+made from the new one, as in an archive (`test_a_long_name_is_kept_only_while_its_standard_name_is`). A field with no standard name keeps
+its long name: free text, such as "zonal", does not say which axes it means.

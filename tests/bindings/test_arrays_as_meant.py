@@ -328,3 +328,16 @@ def test_a_dataset_names_a_vector_by_the_axes_that_it_was_turned_to(start_run, t
         a.put("out", 0, {"u": TRUTH, "v": TRUTH})
         data = b.get("in", 0).to_xarray()
     assert (data.u.standard_name, data.v.standard_name) == read
+
+
+@pytest.mark.parametrize(("angle", "label"), [(None, "Eastward wind"), (TRUTH, "x wind")])
+def test_a_long_name_is_kept_only_while_its_standard_name_is(start_run, angle, label):
+    u = 'u = { standard_name = "eastward_wind", long_name = "Eastward wind" }'
+    run = run_of(
+        start_run, f'{{ {u}, v.standard_name = "northward_wind" }}, vectors = [["u", "v"]]'
+    )
+    grid = Grid.rectilinear(GRID.lon, GRID.lat, angle=angle)
+    with run.join("a", grid=GRID) as a, run.join("b", grid=grid) as b:
+        a.put("out", 0, {"u": TRUTH, "v": TRUTH})
+        data = b.get("in", 0).to_xarray()
+    assert (data.u.long_name, data.v.attrs.get("long_name")) == (label, None)

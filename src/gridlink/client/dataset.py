@@ -35,7 +35,9 @@ def to_dataset(
         if along := spec.coordinate:
             dataset.coords[dims[0]] = dims[0], list(along.values), attributes(along)
         labels = {key: getattr(spec, key) for key in ("units", "standard_name", "long_name")}
-        labels["standard_name"] = standard_names.get(name, spec.standard_name)
+        if (turned := standard_names.get(name, spec.standard_name)) != spec.standard_name:
+            labels["standard_name"] = turned
+            labels["long_name"] = spec.long_name and turned.replace("_", " ")
         dataset[name] = dims, values.filled(np.nan), {k: v for k, v in labels.items() if v}
         dataset.coords[unused(f"{name}_fraction")] = dims, fraction(name)
     return dataset
