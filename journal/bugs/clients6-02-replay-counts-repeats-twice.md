@@ -19,3 +19,4 @@ so was taking the areas from the plan, which needs the producer too.
 **Cost.** Each such rank reads the whole grid once. The budget of such an `initial` read waits for the component's other ranks, and needs the brokers.
 
 **Test.** `tests/runs/test_recording_of_own_corners.py`.
+What is left has an expected failure in `tests/known_issues/test_recordings.py`, which hides the corners from the replay.

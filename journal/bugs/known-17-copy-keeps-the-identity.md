@@ -47,3 +47,4 @@ that is rewound too.
 The same proof serves a recording. Rank 0 signs it in each life, and a folder on a new file system that lacks the last signature is refused
 before it takes the recording over, so it moves nothing (`test_a_copy_takes_over_no_recording_that_its_original_has_gone_on_with`). An older backup that is
 restored on another file system needs a new recording too. A copy that was taken during the original's last job has that job's name, and still passes for a move.
+That was first only read in the code. Two expected failures in `tests/known_issues/test_recordings.py` now show it, for frames and for an archive's files.

@@ -1,8 +1,9 @@
-"""Open bugs of input that is hard to tell from other input: it is misread."""
+"""Open bugs of input that is hard to tell from other input: it is misread or refused."""
 
 import numpy as np
 
 from gridlink import ConfigError
+from tests.bindings.test_dates_and_zeros import put_dated
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_labels import winds_on_a_turned_grid
 from tests.bindings.test_forcing_times import uniform
@@ -23,3 +24,9 @@ def test_eastward_winds_are_not_turned_for_a_guest_that_comes_first(start_run, t
         run.start(stand_in).result()
         got = outcome(link.get, "in", 0, timeout=60)
     promised(isinstance(got, ConfigError) or np.allclose(got["a"], 1), "they are turned")
+
+
+@open_bug("values2/02")
+def test_the_record_in_force_may_be_put_where_records_get_sparser(start_run):
+    got = outcome(put_dated, start_run, "2030-01-01", [0, 1, 2, 3, 3, 3, 6])
+    promised(got == 7, got)

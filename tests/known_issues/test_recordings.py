@@ -1,16 +1,28 @@
 """Open bugs of recordings that lack what would tell two cases apart."""
 
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
+import numpy as np
+
 import gridlink
+from gridlink.client.offline import reels
 from gridlink.wire.folder import RunFolder
+from tests.apps.ocean import DAY
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_drafts_of_other_histories import even_job, job
+from tests.apps.test_archive_histories import NO_LAND, means, put_daily, rewind
+from tests.apps.test_what_an_edit_inherits import TWO_RANKS
+from tests.harness import PATIENCE, results, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
-from tests.runs.stories import SOUTH, pair, put
+from tests.runs.stories import GRID, SOUTH, pair, put, read
+from tests.runs.test_copy_on_another_file_system import recorded_job
 from tests.runs.test_identity import copy, stopped
 from tests.runs.test_recording_is_faithful import NORTHERN_SEA, tape
+from tests.runs.test_recording_of_own_corners import columns, first_frames
 
 __all__ = ["tape"]
 
@@ -53,3 +65,60 @@ def test_a_copy_whose_original_is_out_of_sight_is_another_run(story):
         found = branch.up().link("air").run_id
         branch.down()
     promised(found != original, "the copy has its original's run_id")
+
+
+@open_bug("known/17")
+def test_a_copy_taken_during_a_job_moves_none_of_that_jobs_frames(story, tape):
+    run, branch = story(pair()), story(pair(), up=False)
+    recorded_job(tape, run, 0)
+    ocean, air = run.up().link("ocean"), tape.record(run)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        copy_while_up(run, branch, place)
+        put(ocean, 10, 20)
+        read(air, 10, 20)
+        hide(run)
+        branch.up().link("ocean").put("out", 10, {"x": np.full(GRID.shape, -1.0)})
+        outcome(lambda: tape.record(branch).get("ocean", 10, timeout=PATIENCE))
+        branch.down()
+    promised(not (tape.path / "rewound").exists(), "the original's frames were moved")
+
+
+@open_bug("known/17")
+def test_a_copy_taken_during_a_job_moves_none_of_that_jobs_files(start_run, tmp_path):
+    run = even_job(start_run(TWO_RANKS), range(4), out := tmp_path / "a")
+    other, ocean = start_run(TWO_RANKS, up=False), run.up().join("ocean", grid=NO_LAND)
+    ranks = [start_archiver(run, "--out", out, rank=rank) for rank in range(2)]
+    wait_until(lambda: sum(f"t={4 * DAY}" in each.call for each in run.status().ranks) == 2)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        copy_while_up(run, other, place)
+        with ocean:
+            put_daily(ocean, [4])
+        results(ranks)
+        hide(run)
+        rewind(other, "2d")
+        job(other, [2], out, value=100)
+    promised(means(out) == list(range(5)), "the original's files were moved")
+
+
+def copy_while_up(run, other, place):
+    other.dir = Path(place, "copy")
+    other.folder = RunFolder(other.dir)
+    subprocess.run(["cp", "-a", run.dir, other.dir], check=False)  # Temporary files may vanish.
+
+
+def hide(run):
+    run.down()
+    (far := run.dir.parent / "far/away").mkdir(parents=True)
+    run.dir.rename(far / "elsewhere")
+
+
+@open_bug("clients6/02")
+def test_a_replay_of_0_4_0_counts_a_cell_once_that_another_rank_repeats(story, tape, monkeypatch):
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
+    live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
+    monkeypatch.setattr(reels, "_geometry", lambda _: None)  # That release recorded no corners.
+    again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
+    budgets = [[each.budget("x") for each in frames] for frames in (live, again)]
+    promised(np.allclose(*budgets), budgets)

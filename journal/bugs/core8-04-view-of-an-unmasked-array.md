@@ -1,0 +1,14 @@
+# A get into a view sets no mask, if the array had none
+
+`core8/04`, open.
+
+**Found by** an independent tester (a model) of the core and the clients.
+
+**How it shows.** After `big = np.ma.zeros(...)`, a get into `big[1:-1]` leaves NaN in the missing cells of `big`, unmasked.
+
+**Cause.** Such an array has no mask to share, and a slice keeps no reference to it. The mask goes to the view alone, as with numpy's assignment.
+
+**Tried.** Refusing it. But with `big = np.ma.array(raw)`, `big[1:-1]` has the same attributes and bases as `np.ma.array(raw[1:-1])`, which is
+right input: the interior of a model's array, with a mask of its own. So the manual now says to set `big.mask = False` first.
+
+**Test.** An expected failure in tests/known_issues/test_masks.py.
