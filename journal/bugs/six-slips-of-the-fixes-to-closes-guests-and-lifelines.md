@@ -18,3 +18,12 @@
 **Test.** The last two in `tests/simulator/test_rejoins.py`, `tests/simulator/test_lifelines.py`, and the last in each of
 `tests/runs/test_guests.py` and `tests/runs/test_calls_that_are_broken_off.py`. The simulator has no orphaned sockets, so
 `core7/04` was checked by the tester's script alone.
+
+**What failed.** A second independent tester (a model) broke two of these. Lives can become equal across two runs, and the
+guest was then detached under its late rank again (`core8/01`). It now ends only if every rank is in its first life. One that
+has had a restart keeps `core6/06`, since nothing tells its last close from the first of a second run. And the count of late
+refusals was never reset, so a rank that polled on after `EndOfStream` came to block for hours (`core8/02`). Each has a test
+at the end of the same files.
+
+`core8/03` is a cost that was kept: a put past a closed consumer's `max_behind` fails after `lost` if both of that consumer's
+holders are away. Without their word, it might pass a consumer that is back.

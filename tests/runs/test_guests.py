@@ -282,3 +282,13 @@ def test_the_closes_of_two_runs_of_a_guest_do_not_add_up(story):
 
     attach(0).close(), attach(1).abort(), attach(1).close()
     assert attach(0).component == "probe"
+
+
+def test_nor_do_they_once_one_rank_has_been_restarted_alone(story):
+    run = story(model("ocean", puts=True))
+
+    def attach(rank):
+        return run.guest("probe", SEA, cells=[SOUTH, NORTH][rank], rank=rank, ranks=2)
+
+    attach(0).abort(), attach(0).close(), attach(1).close(), attach(1).close()
+    assert attach(0).component == "probe"

@@ -141,3 +141,24 @@ def test_polls_learn_of_the_end_if_each_refusal_takes_longer_than_they_do(latenc
         assert isinstance(polling.exception(), EndOfStream)
 
     play(story)
+
+
+def test_polls_that_go_on_after_the_end_are_as_short_as_ever_once_the_producer_is_back():
+    def story(world, ocean, air):
+        def polls(link):
+            while True:
+                began[0] = world.clock.now
+                with suppress(Timeout, EndOfStream):
+                    link.get(INPUT, 3, 0)
+                sleep(0.5)
+
+        began = [0]
+        ocean.close()
+        world.network.latency = lambda: 0.03
+        air.begin(polls), sleep(30), joined(world, OCEAN)
+        for _ in range(100):
+            sleep(0.1)
+            assert world.clock.now - began[0] < 1.5
+        assert air.link._session.polls[INPUT].refusals < 4
+
+    play(story)

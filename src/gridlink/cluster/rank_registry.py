@@ -251,7 +251,8 @@ class RankRegistry:
         if detach.life and ranks.lives[detach.rank : detach.rank + 1] == [detach.life]:
             ranks.closed.add(detach.rank)
             self._records.write(f"ranks/{detach.component}", ranks)
-        of_one_run = len(set(ranks.lives)) == 1  # Or else some ranks of a second are yet to come.
+        # A later life may be of a second run, whose other ranks are yet to come.
+        of_one_run = len(ranks.lives) == 1 or max(ranks.lives) == 1
         if not detach.life or (of_one_run and len(ranks.closed) == len(ranks.lives)):
             self._change(detach.component, detached=True)
         return m.Okay(detach.ticket)

@@ -53,6 +53,11 @@ class Poll:
         self.refusals += refused
         return _FOR_A_REFUSAL * 2.0**self.refusals if refused else 0.0
 
+    def begin_anew(self) -> None:
+        """It has ended in an error, which the rank may yet try again."""
+        self.tick_at, self.why, self.between = None, "", 0.0
+        self.refusals, self.is_refused = 0, False
+
     def forget_answers(self) -> None:
         self.given_up.clear()
         self.late = None

@@ -208,7 +208,7 @@ class Session:
                 poll.heard, poll.why = poll.heard or call.taken, call.why
                 poll.given_up.append(call.message.ticket)
             elif poll:
-                poll.tick_at, poll.why, poll.between = None, "", 0.0
+                poll.begin_anew()
             if not keeps:
                 self.drop(call)
             raise
