@@ -32,6 +32,9 @@ RETRY = 0.5
 _FAILING = 3.0
 """For how long a disk counts as failing after a read or write that nothing tries again at once."""
 _LONGEST_FAILING = 24.0
+_MOST_SPENT_FILES = 7
+_BLOBS_A_SECOND = 1000
+"""The pace at which a shard is searched for small files that are spent."""
 
 
 class Unreadable(Exception):
@@ -97,6 +100,7 @@ class ShardStore:
         self._waiting: list[Callable[[], None]] = []
         self._busy = self._erased = self._checking = self._full = False
         self._began = 0.0, 0
+        self._count_files_at = 0.0
         self._timer = Timer(env, self._write)
 
     @property
@@ -226,11 +230,13 @@ class ShardStore:
 
     def shed(self, state: ShardState) -> None:
         """Give back the files of a backlog that has been read, which no later write may do."""
-        if not self.busy and self.size > self._memory.budget:
-            needed = {blob.place.file for blob in freeze(state)[1] if blob.place}
-            needed.add(self._end.file)
-            spent = sum(size for number, size in self._files.items() if number not in needed)
-            if spent > self._memory.budget:
+        many = len(self._files) > _MOST_SPENT_FILES and self._env.now() >= self._count_files_at
+        if not self.busy and (many or self.size > self._memory.budget):
+            blobs = freeze(state)[1]
+            self._count_files_at = self._env.now() + len(blobs) / _BLOBS_A_SECOND
+            needed = {blob.place.file for blob in blobs if blob.place} | {self._end.file}
+            spent = [size for number, size in self._files.items() if number not in needed]
+            if sum(spent) > self._memory.budget or len(spent) > _MOST_SPENT_FILES:
                 self.save(state)
 
     def reader(self, blob: Blob) -> Callable[[], Buffer]:

@@ -1,0 +1,30 @@
+"""Files whose steps have all been read are removed, however small they are."""
+
+from types import SimpleNamespace
+
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.state.blob import Blob, MemoryBudget
+from gridlink.broker.state.shard_state import ShardState
+from gridlink.broker.storage.shard_store import ShardStore
+from gridlink.wire.body import Body
+
+
+def test_many_tiny_files_do_not_wait_for_the_next_snapshot(tmp_path):
+    def settle():
+        while timers:
+            timers.pop()()
+
+    timers, disk, memory = [], FolderDisk(tmp_path), MemoryBudget(1 << 30)
+    env = SimpleNamespace(
+        now=float,
+        later=lambda _, action: timers.append(action),
+        work=lambda _, job, done, failed: done(job()),
+    )
+    store = ShardStore(env, disk, memory, "b0", {})
+    for number in range(11):
+        store.spill([Blob.of(memory, Body.of(bytes([number])))], lambda: None)
+        settle()
+    assert len(disk.files()["b0"]) == 11
+    store.shed(ShardState(1))
+    settle()
+    assert len(disk.files()["b0"]) == 1
