@@ -22,12 +22,12 @@ with gridlink.join("model", grid=grid, cells=grid.index[int(os.environ["GRIDLINK
 """
 
 
-def job(tmp_path, folder, files, reader):
+def job(tmp_path, folder, files, reader, program="gridlink stand-in"):
     (file := tmp_path / "run.toml").write_text(f"""
         run = {{ start = "2030-01-01", end = "{4 * len(files)}d" }}
         [components.files]
         ranks = 2
-        command = "gridlink stand-in files {" ".join(map(str, files))}"
+        command = "{program} files {" ".join(map(str, files))}"
         outputs.out = {{ every = "1d", fields = ["x"] }}
         {reader}
     """)
@@ -91,3 +91,12 @@ def test_a_model_that_cannot_restart_is_not_started_twice(tmp_path):
     assert "] read " not in refused.stdout
     again = job(tmp_path, "chain", paths, model(tmp_path))
     assert (again.returncode, again.stdout.count("] read ")) == (0, 8)
+
+
+def test_nobody_waits_for_a_stand_in_whose_command_ends_without_joining(tmp_path):
+    paths, rest = spreading_ice(tmp_path), model(tmp_path, '[timeouts]\nstalled = "30s"')
+    (tmp_path / "model.py").write_text(MODEL.replace('link.get("in", t)["x"].tolist()', "0"))
+    rest = rest.replace('inputs.in = "files.out"', "")
+    assert not job(tmp_path, "chain", paths[:1], rest).returncode
+    done = job(tmp_path, "chain", paths, rest, program="true")
+    assert (done.returncode, done.stdout.count("] read ")) == (0, 8), done.stderr

@@ -28,6 +28,11 @@ def set_gates(folder: RunFolder, run: RunSpec, shut: bool) -> None:
             _gate(folder, name).unlink(missing_ok=True)
 
 
+def open_gate(folder: RunFolder, component: str) -> None:
+    """For this job alone: its command has ended, perhaps without joining."""
+    _gate(folder, component).unlink(missing_ok=True)
+
+
 def open_own_gate(folder: RunFolder, component: str) -> None:
     for file in filter(Path.exists, (_gate(folder, component), _note(folder, component))):
         file.unlink(missing_ok=True)

@@ -12,7 +12,7 @@ from threading import current_thread, main_thread
 from typing import TypeVar
 
 from gridlink.client import admin
-from gridlink.client.mask_gate import set_gates
+from gridlink.client.mask_gate import open_gate, set_gates
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, RunStopped
@@ -271,6 +271,8 @@ class _Supervisor:
                 raise self._stopped(self._exited[0]) from None
         for task in self._exited:
             task.finished = True
+            if task.rank in (0, None):
+                open_gate(self._launcher.folder, task.component)
         self._exited = []
 
     def _sleep(self) -> None:
