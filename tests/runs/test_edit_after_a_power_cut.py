@@ -78,7 +78,9 @@ def test_any_edit_must_if_the_digests_are_gone_too(story):
     cut_power(run, [ocean, air])
     for file in run.dir.glob("data/*/*.digests"):
         file.unlink()
-    run.up().link("air"), run.down()
+    run.up().link("air")
+    with pytest.raises(gridlink.NotSaved, match="cannot compare the replay"):
+        run.down()
     more = pair(CUTS, CUTS | {"ranks": 2}, max_behind=20)
     with pytest.raises(gridlink.ConfigError, match="could not be compared"):
         resume(run, more)

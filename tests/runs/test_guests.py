@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 import gridlink
+from gridlink.client import admin
+from tests.harness import wait_until
 from tests.runs.stories import (
     GRID,
     INDEX,
@@ -292,3 +294,14 @@ def test_nor_do_they_once_one_rank_has_been_restarted_alone(story):
 
     attach(0).abort(), attach(0).close(), attach(1).close(), attach(1).close()
     assert attach(0).component == "probe"
+
+
+def test_but_it_is_gone_once_all_have_stayed_closed_for_lost(story):
+    run = story(table("timeouts", lost=3) + model("ocean", puts=True))
+
+    def attach(rank):
+        return run.guest("probe", SEA, cells=[SOUTH, NORTH][rank], rank=rank, ranks=2)
+
+    attach(0).abort(), attach(0).close(), attach(1).close()
+    wait_until(lambda: admin.browse(run.folder, 20).components["probe"].detached, 20)
+    assert attach(0).component == "probe-2"

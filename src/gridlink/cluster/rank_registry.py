@@ -77,6 +77,7 @@ class RankRegistry:
         self._view, self._records, self._brokers, self._publish = view, records, brokers, publish
         self._ranks: dict[str, Ranks] = records.load("ranks/", Ranks)
         self._departed: dict[str, None] = {}
+        self._closed_since: dict[tuple[str, int], int] = {}
         self._recalled: dict[tuple[str, int], int] = {}
         """The tick of the first restart that a rank's own supervisor has yet to answer."""
         self._checked: dict[str, dict[str, int]] = records.load("checked/", dict[str, int])
@@ -257,6 +258,20 @@ class RankRegistry:
             self._change(detach.component, detached=True)
         return m.Okay(detach.ticket)
 
+    def _detach_closed_guests(self) -> None:
+        """Those that `detach` has spared, once no late rank has come for `lost`."""
+        ticks, view = self._brokers.ticks, self._view
+        self._closed_since = {
+            (key := (name, sum(ranks.lives))): self._closed_since.get(key, ticks)
+            for name, ranks in self._ranks.items()
+            if len(ranks.closed) == len(ranks.lives)
+            and view.is_guest(name)
+            and not view.has_left(name)
+        }
+        for (name, _), since in self._closed_since.items():
+            if (ticks - since) * TICK >= view.spec.lost:
+                self._change(name, detached=True)
+
     def restart(self, restart: m.Restart) -> m.Reply:
         """Crashes on several machines at once make one restart.
 
@@ -385,6 +400,7 @@ class RankRegistry:
             if refused and self._is_held(record) and not self._shortage(component):
                 self._seal(component)
         self._note_cramped()
+        self._detach_closed_guests()
 
     def _is_held(self, record: ComponentRecord) -> bool:
         holders = [h for s in record.shards for h in self._view.placements[s].holders]
