@@ -11,7 +11,8 @@
 **Fix.** An unread read that is later than its last put counts too. No put is repeated.
 
 The script's `--ahead`, a model that gets later times than it puts, is unchanged. It had made the reads from `restart_time` before
-it took checkpoints, asking again raises `StepReleased`, and `next_time` gives its place. A refusal would bar it for good.
+it took checkpoints, asking again raises `StepReleased`, and `next_time` gives its place. A refusal would bar it for good,
+though it works if it goes on reading ahead. It is open, with an expected failure in `tests/known_issues/test_gains_and_upgrades.py`.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-"""One read has old weights on some ranks, and new ones on others.
+"""What a gain in the run file, or an upgrade, still does to reads that had begun.
 
 Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
 """
@@ -11,15 +11,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from gridlink import ConfigError
+from gridlink import ConfigError, StepReleased
 from gridlink.launch import local
 from tests.harness import Run
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
 from tests.runs import test_gain_needs_other_producer_ranks as gain
-from tests.runs.stories import globe
+from tests.runs.stories import globe, pair, put, read
 from tests.runs.test_edits import edit
+from tests.runs.test_redecompose import resume
 from tests.runs.test_stored_weights import OVERRUN
 
 TEXT = choice.TEXT.partition("[components.ocean]")[0]
@@ -63,6 +64,21 @@ def test_a_gain_waits_for_a_half_made_read_without_a_shared_folder(start_run, mo
     gain.job(run := start_run(gain.AVERAGED), 3, (1, 2))
     got = outcome(lambda: gain.job(edit(run, gain.GAINED).up(), 3, (2, 2)))
     promised(isinstance(got, ConfigError) or got == pytest.approx([10]), got)
+
+
+@open_bug("tools6/07")
+def test_a_model_that_reads_ahead_gains_checkpoints_where_its_reads_are_kept(story):
+    text = pair(max_behind=8) + '[components.air.outputs.out]\nevery = 10\nfields = ["x"]\n'
+    run = story(text)
+    with run.link("ocean") as ocean, run.link("air") as air:
+        put(ocean, 0, 10, 20, 30, 40), read(air, 0, 10, 20, 30), put(air, 0)
+    gain.await_release(run, "ocean 0 out 10"), run.down()
+    resume(run, text.replace("[components.air]", "[components.air]\ncheckpoint_every = 40"))
+    _, air = run.link("ocean"), run.link("air")
+    if is_gone := isinstance(got := outcome(air.get, "ocean", air.restart_time), StepReleased):
+        assert air.next_time("ocean") == 40
+        read(air, 40)
+    promised(not is_gone, got)
 
 
 if __name__ == "__main__":

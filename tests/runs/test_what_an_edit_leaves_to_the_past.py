@@ -3,10 +3,13 @@
 import numpy as np
 import pytest
 
+from gridlink import ConfigError
 from tests.grids.gridfiles import EAST, NORTH, write
-from tests.runs.stories import INDEX, globe, pair, put, read
+from tests.runs.stories import INDEX, check, globe, pair, put, read
 from tests.runs.test_redecompose import resume
+from tests.runs.test_rewind import rewind
 
+CUTS = {"checkpoint_every": 40}
 WINDS = """
 [components.ocean]
 ranks = 1
@@ -18,12 +21,16 @@ inputs.in = { from = "ocean.out", every = 20, lag = 10, reduce = "mean", vectors
 """
 
 
-@pytest.mark.parametrize("records", [[-1], [-1, -2]])
-def test_a_new_input_has_as_many_initial_reads_as_in_a_new_run(story, tmp_path, records):
+def initial_file(tmp_path, records):
     axes = {"lon": ("lon", [90.0, 270.0], EAST), "lat": ("lat", [-45.0, 45.0], NORTH)}
     axes["time"] = "time", np.arange(len(records)), {"units": "days since 2000-01-01"}
     x = "time lat lon", np.multiply.outer(records, np.ones((2, 2)))
-    path = write(tmp_path / "initial.nc", axes | {"x": x})
+    return write(tmp_path / "initial.nc", axes | {"x": x})
+
+
+@pytest.mark.parametrize("records", [[-1], [-1, -2]])
+def test_a_new_input_has_as_many_initial_reads_as_in_a_new_run(story, tmp_path, records):
+    path = initial_file(tmp_path, records)
     put((run := story(pair())).link("ocean"), 0, 10)
     added = f'inputs.in = {{ from = "ocean.out", lag = 20, initial = "{path}" }}'
     run.down(), resume(run, f"{pair()}[components.new]\nranks = 1\n{added}")
@@ -61,3 +68,33 @@ def test_a_model_that_puts_at_the_end_of_its_step_gains_checkpoints_there(story)
     _, air = run.link("ocean"), run.link("air")
     assert air.restart_time == 20
     put(air, 20), read(air, 20), put(air, 30)
+
+
+@pytest.mark.parametrize("edits", [[CUTS], [{"ranks": 2}, CUTS]], ids=["one", "two"])
+def test_a_model_gains_checkpoints_among_its_initial_reads(story, tmp_path, edits):
+    early = {"lag": 40, "initial": str(initial_file(tmp_path, [-1]))}
+    run = story(pair(**early))
+    with run.link("air", grid=globe(2, 2)) as air:
+        air.get("ocean", 0), air.get("ocean", 10)
+    for each in edits:
+        run.down(), resume(run, pair({}, each, **early))
+    air = run.link("air", grid=globe(2, 2))
+    assert air.restart_time == 20 and air.get("ocean", 20)["x"].mean() == -1
+
+
+@pytest.mark.parametrize("before, after", [({}, CUTS), (CUTS, {})], ids=["gained", "lost"])
+def test_checkpoints_change_only_once_the_ranks_have_had_a_rewind(story, before, after):
+    def text(air, delivery="direct"):
+        return pair(CUTS, air, lag=30, max_behind=12, delivery=delivery)
+
+    run = story(text(before, "auto"))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        put(ocean, 0, 10, 20, 30), ocean.checkpoint(40), put(ocean, 40), air.get("ocean", 30)
+        if before:
+            air.checkpoint(40), air.get("ocean", 40), air.get("ocean", 50)
+    run.down(), resume(run, text(before)).down(), rewind(run)
+    with pytest.raises(ConfigError, match="join and close"):
+        resume(run, text(after))
+    resume(run, text(before)), run.link("ocean").close(), run.link("air").close()
+    run.down(), resume(run, text(after)).link("ocean")
+    check(run.link("air").get("ocean", 40, timeout=60), 10)

@@ -115,6 +115,7 @@ class _Change:
                 refusals.recall_cut(stored_run, old)
                 self._needing_more.append(key)
             gained = self._gained.get(consumer)
+            refusals.refuse_other_rewind(stored_run, old, new, gained)
             self._readings[key] = reading(stored_run, old, gained, consumer in same_cells, in_place)
 
     def carryovers(self, draft: RunFolder | None) -> dict[str, ComponentCarryover]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.coupling import Coupling, couplings, inputs_of
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress, Reads
 from gridlink.config.edits import is_same_input
@@ -124,13 +124,21 @@ def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
 def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
     """The ranks' first unread reads, and the carryover's, if some have yet to take it."""
     view, members = stored_run.view, stored_run.members(coupling.consumer)
-    times = [
-        m.cursors[coupling.name].unread for m in members.values() if coupling.name in m.cursors
-    ]
+    name = coupling.name
+    whole = inputs_of(view.spec.components, coupling.consumer)[name.partition(".")[0]]
+
+    def place(unread: int, early: int) -> int:
+        if whole.input.initial and unread == whole.first:
+            return next((t for t in whole.initial_reads if t >= early), unread)
+        return unread
+
+    cursors = (member.cursors[name] for member in members.values() if name in member.cursors)
+    times = [place(cursor.unread, cursor.early) for cursor in cursors]
     untaken = len(members) < view.specs[coupling.consumer].ranks
     if untaken and (carried := stored_run.carryover(coupling.consumer)):
         standing = carried.standing
-        if position := standing.cursors.get(coupling.name):
-            cuts = view.run.rewinds[standing.history :]
-            times.append(min([position[1], *map(coupling.first_after, cuts)]))
+        if position := standing.cursors.get(name):
+            cuts = stored_run.unheeded_rewinds(coupling.consumer)
+            unread = min([position[1], *map(coupling.first_after, cuts)])
+            times.append(place(unread, min([standing.early.get(name, 0), *cuts])))
     return times

@@ -41,6 +41,25 @@ def refuse_lost_checkpoints(stored_run: StoredRun, run: RunSpec, reached: Progre
             )
 
 
+def refuse_other_rewind(
+    stored_run: StoredRun, old: Coupling, new: Coupling, gained: int | None
+) -> None:
+    """Which reads a rewind keeps depends on whether their consumer takes checkpoints.
+
+    That does not matter to one that has `gained` them at a time that needs no put before the cut.
+    """
+    for name in old.producer, old.consumer:
+        for cut in stored_run.unheeded_rewinds(name):
+            is_past = gained is not None and new.first_after(gained) >= new.first_from(cut)
+            if old.first_after(cut) != new.first_after(cut) and not is_past:
+                raise ConfigError(
+                    f"components.{old.consumer}.checkpoint_every would change which reads of "
+                    f"{old.key} are kept from the cut at t={cut}, as {name} has not joined since "
+                    f"the last edit. First run it as it was, and let the ranks of {old.producer} "
+                    f"and {old.consumer} join and close."
+                )
+
+
 def refuse_half_made_read(
     stored_run: StoredRun, old: Coupling, archived: bool, replaces_map: bool = False
 ) -> None:

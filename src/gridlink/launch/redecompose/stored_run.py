@@ -123,6 +123,12 @@ class StoredRun:
         place = self.folder.inheritance_dir / component
         return load_component(place, self.view.spec, component) if place.exists() else None
 
+    def unheeded_rewinds(self, component: str) -> list[int]:
+        """The cuts that its carryover goes back to only when its ranks join."""
+        untaken = len(self.members(component)) < self.view.specs[component].ranks
+        carried = self.carryover(component) if untaken else None
+        return list(self.view.run.rewinds[carried.standing.history :]) if carried else []
+
     def ranks_of(self, component: str) -> list[RankState]:
         """Its members, or outlines of them until all have joined. None, if it has yet to begin."""
         members = self.members(component)
