@@ -9,6 +9,7 @@ from typing import Any
 
 from gridlink.client import admin
 from gridlink.client.earlier_grids import (
+    CarriedSteps,
     carried_spec,
     carried_steps,
     joined_cells,
@@ -164,8 +165,8 @@ class RunHandle:
         """What it was before, in a job to which an edit or `--redecompose` carried its steps."""
         return carried_spec(self._folder, component)
 
-    def carried_steps(self, component: str) -> tuple[dict[str, int], dict[str, int]]:
-        """In such a job: its next puts, and the first reads that none of its ranks had made."""
+    def carried_steps(self, component: str) -> CarriedSteps:
+        """In such a job: where its ranks had stopped, and which reads it has kept."""
         return carried_steps(self._folder, component)
 
     def request_widening(self) -> None:

@@ -1,5 +1,6 @@
 """Under `gridlink run`, a chain whose forcing comes to cover more cells goes on by itself."""
 
+import json
 import subprocess
 import sys
 
@@ -82,9 +83,15 @@ def test_a_model_with_checkpoints_reads_what_it_does_in_an_unbroken_run(tmp_path
     assert sorted(chain) == sorted(whole)
 
 
-def test_a_model_that_cannot_restart_is_not_started_twice(tmp_path):
+@pytest.mark.parametrize("by_0_4", [False, True])
+def test_a_model_that_cannot_restart_is_not_started_twice(tmp_path, by_0_4):
     paths = spreading_ice(tmp_path)
     assert not job(tmp_path, "chain", paths[:1], model(tmp_path)).returncode
+    if by_0_4:
+        (tmp_path / "chain/files.masks").unlink()
+        manifest = json.loads((file := tmp_path / "chain/run.json").read_text())
+        del manifest["left_by_0_4"]
+        file.write_text(json.dumps(manifest))
     refused = job(tmp_path, "chain", paths, model(tmp_path))
     assert refused.returncode == 1
     assert "start it again" in refused.stderr
@@ -100,3 +107,17 @@ def test_nobody_waits_for_a_stand_in_whose_command_ends_without_joining(tmp_path
     assert not job(tmp_path, "chain", paths[:1], rest).returncode
     done = job(tmp_path, "chain", paths, rest, program="true")
     assert (done.returncode, done.stdout.count("] read ")) == (0, 8), done.stderr
+
+
+def test_a_model_that_stopped_past_its_checkpoint_has_the_new_cells_after_a_rewind(tmp_path):
+    paths, reader = spreading_ice(tmp_path), model(tmp_path, 'checkpoint_every = "3d"')
+    (tmp_path / "model.py").write_text(MODEL.replace("if saves:", "if not (t + 86400) % saves:"))
+    assert not job(tmp_path, "chain", paths[:1], reader).returncode
+    assert "gridlink rewind" in job(tmp_path, "chain", paths, reader).stderr
+    subprocess.run(
+        gridlink_command("rewind", "--dir", tmp_path / "chain", "--to", "3d"), check=True
+    )
+    whole, chain = (job(tmp_path, folder, paths, reader) for folder in ("whole", "chain"))
+    reads = {line for line in chain.stdout.splitlines() if "] read " in line}
+    assert (chain.returncode, len(reads)) == (0, 10), chain.stderr
+    assert reads < set(whole.stdout.splitlines())

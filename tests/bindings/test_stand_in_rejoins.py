@@ -161,6 +161,46 @@ def test_no_mask_widens_under_reads_that_a_rank_without_sources_has_made(start_r
     assert read() == pytest.approx([2, 2])
 
 
+def test_no_mask_widens_under_reads_that_are_to_be_made_again(start_run, tmp_path):
+    run = start_run(run_file(read='fill = "nearest"') + 'checkpoint_every = "2d"')
+    job(run, tmp_path, (1, 1), "0").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        first = link.get("in", 0, timeout=60)["x"].tolist()
+    up_anew(run)
+    assert "repeat its reads from t=0" in refusal(job(run, tmp_path, (1, 0), "1d"))
+    job(run, tmp_path, (1, 0), "1d", "--keep-mask").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        assert link.get("in", 0, timeout=60)["x"].tolist() == first
+
+
+def test_no_mask_widens_if_a_reader_without_sources_would_lose_a_read(start_run, tmp_path):
+    run = start_run(run_file(read='lag = "1d"'))
+    with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
+        job(run, tmp_path, (4, 4), "0").result()
+        assert not link.has_sources("in")
+    up_anew(run)
+    assert "were not kept" in refusal(job(run, tmp_path, (4, 0), "1d"))
+
+
+def test_no_mask_widens_until_a_map_file_has_the_new_cells(start_run, tmp_path):
+    def make_map(*options):
+        run.start(gridlink_command("weights", old, old, "-o", file, *options)).result()
+
+    (old, new), file = spreading_ice(tmp_path), tmp_path / "map.nc"
+    file.touch()
+    run = start_run(run_file('["x"]', read=f'weights = "{file}", max_behind = 9'), up=False)
+    make_map("--dst", "mask=false")
+    run.up().start(gridlink_command("stand-in", "files", old)).result()
+    up_anew(run)
+    both = gridlink_command("stand-in", "files", old, new)
+    assert "the map of model.in" in refusal(run.start(both))
+    run.down()
+    make_map("--dst", "mask=false", "--src", "mask=false")
+    run.up().start(both).result()
+    with run.join("model", grid=grid_of(4)) as link:
+        assert [link.get("in", d * DAY, timeout=60)["x"].count() for d in range(5)][3:] == [3, 6]
+
+
 def test_the_wait_for_a_stand_in_is_in_a_get_and_heeds_its_timeout(
     start_run, tmp_path, monkeypatch
 ):

@@ -1,10 +1,16 @@
 """Open bugs of forcing files, means and run files."""
 
-from gridlink import ConfigError
-from tests.bindings.forced import DAY, run_file
+import numpy as np
+
+from gridlink import ConfigError, RunHandle
+from gridlink.apps.stand_in import stand_in
+from gridlink.forcing import Forcing, grid
+from tests.bindings.forced import DAY, run_file, saved
+from tests.bindings.netcdf_files import dataset
 from tests.bindings.test_forcing_dates import opened
+from tests.bindings.test_forcing_fields import ONES, SOUTH
 from tests.bindings.test_forcing_times import uniform
-from tests.bindings.test_stand_in_rejoins import job
+from tests.bindings.test_stand_in_rejoins import job, up_anew
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
@@ -21,3 +27,16 @@ def test_a_stand_in_that_is_started_by_hand_goes_on_at_once_with_more_ice(start_
     job(run, tmp_path, (1, 2), "0").result()
     run.down()
     promised(job(run.up(), tmp_path, (0, 2), "1d").wait() == 0, "the run must start once more")
+
+
+@open_bug("parts8/04")
+def test_a_mask_widens_for_a_record_that_the_sample_missed(start_run, tmp_path, monkeypatch):
+    monkeypatch.setattr(grid, "MOST_LAYERS", 8)
+    monkeypatch.setenv("GRIDLINK_RANK", "0")
+    paths = saved([dataset(np.stack([SOUTH, ONES, *[SOUTH] * 30]), days=range(32))], tmp_path)
+    run = start_run(run_file())
+    stand_in(RunHandle(run.dir), "files", Forcing(paths, until=0))
+    for _ in range(2):
+        up_anew(run)
+        error = outcome(stand_in, RunHandle(run.dir), "files", Forcing(paths, until=DAY))
+    promised(error is None, error)

@@ -13,6 +13,8 @@ import xarray
 import gridlink
 from gridlink import ConfigError, DataLost, EndOfStream, Grid
 from gridlink.client.offline import reels
+from gridlink.launch.redecompose.export import carry_over
+from gridlink.wire import widening
 from tests.harness import PATIENCE
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, globe, model, pair, put, read, values
 from tests.runs.test_edits import edit
@@ -330,3 +332,15 @@ def test_a_signal_handler_that_closes_during_the_write_leaves_the_read(story, ta
         patch.setattr(reels.Reel, "store", lambda *_: (air.close(), sys.exit(0)))
         air.get("ocean", 10)
     assert tape.record(run).next_time("ocean") == 10
+
+
+def test_no_frames_are_added_once_the_models_mask_has_widened(story, tape):
+    run = story(pair())
+    put(run.link("ocean"), 0)
+    tape.record(run, grid=NORTHERN_SEA).get("ocean", 0, timeout=PATIENCE)
+    run.down()
+    carry_over(run.spec, run.folder, new_cells=True)
+    widening.note(run.dir, NORTHERN_SEA.digest, GRID.digest)
+    with pytest.raises(gridlink.ConfigError, match="Record into another folder"):
+        tape.record(run.up())
+    assert tape.replay(NORTHERN_SEA).get("ocean", 0)["x"].count() == 12

@@ -10,13 +10,16 @@ from dataclasses import replace
 from functools import partial
 from math import inf
 
+import numpy as np
+
 from gridlink import ConfigError, Grid, RunHandle
 from gridlink.apps.archive.target import bare
-from gridlink.forcing import Forcing, ForcingData
+from gridlink.forcing import Forcing, ForcingData, masks_any_source
 from gridlink.geometry import Cells
 from gridlink.spec import ComponentSpec, Coupling, InputSpec, MergedCoupling, inputs_of
 
 log = logging.getLogger(__name__)
+_ANEW = "A new run would have them, if its run file names the grid with mask = false."
 
 
 def as_stored_or_wider(
@@ -30,9 +33,9 @@ def as_stored_or_wider(
     data = make(forcing, begun=rejoined or begun, widen=not rejoined)
     wider = [name for name, grid in data.grids.items() if grid.digest != stored[name].digest]
     for name in () if rejoined else wider:
-        cells = int(data.grids[name].mask.sum() - stored[name].mask.sum())
-        found = f"These files have values in {cells} cells that the run's earlier jobs masked"
-        if why := _obstacle(handle, component, before, name, stored[name]):
+        new = data.grids[name].cells(np.flatnonzero(data.grids[name].mask & ~stored[name].mask))
+        found = f"These files have values in {len(new)} cells that the run's earlier jobs masked"
+        if why := _obstacle(handle, component, before, name, stored[name], new):
             raise ConfigError(f"{found}, but {why} To go on without those values, add --keep-mask.")
         log.warning("%s. From now on, %s does not mask them.", found, component)
     for name in () if rejoined else wider:
@@ -41,13 +44,12 @@ def as_stored_or_wider(
 
 
 def _obstacle(
-    handle: RunHandle, component: str, before: ComponentSpec, name: str, stored: Grid
+    handle: RunHandle, component: str, before: ComponentSpec, name: str, stored: Grid, new: Cells
 ) -> str:
     """Why the mask of the grid with this name must stay, if it must."""
     components, digests = handle.spec().components, {stored.digest, bare(stored).digest}
-    anew = "A new run would have them, if its run file names the grid with mask = false."
     if stored.digest not in handle.stored_grids(component).get(name, digests):
-        return f"the run's grid is not made as these files' is. {anew}"
+        return f"the run's grid is not made as these files' is. {_ANEW}"
     added = sorted(_fields(components[component], name) - _fields(before, name))
     for whole in (each for c in components for each in inputs_of(components, c).values()):
         for part in whole.each_part():
@@ -56,12 +58,14 @@ def _obstacle(
             theirs = handle.stored_grids(part.consumer).get(part.input.grid, ())
             is_shared = part.consumer != component and digests.intersection(theirs)
             if is_shared and not (stored.digest in theirs and _can_follow(handle, part)):
-                return f"{part.key} has that very grid, whose mask cannot change. {anew}"
-            if _is_ahead(handle, part):
+                return f"{part.key} has that very grid, whose mask cannot change. {_ANEW}"
+            if part.input.weights and masks_any_source(part.input.weights, new):
                 return (
-                    f"a rank that had no sources has made reads of {part.key} that are yet to be "
-                    "put. Go back before those with `gridlink rewind`."
+                    f"{part.input.weights}, the map of {part.key}, masks some of them too. Make "
+                    "it again, without the source's mask."
                 )
+            if why := _read_in_the_way(handle, part):
+                return why
             merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
             if added and (merge_fills or _fills(part.input)):
                 return (
@@ -71,17 +75,33 @@ def _obstacle(
     return ""
 
 
-def _is_ahead(handle: RunHandle, read: Coupling) -> bool:
-    """Whether a read stands that needs a put which has not been made."""
-    (puts, _), (_, reads) = map(handle.carried_steps, (read.producer, read.consumer))
+def _read_in_the_way(handle: RunHandle, read: Coupling) -> str:
+    """New weights change the last bits of any read, and may need cells that nobody did."""
+    producer, consumer = map(handle.carried_steps, (read.producer, read.consumer))
     status = handle.status(max(20, handle.spec().lost))
     ranks = (rank.inputs for rank in status.ranks if rank.component == read.consumer)
-    unread = max(each.get(read.name, read.first) for each in (reads, *ranks))
+    carried = [max(t, read.first) for t in consumer.unread.get(read.name, [read.first])]
+    unread = max(carried + [each.get(read.name, read.first) for each in ranks])
+    wanted, resumed = min(carried), unread
     if read.checkpoint_every:
         (reader,) = (each for each in status.components if each.name == read.consumer)
-        unread = min(unread, read.round_up(reader.restart_time))
-    last, unput = unread - read.input.every, puts.get(read.input.output, inf)
-    return last >= read.first and read.window(last)[1] >= unput
+        wanted = read.first_after(reader.restart_time)
+        resumed = min(unread, wanted)
+    last, unput = resumed - read.input.every, producer.unput.get(read.input.output, inf)
+    if last >= read.first and read.window(last)[1] >= unput:
+        return (
+            f"a rank that had no sources has made reads of {read.key} that are yet to be put. "
+            "Go back before those with `gridlink rewind`."
+        )
+    if resumed < unread:
+        return (
+            f"{read.key} would then repeat its reads from t={resumed} with other values. Go back "
+            "to a checkpoint with `gridlink rewind`."
+        )
+    if wanted < producer.whole_from.get(read.key, 0):
+        way = "Go back to a checkpoint with `gridlink rewind`." if read.checkpoint_every else _ANEW
+        return f"the read of {read.key} at t={wanted} may then need puts that were not kept. {way}"
+    return ""
 
 
 def _can_follow(handle: RunHandle, read: Coupling) -> bool:

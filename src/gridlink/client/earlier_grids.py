@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from typing import NamedTuple
 
 from gridlink.client import admin
 from gridlink.cluster.metadata import ClusterMetadata
@@ -82,17 +83,31 @@ def carried_spec(folder: RunFolder, component: str) -> ComponentSpec | None:
     return before.get(component)
 
 
-def carried_steps(folder: RunFolder, component: str) -> tuple[dict[str, int], dict[str, int]]:
-    """While it has a carryover: its next puts, and the first reads that none of its ranks made."""
+class CarriedSteps(NamedTuple):
+    unput: dict[str, int]
+    """By output, the next put."""
+    unread: dict[str, list[int]]
+    """By input, the next reads of its ranks."""
+    whole_from: dict[str, int]
+    """By the key of each input that it feeds, the first read that is kept for all its cells."""
+
+
+def carried_steps(folder: RunFolder, component: str) -> CarriedSteps:
+    """Empty unless the component has a carryover."""
+    steps = CarriedSteps({}, {}, {})
     if not (file := folder.inheritance_dir / component / COMPONENT_FILE).exists():
-        return {}, {}
-    carried, reads = load(file, ComponentCarryover), dict[str, int]()
+        return steps
+    carried = load(file, ComponentCarryover)
     if carried.standing.history < _view(folder).run.history:  # A rewind has taken those back.
-        return {}, {}
+        return steps
     for cursors in (carried.standing.cursors, *(own.cursors for own in carried.own.values())):
         for name, (_, unread, _) in cursors.items():
-            reads[name] = max(unread, reads.get(name, unread))
-    return {name: stream.next for name, stream in carried.streams.items()}, reads
+            steps.unread.setdefault(name, []).append(unread)
+    for name, stream in carried.streams.items():
+        steps.unput[name] = stream.next
+        for key, feed in stream.feeds.items():
+            steps.whole_from[key] = max(feed.floor, feed.whole_from)
+    return steps
 
 
 def changed_since_0_4(grids: Grids) -> bool:

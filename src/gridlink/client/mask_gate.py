@@ -7,11 +7,13 @@ those cells missing, before a stand-in could say that its new files have values 
 import os
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from gridlink.client.net.discovery import STARTED_BY
+from gridlink.config.cuts import own_program
 from gridlink.config.spec import RunSpec
-from gridlink.errors import PeerStalled, Timeout
+from gridlink.errors import GridlinkError, PeerStalled, Timeout
 from gridlink.wire.folder import RunFolder
 
 
@@ -20,9 +22,18 @@ def note_masks(folder: RunFolder, component: str) -> None:
     _note(folder, component).touch()
 
 
-def set_gates(folder: RunFolder, run: RunSpec, shut: bool) -> None:
+def is_left_by_0_4(folder: RunFolder) -> bool:
+    """It must be asked before the brokers start. Their start says what is wrong with a folder."""
+    with suppress(GridlinkError, OSError):
+        return bool(folder.manifest().left_by_0_4)
+    return False
+
+
+def set_gates(folder: RunFolder, run: RunSpec, shut: bool, after_0_4: bool = False) -> None:
+    """0.4.0 did not note which stand-ins mask cells."""
     for name, spec in run.components.items():
-        if shut and spec.command and _note(folder, name).exists():
+        is_unnoted = after_0_4 and own_program(spec) == "stand-in"
+        if shut and spec.command and (is_unnoted or _note(folder, name).exists()):
             _gate(folder, name).touch()
         else:
             _gate(folder, name).unlink(missing_ok=True)

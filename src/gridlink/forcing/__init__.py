@@ -3,5 +3,6 @@
 from gridlink.forcing.cycle import Years, parse_cycle
 from gridlink.forcing.data import Forcing, ForcingData
 from gridlink.forcing.grid import HiddenValues
+from gridlink.regrid.mapfile import masks_any_source
 
-__all__ = ["Forcing", "ForcingData", "HiddenValues", "Years", "parse_cycle"]
+__all__ = ["Forcing", "ForcingData", "HiddenValues", "Years", "masks_any_source", "parse_cycle"]

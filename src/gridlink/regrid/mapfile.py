@@ -117,6 +117,11 @@ def _true_overlaps(file: File, source: Cells, target: Cells) -> Rows:
     return weights("conservative", source.take(theirs), target.take(ours)).scattered(ours)
 
 
+def masks_any_source(path: str | os.PathLike[str], source: Cells) -> bool:
+    with open_file(path) as file:
+        return not _is_unmasked(file, "source", source).all()
+
+
 def _is_unmasked(file: File, role: str, cells: Cells) -> Bools:
     """If the map states no mask, a source that it does not link may hold anything, and is left."""
     side, size, weight = side_of(file, role), math.prod(cells.shape), _weights(file)

@@ -212,17 +212,24 @@ class Track(Reel):
         path = root / coupling.name / f"{xxhash.xxh3_128_hexdigest(content)}.frames"
         path.parent.mkdir(exist_ok=True)
         sync_folder(root)
-        write_whole(path.with_suffix(".cells"), content, BY_UMASK)
-        track = cls(path, coupling, index)
+        headers = {}
         for file in path.parent.glob("*.cells"):
             with suppress(ConfigError):  # A replay reports the damage.
-                header = _read_cells(file)
-                cells = np.frombuffer(header.index, "<i8")
-                _, ours, theirs = np.intersect1d(index, cells, return_indices=True)
-                is_other = len(ours) and file.stem != path.stem and header.grid == share.digest
-                if is_other and not _differing(_geometry(header), share.cells).any():
-                    other = cls(file.with_suffix(".frames"), coupling, cells)
-                    track._overlaps.append((other, ours, theirs))
+                headers[file] = _read_cells(file)
+        if any(header.grid != share.digest for header in headers.values()):
+            raise ConfigError(
+                f'{root} has "{coupling.name}" on another grid or mask, and no replay could read '
+                "both. Record into another folder."
+            )
+        write_whole(path.with_suffix(".cells"), content, BY_UMASK)
+        track = cls(path, coupling, index)
+        for file, header in headers.items():
+            cells = np.frombuffer(header.index, "<i8")
+            _, ours, theirs = np.intersect1d(index, cells, return_indices=True)
+            is_other = len(ours) and file.stem != path.stem
+            if is_other and not _differing(_geometry(header), share.cells).any():
+                other = cls(file.with_suffix(".frames"), coupling, cells)
+                track._overlaps.append((other, ours, theirs))
         return track
 
     @classmethod

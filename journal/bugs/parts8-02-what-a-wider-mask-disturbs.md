@@ -1,0 +1,29 @@
+# A wider mask changed reads, dropped others, and spoilt a recording
+
+`parts8/02` to `parts8/07`
+
+**Found by** an independent tester (a model) of the fix of `user/02`, which caused them.
+
+| Name | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| 02 | A model that resumed from a checkpoint got other values, and `ReplayMismatch` in every later job | Its reads were made again with the new weights | Refused while a reader has reads past its checkpoint, as an edit of `weights` is |
+| 03 | A map file dropped the new cells in silence | It had the old mask | Refused while the map masks any of them |
+| 05 | A recording could no longer be replayed | It had tracks of both of the model's masks | The recorder refuses a second grid before it writes a track |
+| 06 | A rank without sources read ahead in the first job after 0.4.0 | That release did not note which stand-ins mask | That job waits for each command that names `gridlink stand-in` |
+| 07 | A reader that gained sources skipped reads, with exit 0 | Their puts had been released, since nobody needed them | Refused while the reader's next read is before the feed's `whole_from` |
+
+Each refusal of the stand-in comes before it notes the wider mask, so `--keep-mask` still works.
+
+**A wrong guess.** The first fix of 02 spared plain conservative inputs, for which the tester's script passed. But on random grids and masks,
+a source that is invalid in place of masked changed the last bits of values or fractions in over half the cases.
+
+**Cost.** A chain whose job ends between checkpoints needs a rewind before its mask can widen. The refusal of 07 does not ask whether the new cells
+reach that reader, so it also meets one that stays without sources, or needs only some of the stand-in's ranks. With a `lag` and no checkpoints,
+such a run can only keep its mask.
+
+**Left.** In 04, a value in a record outside the sample of a very long series stops the job, and never widens the mask. Reading every record would hold
+up each job for minutes, and masking nothing, as a first job does, would end the filling of land. A cure has to note the cells that the put found; it was
+not tried. For 06, a stand-in inside a script is not recognised. The check of 07 is not made if the run was rewound after its carryover.
+
+**Tests.** `test_no_mask_widens_*` in tests/bindings/test_stand_in_rejoins.py, tests/bindings/test_spreading_ice.py,
+`test_no_frames_are_added_once_the_models_mask_has_widened`, and for 04 tests/known_issues/test_files_and_settings.py.
