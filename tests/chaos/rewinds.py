@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from tests.chaos.supervised import Job, _kill, _outliving
-from tests.harness import REPOSITORY
+from tests.harness import REPOSITORY, wait_until
 from tests.runs.experiment import run_file
 from tests.runs.test_rewind_by_itself import INEXACT, require_one_version
 
@@ -31,7 +31,7 @@ def cut_short(point, *arguments):
 
 def strike(job, chance, kind):
     if "broker" in kind:
-        _kill(chance.sample(job.brokers(), 1))
+        _kill(chance.sample(wait_until(job.brokers), 1))  # The job may still be starting.
     for _ in range(3 if "turn" in kind else "rank" in kind):
         _kill(chance.sample(ranks := job.ranks(), min(1, len(ranks))))
         time.sleep(chance.choice([0, 0.3, 1, 2]))
