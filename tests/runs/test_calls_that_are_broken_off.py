@@ -12,6 +12,7 @@ from functools import partial
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 import gridlink
 from gridlink.client.read_cursor import ReadCursor
@@ -419,3 +420,26 @@ def test_a_refused_put_that_an_interrupt_has_sent_again_holds_no_other_up(linked
         ocean.put("out", 20, {"x": values(20)}, wait=False)
         ocean._outputs["out"].pending.failure = Failure("ConfigError", "as before the interrupt")
         Pending(ocean._session.await_puts).result(10)
+
+
+def test_calls_that_a_short_watchdog_always_breaks_off_still_follow_a_failover(story):
+    run = story(pair(), brokers=5)
+    ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b4")
+    exchange(ocean, air, 0), put(ocean, 10)
+    session = air._session
+
+    def before_any_tick(name, event, _):
+        return (name, event) == ("Session.tend", "call") and not session.torn
+
+    def get():
+        striking(before_any_tick, raising(TimeoutError))
+        try:
+            return [air.get("ocean", 10)]
+        except TimeoutError:
+            return []
+        finally:
+            sys.setprofile(None)
+
+    with air._lock:  # Calls that follow each other closely keep the progress thread out.
+        session.placement, session.torn = replace(session.placement, active=False), True
+        wait_until(get, 20)

@@ -143,10 +143,13 @@ class Session:
 
     def reset(self, pending: list[PendingCall[m.PutAck]]) -> None:
         """Drop every connection and every call but these, and attach anew."""
+        was_attached = self.attached
         self._detach()
         self.poller.hang_up()
         self.calls = {call.message.ticket: call for call in pending if call.reply is None}
         self._attach()
+        if not was_attached:  # The next interrupt, too, may come before a tick.
+            self.tend()
         self.torn = False
 
     def wait(
