@@ -12,6 +12,7 @@
 | 06 | A rank without sources read ahead in the first job after 0.4.0 | That release did not note which stand-ins mask | That job waits for each command that names `gridlink stand-in` |
 | 07 | A reader that gained sources skipped reads, with exit 0 | Their puts had been released, since nobody needed them | Refused while the reader's next read is before the feed's `whole_from` |
 
+The same mistake could give one read two coasts, if only some ranks had made it. That is refused for `fill` and for methods other than `conservative`.
 Each refusal of the stand-in comes before it notes the wider mask, so `--keep-mask` still works.
 
 **A wrong guess.** The first fix of 02 spared plain conservative inputs, for which the tester's script passed. But on random grids and masks,
@@ -23,7 +24,7 @@ such a run can only keep its mask.
 
 **Left.** In 04, a value in a record outside the sample of a very long series stops the job, and never widens the mask. Reading every record would hold
 up each job for minutes, and masking nothing, as a first job does, would end the filling of land. A cure has to note the cells that the put found; it was
-not tried. For 06, a stand-in inside a script is not recognised. The check of 07 is not made if the run was rewound after its carryover.
+not tried. For 06, a stand-in inside a script is not recognised. A plain conservative read that only some ranks had made may differ in its last bits at the others.
 
 **Tests.** `test_no_mask_widens_*` in tests/bindings/test_stand_in_rejoins.py, tests/bindings/test_spreading_ice.py,
 `test_no_frames_are_added_once_the_models_mask_has_widened`, and for 04 tests/known_issues/test_files_and_settings.py.

@@ -182,6 +182,33 @@ def test_no_mask_widens_if_a_reader_without_sources_would_lose_a_read(start_run,
     assert "were not kept" in refusal(job(run, tmp_path, (4, 0), "1d"))
 
 
+def test_no_mask_widens_under_a_filled_read_that_only_some_ranks_have_made(start_run, tmp_path):
+    text = "ranks = 2".join(run_file(read="fill = 0.0").rsplit("ranks = 1", 1))
+    job(run := start_run(text), tmp_path, (1, 1), "0").result()
+    grid = grid_of(4)
+    south, north = (run.join("model", rank=r, grid=grid, cells=grid.index[r]) for r in (0, 1))
+    with south, north:
+        north.get("in", 0, timeout=60)
+    refusal(job(run, tmp_path, (1, 0), "1d"))
+    run.down()
+    assert "only some ranks" in refusal(job(run.up(), tmp_path, (1, 0), "1d"))
+
+
+def test_a_mask_widens_though_the_reader_took_its_carryover_a_job_earlier(start_run, tmp_path):
+    def counts(days):
+        with run.join("model", grid=grid_of(4)) as link:
+            return [link.get("in", d * DAY, timeout=60)["x"].count() for d in days]
+
+    run, paths = start_run(run_file('["x"]', read="max_behind = 9")), spreading_ice(tmp_path)
+    run.start(gridlink_command("stand-in", "files", paths[0])).result()
+    assert counts(range(4)) == [3] * 4
+    up_anew(run)
+    counts([])
+    run.down()
+    run.up().start(gridlink_command("stand-in", "files", *paths)).result()
+    assert counts([4]) == [6]
+
+
 def test_no_mask_widens_until_a_map_file_has_the_new_cells(start_run, tmp_path):
     def make_map(*options):
         run.start(gridlink_command("weights", old, old, "-o", file, *options)).result()

@@ -64,10 +64,12 @@ def _obstacle(
                     f"{part.input.weights}, the map of {part.key}, masks some of them too. Make "
                     "it again, without the source's mask."
                 )
-            if why := _read_in_the_way(handle, part):
-                return why
             merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
-            if added and (merge_fills or _fills(part.input)):
+            fills = merge_fills or _fills(part.input)
+            methods = {each.method for each in part.input.fields.values()}
+            if why := _read_in_the_way(handle, part, fills or methods != {"conservative"}):
+                return why
+            if added and fills:
                 return (
                     f"{whole.key} fills those cells, and would no longer. Put the new field "
                     f'"{added[0]}" in an output with a `grid` name of its own.'
@@ -75,14 +77,18 @@ def _obstacle(
     return ""
 
 
-def _read_in_the_way(handle: RunHandle, read: Coupling) -> str:
-    """New weights change the last bits of any read, and may need cells that nobody did."""
+def _read_in_the_way(handle: RunHandle, read: Coupling, is_coastal: bool) -> str:
+    """New weights change the last bits of any read, and may need cells that nobody did.
+
+    One that `is_coastal` treats masked sources otherwise than invalid ones, and changes by more.
+    """
     producer, consumer = map(handle.carried_steps, (read.producer, read.consumer))
     status = handle.status(max(20, handle.spec().lost))
     ranks = (rank.inputs for rank in status.ranks if rank.component == read.consumer)
-    carried = [max(t, read.first) for t in consumer.unread.get(read.name, [read.first])]
-    unread = max(carried + [each.get(read.name, read.first) for each in ranks])
-    wanted, resumed = min(carried), unread
+    joined = [each[read.name] for each in ranks if read.name in each]
+    places = [max(t, read.first) for t in consumer.unread.get(read.name) or joined or [0]]
+    unread = max(places + joined)
+    wanted, resumed = min(places), unread
     if read.checkpoint_every:
         (reader,) = (each for each in status.components if each.name == read.consumer)
         wanted = read.first_after(reader.restart_time)
@@ -97,6 +103,11 @@ def _read_in_the_way(handle: RunHandle, read: Coupling) -> str:
         return (
             f"{read.key} would then repeat its reads from t={resumed} with other values. Go back "
             "to a checkpoint with `gridlink rewind`."
+        )
+    if wanted < unread and is_coastal:
+        return (
+            f"only some ranks have made the read of {read.key} at t={wanted}. First let a job end "
+            "with all of them at one read."
         )
     if wanted < producer.whole_from.get(read.key, 0):
         way = "Go back to a checkpoint with `gridlink rewind`." if read.checkpoint_every else _ANEW
