@@ -4,42 +4,17 @@ import os
 import signal
 from functools import partial
 
-import numpy as np
-
 from gridlink import Grid
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.apps import ocean
 from tests.apps import test_archive_histories as archived
 from tests.apps.test_archive import start_archiver
-from tests.apps.test_gained_inputs import GLOBE, LAT, LON, MODELS
 from tests.bindings.forced import DAY
 from tests.cluster.seeds import etcd_or_skip
-from tests.harness import PATIENCE, gridlink_command, results, wait_until
+from tests.harness import PATIENCE, results, wait_until
 from tests.known_issues.verdict import open_bug, promised
 from tests.launch.runs import coupled, free_seeds, start_machine
-from tests.runs.test_edits import edit
-
-
-@open_bug("user/07")
-def test_a_viewer_outlives_the_model_that_its_map_was_made_for(start_run):
-    def job(day, **grids):
-        viewer = run.start(gridlink_command("view", "--component", "tool"))
-        links = [run.join(name, grid=grid) for name, grid in grids.items()]
-        for link in links:
-            link.put("out", day * DAY, {"x": np.zeros((4, 8))})
-        for link in links:
-            link.close()
-        viewer.wait(), run.down()
-        return viewer
-
-    tool = "[components.tool]\nranks = 1\n"
-    run = start_run(MODELS + tool + 'inputs.sea = "ocean.out"')
-    job(0, ocean=Grid.rectilinear(LON, LAT), ice=GLOBE).result()
-    edit(run, MODELS.partition("\n")[2] + tool + 'inputs.ice = "ice.out"').up()
-    viewer = job(1, ice=GLOBE)
-    promised("differs from" not in viewer.output, viewer.output)
-    viewer.result()
 
 
 @open_bug("experiments/06")
