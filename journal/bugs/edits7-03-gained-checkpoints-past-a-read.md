@@ -13,3 +13,6 @@
 **Cost.** That put may be made again, as a replay.
 
 **Test.** `tests/runs/test_what_an_edit_leaves_to_the_past.py`.
+
+**Undone.** This fix sent another kind of model back a step ([`edits8/02`](edits8-slips-of-the-last-fixes-to-edits.md)). The bug is open
+again, and its test is in `tests/known_issues/test_gains_and_upgrades.py`.

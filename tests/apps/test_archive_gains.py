@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 import xarray
 
-from gridlink import ConfigError, Grid
-from gridlink.launch import local
+from gridlink import Grid
 from tests.apps.test_archive import dataset, start_archiver
 from tests.harness import results, wait_until
 
@@ -35,7 +34,7 @@ def put_days(link, first, last):
 
 
 @pytest.mark.parametrize("behind", [0, 1])
-def test_no_file_has_values_of_both_meanings(start_run, behind, monkeypatch):
+def test_no_file_has_values_of_both_meanings(start_run, behind):
     run = start_run(TEXT)
     out = run.dir / "archive"
     ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]
@@ -48,9 +47,6 @@ def test_no_file_has_values_of_both_meanings(start_run, behind, monkeypatch):
     ranks[behind].kill()
     run.down()
     run.spec = start_run(GAINED, up=False).spec
-    with pytest.raises(ConfigError, match="only some ranks of archiver"):
-        run.up()
-    monkeypatch.setattr(local, "carry_over", lambda *_: None)  # As without a shared folder.
     run.up()
     ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]
     with run.join("ocean", grid=GRID) as link:

@@ -312,3 +312,13 @@ def test_no_value_is_dropped_because_one_of_two_readers_was_renamed(start_run, t
     run.down()
     edit(run, text.replace('two = "', 'new = "')).up().start([*command, "1d"]).result()
     assert first_cell(run, "new") == pytest.approx({"y": 1})
+
+
+def test_no_mask_widens_under_a_lagged_read_across_a_rewind(start_run, tmp_path):
+    run = start_run(run_file(read='lag = "1d"') + 'checkpoint_every = "1d"')
+    with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
+        job(run, tmp_path, (4, 4), "0").result()
+        link.checkpoint(DAY)
+    up_anew(run)
+    run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "1d")).result()
+    assert "across the rewind" in refusal(job(run, tmp_path, (4, 0), "1d"))

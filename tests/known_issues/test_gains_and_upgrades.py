@@ -18,10 +18,11 @@ from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
 from tests.runs import test_gain_needs_other_producer_ranks as gain
-from tests.runs.stories import globe, pair, put, read
+from tests.runs.stories import globe, model, pair, put, read
 from tests.runs.test_edits import edit
 from tests.runs.test_redecompose import resume
 from tests.runs.test_stored_weights import OVERRUN
+from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
 TEXT = choice.TEXT.partition("[components.ocean]")[0]
 STILL_PLANNING = """
@@ -83,3 +84,27 @@ def test_a_model_that_reads_ahead_gains_checkpoints_where_its_reads_are_kept(sto
 
 if __name__ == "__main__":
     store(sys.argv[1])
+
+
+@open_bug("edits7/03")
+def test_a_model_that_puts_at_the_end_of_its_step_gains_checkpoints_there(story):
+    run = story(pair({}, {"puts": True}))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        put(ocean, 0, 10, 20, 30), read(air, 0, 10), put(air, 0, 10, 20)
+    run.down(), resume(run, pair({}, {"puts": True, "checkpoint_every": 40}))
+    _, air = run.link("ocean"), run.link("air")
+    got = outcome(air.get, "ocean", air.restart_time)
+    promised(not isinstance(got, Exception), str(got))
+
+
+@open_bug("edits8/05")
+def test_a_new_input_has_its_initial_records_though_its_producer_is_a_put_ahead(story, tmp_path):
+    cuts = {"checkpoint_every": 20}
+    run, file = story(pair(cuts, cuts)), str(initial_file(tmp_path, [-1, -2]))
+    with run.link("ocean") as ocean, run.link("air", grid=globe(2, 2)) as air:
+        put(ocean, 0, 10), air.get("ocean", 0), air.get("ocean", 10)
+        ocean.checkpoint(20), air.checkpoint(20), put(ocean, 20)
+    reads = {"ocean": {}, "new": {"source": "ocean", "lag": 20, "initial": file}}
+    run.down(), resume(run, model("ocean", puts=True, **cuts) + model("air", reads=reads, **cuts))
+    got = outcome(run.link("air", grid=globe(2, 2)).get, "new", 20)
+    promised(not isinstance(got, ConfigError), str(got))

@@ -1,4 +1,4 @@
-"""Open bugs of the supervisor, the archiver and the viewer."""
+"""Open bugs of the supervisor and the archiver."""
 
 import os
 import signal

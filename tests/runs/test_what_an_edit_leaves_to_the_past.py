@@ -5,7 +5,7 @@ import pytest
 
 from gridlink import ConfigError
 from tests.grids.gridfiles import EAST, NORTH, write
-from tests.runs.stories import INDEX, check, globe, pair, put, read
+from tests.runs.stories import INDEX, check, globe, model, pair, put, read
 from tests.runs.test_redecompose import resume
 from tests.runs.test_rewind import rewind
 
@@ -58,18 +58,6 @@ def test_saved_steps_keep_the_vectors_that_an_input_loses(story, instead):
     np.testing.assert_allclose(got, [turned, turned, fresh], 1e-12)
 
 
-def test_a_model_that_puts_at_the_end_of_its_step_gains_checkpoints_there(story):
-    text = pair() + '[components.air.outputs.out]\nevery = 10\nfields = ["x"]\n'
-    run = story(text)
-    with run.link("ocean") as ocean, run.link("air") as air:
-        put(ocean, 0, 10, 20), read(air, 0, 10), put(air, 0, 10, 20)
-    run.down()
-    resume(run, text.replace("[components.air]", "[components.air]\ncheckpoint_every = 40"))
-    _, air = run.link("ocean"), run.link("air")
-    assert air.restart_time == 20
-    put(air, 20), read(air, 20), put(air, 30)
-
-
 @pytest.mark.parametrize("edits", [[CUTS], [{"ranks": 2}, CUTS]], ids=["one", "two"])
 def test_a_model_gains_checkpoints_among_its_initial_reads(story, tmp_path, edits):
     early = {"lag": 40, "initial": str(initial_file(tmp_path, [-1]))}
@@ -98,3 +86,25 @@ def test_checkpoints_change_only_once_the_ranks_have_had_a_rewind(story, before,
     resume(run, text(before)), run.link("ocean").close(), run.link("air").close()
     run.down(), resume(run, text(after)).link("ocean")
     check(run.link("air").get("ocean", 40, timeout=60), 10)
+
+
+def test_a_model_that_gets_the_step_before_is_not_sent_back_as_it_gains_checkpoints(story):
+    run = story(pair({}, {"puts": True}))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        put(ocean, 0, 10, 20), read(air, 0, 10), put(air, 0, 10, 20)
+    run.down(), resume(run, pair({}, {"puts": True} | CUTS))
+    assert run.link("air").restart_time == 30
+
+
+def test_nor_is_one_whose_initial_file_came_after_those_reads_were_due(story, tmp_path):
+    def text(air, **mean):
+        reads = {"ocean": {}, "mean": {"source": "ocean", "every": 80, "reduce": "mean"} | mean}
+        return model("ocean", puts=True) + model("air", reads=reads, **air)
+
+    run, file = story(text({})), str(initial_file(tmp_path, [-1]))
+    with run.link("ocean") as ocean, run.link("air", grid=globe(2, 2)) as air:
+        put(ocean, 0, 10, 20, 30), [air.get("ocean", t) for t in (0, 10, 20, 30)]
+    for air in {}, CUTS:
+        run.down(), resume(run, text(air, initial=file))
+        _, link = run.link("ocean"), run.link("air", grid=globe(2, 2))
+    assert link.restart_time == 40

@@ -112,6 +112,8 @@ def _read_in_the_way(handle: RunHandle, read: Coupling, is_coastal: bool) -> str
     if wanted < producer.whole_from.get(read.key, 0):
         way = "Go back to a checkpoint with `gridlink rewind`." if read.checkpoint_every else _ANEW
         return f"the read of {read.key} at t={wanted} may then need puts that were not kept. {way}"
+    if producer.cut > read.output.begin and (read.input.lag or read.reduced):
+        return f"reads of {read.key} across the rewind may need puts that were not kept. {_ANEW}"
     return ""
 
 

@@ -90,6 +90,8 @@ class CarriedSteps(NamedTuple):
     """By input, the next reads of its ranks."""
     whole_from: dict[str, int]
     """By the key of each input that it feeds, the first read that is kept for all its cells."""
+    cut: int = 0
+    """To which a rewind has since gone back. The rest is then not known."""
 
 
 def carried_steps(folder: RunFolder, component: str) -> CarriedSteps:
@@ -98,8 +100,8 @@ def carried_steps(folder: RunFolder, component: str) -> CarriedSteps:
     if not (file := folder.inheritance_dir / component / COMPONENT_FILE).exists():
         return steps
     carried = load(file, ComponentCarryover)
-    if carried.standing.history < _view(folder).run.history:  # A rewind has taken those back.
-        return steps
+    if cuts := _view(folder).run.rewinds[carried.standing.history :]:
+        return steps._replace(cut=min(cuts))
     for cursors in (carried.standing.cursors, *(own.cursors for own in carried.own.values())):
         for name, (_, unread, _) in cursors.items():
             steps.unread.setdefault(name, []).append(unread)

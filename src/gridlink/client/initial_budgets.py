@@ -13,7 +13,6 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from gridlink.client.earlier_grids import joined_cells
 from gridlink.client.frame import Budget
 from gridlink.errors import PeerStalled, Timeout
 from gridlink.plan.registration import LocalCells, Registration
@@ -24,6 +23,8 @@ from gridlink.wire.records import STOPPED
 def share_with_repeats(
     folder: RunFolder, component: str, own: Registration, grid: str
 ) -> LocalCells:
+    from gridlink.client.earlier_grids import joined_cells
+
     share, deadline = own.grids[grid], time.monotonic() + folder.manifest().run.stalled
     while time.monotonic() < deadline:
         if folder.stopped_file.exists():

@@ -9,6 +9,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.earlier_carryovers import refuse_other_cells
 from gridlink.launch.redecompose.earlier_plans import lack_producers, last_ranks, planned
+from gridlink.launch.redecompose.progress import is_archiver
 from gridlink.launch.redecompose.refusals import refuse_half_made_read
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec
@@ -40,7 +41,15 @@ def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bo
 
 
 def refuse_within_a_read(stored_run: StoredRun, old: Coupling, gained: Coupling) -> None:
-    """Unless it changes no value, or the ranks that are behind cannot catch up without it."""
+    """Unless it changes no value, or the ranks that are behind cannot catch up without it.
+
+    The archiver finishes a file in the meaning that it began with. A run of 0.3.0 must gain these
+    keys as it is upgraded, and does not say which component is one.
+    """
+    if stored_run.folder.manifest().begun_by_0_3:
+        return
+    if is_archiver(stored_run, stored_run.view.spec, old.consumer):
+        return
     shards = stored_run.view.components[old.consumer].shards.keys()
     plans = stored_run.plans(old)
     if plan_name(old) == plan_name(gained) or (plans and shards - plans.keys()):

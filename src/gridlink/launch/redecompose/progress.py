@@ -118,7 +118,7 @@ def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
         return min(unread + firsts, default=run.begin)
     outputs = stored_run.view.specs[component].outputs
     last_put = max(min(times) - outputs[name].every for name, times in puts.items())
-    return min([min(times) for times in puts.values()] + [t for t in unread if t >= last_put])
+    return min([min(times) for times in puts.values()] + [t for t in unread if t > last_put])
 
 
 def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
@@ -126,9 +126,15 @@ def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
     view, members = stored_run.view, stored_run.members(coupling.consumer)
     name = coupling.name
     whole = inputs_of(view.spec.components, coupling.consumer)[name.partition(".")[0]]
+    firsts = {c.name: c.first for c in view.couplings.values() if c.consumer == coupling.consumer}
+    made = (
+        c.unread > firsts.get(n, c.unread) for m in members.values() for n, c in m.cursors.items()
+    )
+    has_begun = any(made) or any(member.time for member in members.values()) or not members
 
     def place(unread: int, early: int) -> int:
-        if whole.input.initial and unread == whole.first:
+        # 0.4.0 noted none of these reads, and an edit may have added the file.
+        if whole.input.initial and unread == whole.first and (early or not has_begun):
             return next((t for t in whole.initial_reads if t >= early), unread)
         return unread
 
