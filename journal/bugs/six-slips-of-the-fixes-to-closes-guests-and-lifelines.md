@@ -17,7 +17,7 @@
 
 **Test.** The last two in `tests/simulator/test_rejoins.py`, `tests/simulator/test_lifelines.py`, and the last in each of
 `tests/runs/test_guests.py` and `tests/runs/test_calls_that_are_broken_off.py`. The simulator has no orphaned sockets, so
-`core7/04` was checked by the tester's script alone.
+`core7/04` has a mock of one, and was checked on real sockets by the tester's script.
 
 **What failed.** A second independent tester (a model) broke two of these. Lives can become equal across two runs, and the
 guest was then detached under its late rank again (`core8/01`). It now ends only if every rank is in its first life. One that

@@ -106,3 +106,15 @@ def test_a_total_has_the_same_bytes_however_its_window_is_batched(reduce, weight
         assert begun.tobytes() == before
     with pytest.raises(ValueError, match="another window"):
         Packer(coupling, exchange.schedules["s0"].tables["s0"]).pack({0: begun})
+
+
+@pytest.mark.parametrize("kind", [KeyError, TypeError, IndexError])
+def test_the_error_of_a_lazy_mapping_is_raised_as_it_is(kind):
+    class Lazy(dict):
+        def __getitem__(self, name):
+            raise kind("the model's own")
+
+    spec = ComponentSpec(ranks=1, outputs={"out": OUTPUT})
+    writer = PieceWriter(OUTPUT, register(spec, {"": globe(6, 4, SEA)}, {"": INDEX}, {"": HALO}))
+    with pytest.raises(kind, match="the model's own"):
+        writer.write(Lazy(PUT), np.zeros(writer.capacity, np.uint8), [])

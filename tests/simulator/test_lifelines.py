@@ -1,8 +1,12 @@
 """A frozen rank whose machine has no broker, and an outage that ends its connections."""
 
+from math import inf
+from types import SimpleNamespace
+
 import pytest
 
 from gridlink import PeerLost
+from gridlink.broker.sessions import RankSession
 from gridlink.config.spec import RunSpec
 from tests.simulator import faults
 from tests.simulator.clock import sleep
@@ -39,3 +43,21 @@ def test_it_is_waited_for_as_long_as_its_kernel_vouches_for_it(fate):
     air = component(1, "ocean", produces=False, max_behind=1, delivery="bundled")
     run = RunSpec(components={"ocean": component(1), "air": air}, lost=LOST)
     World(Scenario(run, {OCEAN: "b3", AIR: "b9"}), 0, model=Puppet).play(script)
+
+
+def test_a_dead_ranks_socket_that_answers_once_more_does_not_restart_the_count():
+    class Orphan:
+        """Its kernel answers probes, and resets the connection at the first byte."""
+
+        quiet = 0.0
+
+        def silence(self):
+            return self.quiet
+
+        def send(self, message):
+            self.quiet = inf
+
+    env = SimpleNamespace(now=lambda: 17.0)
+    session = RankSession(env, None, "air", 0, (1, 1), 1, 0.0, ended=0.0, lifeline=Orphan())
+    session.look_at_lifeline(), session.look_at_lifeline()
+    assert session.away(20.0) == 20.0

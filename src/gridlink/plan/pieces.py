@@ -68,6 +68,8 @@ class PieceWriter:
         try:
             *arrays, _ = self._values_of(fields)
         except (KeyError, TypeError, IndexError):
+            if isinstance(fields, Mapping) and set(fields) == set(self._names):
+                raise  # A lazy mapping's own, or a signal handler's.
             raise self._wrong_names(fields) from None
         if len(fields) != len(arrays):
             raise self._wrong_names(fields)
