@@ -46,3 +46,10 @@ of Gridlink's. Test: `test_a_kept_frame_keeps_its_mask_and_an_early_view_follows
 **What is left.** An array with views for both values and mask is in every attribute like `big[1:-1]`, and writes through. And a result such as `-sst`
 that is made after the first get into `sst` follows its mask, as a view would. Refusing every mask that anything else can see would close both. But it would refuse
 every view, and any array of which a stray `row = sst[0]` is alive when its missing cells first change.
+
+Views from before the first get are no longer refused: see `numbers-01-whole-views-were-refused.md`.
+
+**A last trial, not kept.** That fix's count of references was applied to every array, views too, on real brokers. It refused all 952 gets that
+would change a lent mask, where the code that stands refuses 138. But it also refused all 136 gets of models that give an array a mask of its own and keep
+its name, as in `np.ma.array(state[1], mask=missing[1])`, and `array[...]` was no longer a way forward. Those follow 0.4.0's manual, and mean `missing` to be
+filled. They differ from the wrong programs only in a variable's name, so no rule can serve both.

@@ -11,4 +11,8 @@
 **Tried.** Refusing it. But with `big = np.ma.array(raw)`, `big[1:-1]` has the same attributes and bases as `np.ma.array(raw[1:-1])`, which is
 right input: the interior of a model's array, with a mask of its own. So the manual now says to set `big.mask = False` first.
 
+**Weighed, and not built.** A search of the process could find `big`, and give it a mask. But it would give one to every unmasked array over those values,
+and each would then have a mask that later gets into the others do not set. It would also miss `big` in silence after `gc.freeze()`, as in `values5/09`.
+As a ground for refusal, the same search would stop a model that keeps `inner = big[1:-1]` and looks only at `inner`, which is right.
+
 **Test.** An expected failure in tests/known_issues/test_masks.py.

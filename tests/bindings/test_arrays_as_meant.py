@@ -271,9 +271,9 @@ def test_a_reshaped_view_sets_the_mask_of_its_array(start_run, values, part):
     assert flat[part].mask.sum() == 7
 
 
-def test_a_kept_frame_keeps_its_mask_and_an_early_view_follows_if_asked_to(start_run):
+def test_a_kept_frame_keeps_its_mask_and_a_kept_mask_follows_if_asked_to(start_run):
     run, sst = run_of(start_run, '["t"]'), np.ma.masked_all(TRUTH.shape)
-    south = sst[0]
+    south = sst.mask[0]
     with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
         for t, least in enumerate([3, 7]):
             a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
@@ -282,7 +282,47 @@ def test_a_kept_frame_keeps_its_mask_and_an_early_view_follows_if_asked_to(start
             with pytest.raises(UsageError, match=r"shares its mask.*array\[\.\.\.\]"):
                 b.get("in", 1, out={"t": array})
         b.get("in", 1, out={"t": sst[...]})
-    assert (kept.mask.sum(), south.mask.sum()) == (3, 7)
+    assert (kept.mask.sum(), south.sum()) == (3, 7)
+
+
+WHOLE_VIEWS = [np.asanyarray, np.squeeze, np.ma.MaskedArray.view, np.ma.asarray, np.ma.atleast_2d]
+
+
+@pytest.mark.parametrize("values", [np.zeros, np.ma.zeros], ids=["plain", "masked"])
+def test_a_mask_that_only_views_share_is_set(start_run, values):
+    run = run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        for k, view in enumerate(WHOLE_VIEWS):
+            sst = np.ma.array(values(TRUTH.shape), mask=False)
+            south = sst[0]
+            for t, least in enumerate([3, 7], 2 * k):
+                a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
+                b.get("in", t, out={"t": view(sst)})
+                assert sst.mask.sum() == south.mask.sum() == least
+
+
+@pytest.mark.parametrize(
+    "sharing",
+    [
+        lambda state, land: land,
+        lambda state, land: land[0],
+        lambda state, land: np.ma.array(0 * TRUTH, mask=land),
+        lambda state, land: np.ma.array(state[..., 1], mask=land),
+    ],
+    ids=["land", "a row of land", "other values", "another level"],
+)
+def test_views_do_not_hide_another_array_that_shares_their_mask(start_run, sharing):
+    run, state = run_of(start_run, '["t"]'), np.zeros((*TRUTH.shape, 2))
+    sst = np.ma.array(state[..., 0], mask=False)
+    kept = sst[0], sharing(state, np.ma.getmask(sst))
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
+        with pytest.raises(UsageError, match="shares its mask"):
+            b.get("in", 0, out={"t": sst.squeeze()})
+        assert not sst.mask.any()
+        kept = kept[0]
+        b.get("in", 0, out={"t": sst.squeeze()})
+    assert kept.mask.sum() == 7
 
 
 def test_fields_of_earlier_frames_serve_in_turn_as_two_time_levels(start_run):

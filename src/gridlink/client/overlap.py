@@ -1,5 +1,7 @@
 """Arrays that cannot all be filled, since they share memory."""
 
+import gc
+from collections import Counter
 from collections.abc import Mapping
 from typing import Any
 from weakref import WeakValueDictionary, finalize
@@ -50,11 +52,15 @@ def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> 
     if key not in _filled:
         finalize(_owner(mask), _filled.pop, key, None)
     users = _filled.setdefault(key, WeakValueDictionary())
-    if (is_borrowed or set(users) - {own}) and (mask != missing).any():
-        raise UsageError(
-            f"{name} shares its mask with another array, which this read would change. Use its "
-            ".copy(). If the other is meant to change, as a view of it is, give array[...]."
-        )
+    others = set(users) - {own}
+    if (is_borrowed or others) and (mask != missing).any():
+        del mask
+        if others or not _only_views_share_mask(array):
+            raise UsageError(
+                f"{name} shares its mask with another array, which this read would change. Use "
+                "its .copy(). If the other is meant to change, give array[...]."
+            )
+        vars(array)[_OWNS_MASK] = True
     users[own] = _owner(array)
 
 
@@ -72,6 +78,32 @@ def _borrows_mask(array: NDArray[Any]) -> bool:
     is_alone = is_unused(held, 0, own_views=1) and (held[1] is None or is_unused(held, 1, 1))
     state[_OWNS_MASK] = is_alone
     return not is_alone
+
+
+def _only_views_share_mask(array: NDArray[Any]) -> bool:
+    """Whether masked arrays of the same values account for every reference to its mask.
+
+    `big.squeeze()` may not refer to `big`, so this searches the whole process, and is the last
+    resort before a refusal. An array that it misses, as after `gc.freeze()`, counts as a stranger.
+    """
+    held, references = _masks_of_views(array)
+    return all(is_unused(held, k, references[id(held[k])]) for k in range(len(held)))
+
+
+def _masks_of_views(array: NDArray[Any]) -> tuple[list[object], Counter[int]]:
+    """Those masks and their bases, and by `id` how often the arrays and masks refer to each."""
+    held: list[object] = []
+    owner, references = _owner(np.ma.getmaskarray(array)), Counter[int]()
+    for view in {id(each): each for each in [array, *gc.get_referrers(type(array))]}.values():
+        mask = vars(view).get("_mask") if type(view) is type(array) else None
+        if isinstance(mask, np.ndarray) and _owner(mask) is owner and shares_memory(view, array):
+            while mask is not None:
+                references[id(mask)] += 1
+                if references[id(mask)] > 1:
+                    break
+                held.append(mask)
+                mask = getattr(mask, "base", None)
+    return held, references
 
 
 def _may_be_a_view(array: NDArray[Any]) -> bool:
