@@ -182,16 +182,34 @@ def test_no_mask_widens_if_a_reader_without_sources_would_lose_a_read(start_run,
     assert "were not kept" in refusal(job(run, tmp_path, (4, 0), "1d"))
 
 
-def test_no_mask_widens_under_a_filled_read_that_only_some_ranks_have_made(start_run, tmp_path):
-    text = "ranks = 2".join(run_file(read="fill = 0.0").rsplit("ranks = 1", 1))
-    job(run := start_run(text), tmp_path, (1, 1), "0").result()
-    grid = grid_of(4)
-    south, north = (run.join("model", rank=r, grid=grid, cells=grid.index[r]) for r in (0, 1))
-    with south, north:
-        north.get("in", 0, timeout=60)
-    refusal(job(run, tmp_path, (1, 0), "1d"))
+@pytest.mark.parametrize(("read", "rewound"), [("", False), ("fill = 0.0", True)])
+def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run, tmp_path):
+    def stand_in(*files):
+        return run.start(gridlink_command("stand-in", "files", *files))
+
+    def counts(*days_by_rank):
+        south, north = (run.join("model", rank=r, grid=grid, cells=grid.index[r]) for r in (0, 1))
+        with south, north:
+            reads = zip((south, north), days_by_rank, strict=True)
+            return [r.get("in", d * DAY, timeout=60)["x"].count() for r, ds in reads for d in ds]
+
+    reader = ", ".join(filter(None, [read, "max_behind = 9"]))
+    text = run_file('["x"]', read=reader, grid='checkpoint_every = "3d"')
+    run = start_run("ranks = 2".join(text.rsplit("ranks = 1", 1)))
+    (old, new), grid = spreading_ice(tmp_path), grid_of(4)
+    stand_in(old).result()
+    counts([], [0])
+    refusal(stand_in(old, new))
     run.down()
-    assert "only some ranks" in refusal(job(run.up(), tmp_path, (1, 0), "1d"))
+    run.up()
+    if rewound:
+        run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "3d")).result()
+    assert "only some ranks" in refusal(stand_in(old, new))
+    stand_in(old).result()
+    counts([0], [])
+    up_anew(run)
+    stand_in(old, new).result()
+    assert counts(range(1, 5), [])[-1] == (4 if read else 3)
 
 
 def test_a_mask_widens_though_the_reader_took_its_carryover_a_job_earlier(start_run, tmp_path):
@@ -322,3 +340,14 @@ def test_no_mask_widens_under_a_lagged_read_across_a_rewind(start_run, tmp_path)
     up_anew(run)
     run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "1d")).result()
     assert "across the rewind" in refusal(job(run, tmp_path, (4, 0), "1d"))
+
+
+def test_a_rewind_does_not_hide_that_a_reader_without_sources_is_behind(start_run, tmp_path):
+    text = run_file(read="max_behind = 9", grid='checkpoint_every = "3d"')
+    run, paths = start_run(text), spreading_ice(tmp_path)
+    with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
+        run.start(gridlink_command("stand-in", "files", paths[0])).result()
+        link.get("in", 0, timeout=60)
+    up_anew(run)
+    run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "3d")).result()
+    assert "were not kept" in refusal(run.start(gridlink_command("stand-in", "files", *paths)))

@@ -64,12 +64,10 @@ def _obstacle(
                     f"{part.input.weights}, the map of {part.key}, masks some of them too. Make "
                     "it again, without the source's mask."
                 )
-            merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
-            fills = merge_fills or _fills(part.input)
-            methods = {each.method for each in part.input.fields.values()}
-            if why := _read_in_the_way(handle, part, fills or methods != {"conservative"}):
+            if why := _read_in_the_way(handle, part):
                 return why
-            if added and fills:
+            merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
+            if added and (merge_fills or _fills(part.input)):
                 return (
                     f"{whole.key} fills those cells, and would no longer. Put the new field "
                     f'"{added[0]}" in an output with a `grid` name of its own.'
@@ -77,16 +75,18 @@ def _obstacle(
     return ""
 
 
-def _read_in_the_way(handle: RunHandle, read: Coupling, is_coastal: bool) -> str:
-    """New weights change the last bits of any read, and may need cells that nobody did.
+def _read_in_the_way(handle: RunHandle, read: Coupling) -> str:
+    """New weights change at least the last bits of any read, and may need cells that nobody did."""
 
-    One that `is_coastal` treats masked sources otherwise than invalid ones, and changes by more.
-    """
+    def rewound(t: int, cut: int | None) -> int:
+        return t if cut is None else min(t, read.first_after(cut))
+
     producer, consumer = map(handle.carried_steps, (read.producer, read.consumer))
     status = handle.status(max(20, handle.spec().lost))
     ranks = (rank.inputs for rank in status.ranks if rank.component == read.consumer)
     joined = [each[read.name] for each in ranks if read.name in each]
-    places = [max(t, read.first) for t in consumer.unread.get(read.name) or joined or [0]]
+    carried = [rewound(t, consumer.cut) for t in consumer.unread.get(read.name, [])]
+    places = [max(t, read.first) for t in carried or joined or [0]]
     unread = max(places + joined)
     wanted, resumed = min(places), unread
     if read.checkpoint_every:
@@ -104,15 +104,15 @@ def _read_in_the_way(handle: RunHandle, read: Coupling, is_coastal: bool) -> str
             f"{read.key} would then repeat its reads from t={resumed} with other values. Go back "
             "to a checkpoint with `gridlink rewind`."
         )
-    if wanted < unread and is_coastal:
+    if wanted < unread:
         return (
-            f"only some ranks have made the read of {read.key} at t={wanted}. First let a job end "
-            "with all of them at one read."
+            f"only some ranks have made the read of {read.key} at t={wanted}. First let a job with "
+            "only the earlier files bring all of them to one read."
         )
-    if wanted < producer.whole_from.get(read.key, 0):
+    if wanted < rewound(producer.whole_from.get(read.key, 0), producer.cut):
         way = "Go back to a checkpoint with `gridlink rewind`." if read.checkpoint_every else _ANEW
         return f"the read of {read.key} at t={wanted} may then need puts that were not kept. {way}"
-    if producer.cut > read.output.begin and (read.input.lag or read.reduced):
+    if (producer.cut or 0) > read.output.begin and (read.input.lag or read.reduced):
         return f"reads of {read.key} across the rewind may need puts that were not kept. {_ANEW}"
     return ""
 

@@ -90,8 +90,8 @@ class CarriedSteps(NamedTuple):
     """By input, the next reads of its ranks."""
     whole_from: dict[str, int]
     """By the key of each input that it feeds, the first read that is kept for all its cells."""
-    cut: int = 0
-    """To which a rewind has since gone back. The rest is then not known."""
+    cut: int | None = None
+    """To which a rewind has since gone back. The rest is as it was before that."""
 
 
 def carried_steps(folder: RunFolder, component: str) -> CarriedSteps:
@@ -101,7 +101,7 @@ def carried_steps(folder: RunFolder, component: str) -> CarriedSteps:
         return steps
     carried = load(file, ComponentCarryover)
     if cuts := _view(folder).run.rewinds[carried.standing.history :]:
-        return steps._replace(cut=min(cuts))
+        steps = steps._replace(cut=min(cuts))
     for cursors in (carried.standing.cursors, *(own.cursors for own in carried.own.values())):
         for name, (_, unread, _) in cursors.items():
             steps.unread.setdefault(name, []).append(unread)
