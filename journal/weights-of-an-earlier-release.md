@@ -27,7 +27,7 @@ half made. The shards then subscribe for both plans, so that a later job can rep
 The choice was tried by hand on folders that 0.4.0 wrote: the coordinator killed at three moments of the first job, every broker
 killed before and between its reads, a rewind and a branch while the old weights were kept, a rewind after they were replaced, and
 the last three with a merge. No read was lost or had both. A consumer whose checkpoint is still among 0.4.0's steps keeps them
-for a further job. What is left is `stored/03`.
+for a further job. For a shard that 0.4.0 never planned, see `stored/03`.
 
 **Grids.** The run's pieces and the model's restart files belong to the old grid. So the run or recording keeps it and warns
 at each join, as one of 0.3.0 does. A grid that the model's own code makes needs `parallels=True` instead, if 0.4.0 guessed that.

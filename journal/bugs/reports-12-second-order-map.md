@@ -57,6 +57,11 @@ refused until all were at one read, which they never could be. Such an edit is n
 map at some ranks and of first order at others: right in each cell, but not conserved across the seam. To refuse at every rank, each would
 need every producer's mask. Test: `test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank`.
 
+That exception was at first made for every such map, also where a rank was merely behind (found by a developer, a model, reading it). It now needs an
+invalid cell in a piece that a rank lacks, or a rank with no plan. Test: `test_the_edit_waits_for_a_rank_that_the_map_has_not_stopped`. For a rank
+that is stopped, no refusal has a way forward: the old weights give it no value, the others cannot give their read back, and an input under a
+new name begins past the saved steps.
+
 **A second reading** (by a model) found the test of totals stricter than the old. The case of `"cell"` and the expected failure became
 refusals, not passes: such a map beside any mask that it uses now stops the run, midway for invalid cells. The changelog has the upgrade step.
 The refusal also caught a first-order map: see `values7/03`.

@@ -9,9 +9,13 @@ got 25.71, and after the upgrade the second got 26. To stop there, 0.4.0 was pat
 
 **Cause.** There are no old weights for that shard to keep.
 
-**Fix.** Not fixed. It would need the code of 0.4.0's wrong weights, or refuse a stored run for the sake of them. The ranks of
-that shard get the right values.
+**Fix.** Only 0.4.0 can end that read with its weights. So the first start after the upgrade is refused before it changes anything, if
+a planned shard has other weights today and has made a read that an unplanned one has not, or would have to keep its weights. One
+more job with 0.4.0 then gave the second rank 25.71, and after the upgrade both got 26 for the next read. A plan that was right goes on.
 
-**Cost.** None.
+It is open without a shared folder. No launcher sees all the shards there, and by the time that the coordinator does, the folders
+are in a format that 0.4.0 refuses.
 
-**Test.** `tests/known_issues/test_gains_and_upgrades.py`, which is expected to fail.
+**Cost.** The first start reads each shard's log once more. A plan with regrid workers is taken to differ.
+
+**Test.** `tests/runs/test_half_planned_by_0_4_0.py`, and `tests/known_issues/test_gains_and_upgrades.py` for what is open.

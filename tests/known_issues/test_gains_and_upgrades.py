@@ -1,70 +1,30 @@
-"""What a gain in the run file, or an upgrade, still does to reads that had begun.
-
-Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
-"""
-
-import os
-import sys
-import tempfile
-from pathlib import Path
-
-import numpy as np
-import pytest
+"""What a gain in the run file, or an upgrade, still does to reads that had begun."""
 
 from gridlink import ConfigError, StepReleased
 from gridlink.launch import local
-from tests.harness import Run
+from tests.apps import test_stored_archive as archived
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
 from tests.runs import test_gain_needs_other_producer_ranks as gain
 from tests.runs.stories import globe, model, pair, put, read
-from tests.runs.test_edits import edit
+from tests.runs.test_half_planned_by_0_4_0 import unpacked
 from tests.runs.test_redecompose import resume
-from tests.runs.test_stored_weights import OVERRUN
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
-
-TEXT = choice.TEXT.partition("[components.ocean]")[0]
-STILL_PLANNING = """
-from gridlink.broker.planning.plan_job import PlanJob
-
-review = PlanJob.review
-PlanJob.review = lambda job: None if job._epoch.shard == "b1" else review(job)
-"""
-
-
-def store(archive):
-    """The job ends before the second rank's shard has its plan. The first has made a read."""
-    with tempfile.TemporaryDirectory() as scratch:
-        Path(scratch, "sitecustomize.py").write_text(STILL_PLANNING)
-        os.environ["PYTHONPATH"] = scratch
-        run = Run(scratch, TEXT).up()
-        with run.join("land", grid=OVERRUN) as link:
-            for t in range(3):
-                link.put("out", t, {"x": np.ones(OVERRUN.shape)})
-        first, second = (
-            choice.join(run, "sea", r, r, grid=globe(1, 2), cells=np.array([r])) for r in (0, 1)
-        )
-        with first, second:
-            assert first.get("in", 0)["x"].round(2) == 25.71
-        run.down()
-        stored.pack(run.dir, archive)
 
 
 @open_bug("stored/03")
-def test_a_shard_that_0_4_0_never_planned_ends_a_read_as_the_others_began_it(start_run):
-    run = start_run(TEXT, up=False)
-    stored.unpack("half_planned_0.4.0.tar.gz", run.dir)
-    got = outcome(choice.read, run.up(), "sea", 1, 1)
-    promised(got == [[], [25.71]], got)
+def test_a_half_planned_input_mixes_no_weights_without_a_shared_folder(start_run, monkeypatch):
+    monkeypatch.setattr(local, "carry_over", lambda *_: None)  # No launcher then sees the shards.
+    got = outcome(lambda: choice.read(unpacked(start_run).up(), "sea", 1, 1))
+    promised(isinstance(got, ConfigError) or got == [[], [25.71]], got)
 
 
 @open_bug("stored/01")
-def test_a_gain_waits_for_a_half_made_read_without_a_shared_folder(start_run, monkeypatch):
-    monkeypatch.setattr(local, "carry_over", lambda *_: None)  # No launcher then sees the shards.
-    gain.job(run := start_run(gain.AVERAGED), 3, (1, 2))
-    got = outcome(lambda: gain.job(edit(run, gain.GAINED).up(), 3, (2, 2)))
-    promised(isinstance(got, ConfigError) or got == pytest.approx([10]), got)
+def test_a_gain_in_the_upgrade_from_0_3_0_waits_for_a_consumer_that_is_no_archiver(start_run):
+    text = archived.GAINED.replace("ranks = 2", 'ranks = 2\ncommand = "python analysis.py"')
+    stored.unpack("archive_0.3.0.tar.gz", (run := start_run(text, up=False)).dir)
+    promised(isinstance(outcome(run.up), ConfigError), "it is taken with a read half made")
 
 
 @open_bug("tools6/07")
@@ -80,10 +40,6 @@ def test_a_model_that_reads_ahead_gains_checkpoints_where_its_reads_are_kept(sto
         assert air.next_time("ocean") == 40
         read(air, 40)
     promised(not is_gone, got)
-
-
-if __name__ == "__main__":
-    store(sys.argv[1])
 
 
 @open_bug("edits7/03")

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import gridlink
 from gridlink.client import admin
@@ -96,6 +97,13 @@ def test_a_gain_waits_for_a_read_that_only_some_ranks_have_made(start_run, more)
         assert "only some ranks of sea" in cli(command, run.file, "--dir", run.dir).stderr
     assert job(run.up(), 3, (2, 2)) == pytest.approx([10])
     assert job(edit(run, gained).up(), 3, (3, 3)) == pytest.approx([12])
+
+
+def test_it_waits_in_a_run_that_0_3_0_began_too(start_run):
+    job(run := start_run(AVERAGED), 3, (1, 2))
+    run.folder.write_manifest(replace(run.folder.manifest(), begun_by_0_3=True))
+    with pytest.raises(gridlink.ConfigError, match="only some ranks of sea"):
+        edit(run, GAINED).up()
 
 
 def test_a_gain_that_changes_no_value_does_not_wait(start_run, monkeypatch):

@@ -124,3 +124,23 @@ def read_across_the_edit(story, tmp_path):
 
 def test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank(story, tmp_path):
     assert read_across_the_edit(story, tmp_path)[0].tolist() == [0, 0, None, None, 2, 2, 3, 3]
+
+
+def test_the_edit_waits_for_a_rank_that_the_map_has_not_stopped(story, tmp_path):
+    by_map = f'weights = "{second_order(tmp_path)[0]}"'
+    text = run_file('fields = ["x"]', one=by_map).replace("b]\nranks = 1", "b]\nranks = 2")
+    run, edited = story(text), tmp_path / "edited.toml"
+    edited.write_text(text.replace(by_map, 'method = "conservative2"'))
+
+    def read_at(rank):
+        halves = enumerate(np.arange(16).reshape(2, 8))
+        links = [run.link("b", r, grid={"one": globe(16, 1)}, cells={"one": c}) for r, c in halves]
+        links[rank].get("one", 0)
+        links[0].close(), links[1].close(), run.down()
+
+    with run.link("a", grid=globe(8, 1)) as link:
+        link.put("out", 0, {"x": np.arange(8.0)[None]})
+    read_at(1)
+    assert "only some ranks of b" in cli("up", edited, "--dir", run.dir).stderr
+    run.up(), read_at(0)
+    assert cli("up", edited, "--dir", run.dir).returncode == 0

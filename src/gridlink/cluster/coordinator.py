@@ -28,6 +28,7 @@ from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.disk_tests import DiskTests
+from gridlink.cluster.gain_check import GainCheck
 from gridlink.cluster.generations import Generations, awaited
 from gridlink.cluster.guest_starts import GuestStarts
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds, is_full
@@ -78,6 +79,7 @@ class Coordinator:
         self._collector = WaitCollector(self.view, self._brokers, self._registry, card.name)
         self._guests = GuestStarts(self.view, records, self._brokers, self._registry)
         self._weights = WeightsChooser(self.view, self._publish)
+        self._gains = GainCheck(self.view, self._brokers, self._suspend_shards)
         self._slow = SlowMachines(self.view, self._brokers)
         self._generations = Generations(
             env, self.view, self._brokers, self._registry, self._publish
@@ -480,7 +482,8 @@ class Coordinator:
         if view.run.stopping:
             return self._finish_stopping()
         if not self._generations.gathering():
-            self._review_shards(waited)
+            if not (self._apart and self._gains.holds_the_job(waited)):
+                self._review_shards(waited)
             self._registry.review()
             self._retire_drained()
         self._stopping.prepare()

@@ -11,13 +11,13 @@ from gridlink.launch import locks, map_digests
 from gridlink.launch.redecompose.draft import prepare
 from gridlink.launch.redecompose.export import gains_are_an_edit, refuse_earlier_carryovers
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.launch.resume import resumed
+from gridlink.launch.resume import resumed, without_lost_gains
 from gridlink.wire.folder import RunFolder
 
 
 def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
     """It changes nothing. Raises `ConfigError` if the job would be refused."""
-    stored = folder.manifest().run
+    stored = without_lost_gains(run, folder)
     if folder.store_file.exists():
         refuse_earlier_carryovers(run, folder)
     settings, edits = differences(stored, with_settings(stored, run)), other_edits(stored, run)

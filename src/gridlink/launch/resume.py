@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
-from gridlink.config.late_declarations import with_gains
+from gridlink.config.late_declarations import with_gains, without_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
@@ -44,7 +44,7 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
         return run
     if folder.handover_dir.exists():
         raise ConfigError(f"A change was interrupted in {folder.path}. `gridlink up` ends it.")
-    saved = _without_lost_gains(run, folder)
+    saved = without_lost_gains(run, folder)
     maps = map_digests.in_words(map_digests.rewritten(run, folder))
     if changes := other_edits(saved, run) + maps:
         raise ConfigError(
@@ -67,18 +67,24 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
     return updated
 
 
-def _without_lost_gains(run: RunSpec, folder: RunFolder) -> RunSpec:
-    """The stored run. One machine cannot see whether a gain suits the steps that 0.4.0 kept.
+def without_lost_gains(run: RunSpec, folder: RunFolder) -> RunSpec:
+    """The stored run. One machine cannot see whether a gain suits the reads and the saved steps.
 
-    So the brokers refuse it if it does not, and it must then be possible to take it back.
+    So the brokers refuse it if it does not, and it must then be possible to take it back. Only a
+    gain since 0.4.0 may be refused after the shards have taken it.
     """
     manifest = folder.manifest()
     saved, ungained = manifest.run, manifest.left_by_0_4
-    if not ungained or has_store(folder) or other_edits(ungained, run) or locks.running(folder):
+    if has_store(folder) or not (lost := other_edits(saved, run)) or locks.running(folder):
         return saved
-    if lost := other_edits(saved, run):
-        log.warning("The run takes back what it had gained: %s.", "; ".join(lost))
-    return ungained if lost else saved
+    if not ungained or other_edits(ungained, run):
+        from gridlink.launch.redecompose.gains import disks_have_more
+
+        ungained = without_gains(saved, run)
+        if other_edits(ungained, run) or disks_have_more(folder, ungained):
+            return saved
+    log.warning("The run takes back what it had gained: %s.", "; ".join(lost))
+    return ungained
 
 
 def refuse_unchecked(run: RunSpec, folder: RunFolder) -> None:

@@ -108,6 +108,10 @@ class ShardStore:
         return self._log[-1].state if self._log else None
 
     @property
+    def records(self) -> list[Record]:
+        return self._log
+
+    @property
     def trouble(self) -> str:
         """Why the disk is not to be trusted with shards, if it is not."""
         until, text = self._failure

@@ -90,11 +90,15 @@ def has_store(folder: RunFolder) -> bool:
 
 
 def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
-    """Raises `ConfigError` if an edit by 0.4.0 has left saved steps that no plan can serve."""
+    """Raises `ConfigError` if 0.4.0 has left saved steps that no plan can serve."""
     if folder.inheritance_dir.exists() or folder.manifest().left_by_0_4:
         from gridlink.launch.redecompose.earlier_carryovers import refuse_lacking_cells
 
         refuse_lacking_cells(run, folder)
+    if folder.manifest().left_by_0_4:
+        from gridlink.launch.redecompose.half_planned import refuse_half_planned
+
+        refuse_half_planned(run, folder)
 
 
 def gains_are_an_edit(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bool:

@@ -3,12 +3,16 @@ not kept. Then it is checked, and made, as an edit is."""
 
 from contextlib import suppress
 
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.planning.gains_report import stored_couplings
+from gridlink.broker.storage.shard_file import read_log
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits import with_settings
+from gridlink.config.late_declarations import declarations
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.earlier_carryovers import refuse_other_cells
-from gridlink.launch.redecompose.earlier_plans import lack_producers, last_ranks, planned
+from gridlink.launch.redecompose.earlier_plans import has_one, lack_producers, last_ranks, planned
 from gridlink.launch.redecompose.progress import is_archiver
 from gridlink.launch.redecompose.refusals import refuse_half_made_read
 from gridlink.launch.redecompose.stored_run import StoredRun
@@ -43,12 +47,9 @@ def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bo
 def refuse_within_a_read(stored_run: StoredRun, old: Coupling, gained: Coupling) -> None:
     """Unless it changes no value, or the ranks that are behind cannot catch up without it.
 
-    The archiver finishes a file in the meaning that it began with. A run of 0.3.0 must gain these
-    keys as it is upgraded, and does not say which component is one.
+    The archiver finishes a file in the meaning that it began with.
     """
-    if stored_run.folder.manifest().begun_by_0_3:
-        return
-    if is_archiver(stored_run, stored_run.view.spec, old.consumer):
+    if _may_be_archived(stored_run, old):
         return
     shards = stored_run.view.components[old.consumer].shards.keys()
     plans = stored_run.plans(old)
@@ -59,6 +60,17 @@ def refuse_within_a_read(stored_run: StoredRun, old: Coupling, gained: Coupling)
     except ConfigError:
         if _are_planned_differently(stored_run, old, gained):
             raise
+
+
+def _may_be_archived(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """A run of 0.3.0 gains these keys as it is upgraded, before its archiver can say what it is."""
+    view, name = stored_run.view, plan_name(coupling)
+    return is_archiver(stored_run, view.spec, coupling.consumer) or (
+        stored_run.folder.manifest().begun_by_0_3
+        and not view.specs[coupling.consumer].outputs
+        and has_one(stored_run, coupling)
+        and not any(name in state.schedules for state in stored_run.states.values())
+    )
 
 
 def _are_planned_differently(stored_run: StoredRun, old: Coupling, gained: Coupling) -> bool:
@@ -91,6 +103,20 @@ def refuse_unseen(stored: RunSpec, gained: RunSpec) -> None:
                 "check that, in a folder that all the machines share. Take the gain out of the "
                 "run file, or use a new --dir for a new run."
             )
+
+
+def disks_have_more(folder: RunFolder, run: RunSpec) -> bool:
+    """Whether a shard in this folder may have taken `vectors` or `extensive` that `run` lacks."""
+    now = couplings(run.components)
+    try:
+        return any(
+            declarations(old) - declarations(now.get(key, old))
+            for disk in map(FolderDisk, folder.data_dir("").glob("*/"))
+            for shard, files in disk.files().items()
+            for key, old in stored_couplings(read_log(disk, shard, files)).items()
+        )
+    except OSError:
+        return True
 
 
 def _has_totals(coupling: Coupling) -> bool:

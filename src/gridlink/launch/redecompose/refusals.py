@@ -17,6 +17,7 @@ from gridlink.launch.redecompose.outline import outline
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.progress import next_puts
 from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.regrid.blocks import columns
 from gridlink.wire.carryover import ComponentCarryover, uncomparable
 
 log = logging.getLogger(__name__)
@@ -73,7 +74,7 @@ def refuse_half_made_read(
         return
     unread = [member.cursors[old.name].unread for member in readers]
     first = min(unfinished(member, old.name) for member in readers) if archived else min(unread)
-    if first < max(unread) and replaces_map and _may_refuse_reads(stored_run, old):
+    if first < max(unread) and replaces_map and _may_refuse_reads(stored_run, old, max(unread)):
         text = "Some ranks have read %s from t=%d by the old map. The rest get the new weights."
         log.warning(text, old.key, first)
     elif first < max(unread):
@@ -83,14 +84,32 @@ def refuse_half_made_read(
         )
 
 
-def _may_refuse_reads(stored_run: StoredRun, coupling: Coupling) -> bool:
-    """A rank that a second-order map has stopped, for an invalid source, can never catch up."""
-    return any(
-        finish.stages and finish.stages.signed and finish.stages.signed.needs_all_sources
+def _may_refuse_reads(stored_run: StoredRun, coupling: Coupling, end: int) -> bool:
+    """A rank that a second-order map has stopped, for an invalid source, can never catch up.
+
+    Nor can one whose plan it has refused, for a masked source.
+    """
+    needs, ranks = needs_of(stored_run, coupling), stored_run.members(coupling.consumer)
+    exacting = [
+        rank
         for blob in stored_run.plans(coupling).values()
-        for part in stored_run.schedule(blob).parts.values()
-        for finish in part.finishes
+        for rank, part in stored_run.schedule(blob).parts.items()
+        if part.needs_all_sources
+    ]
+    return bool(exacting and ranks.keys() - needs.keys()) or any(
+        _has_invalid_cells(stored_run, coupling, producer, read)
+        for rank in exacting
+        for read in range(ranks[rank].cursors[coupling.name].unread, end, coupling.input.every)
+        for producer in needs[rank]
     )
+
+
+def _has_invalid_cells(stored_run: StoredRun, coupling: Coupling, producer: int, read: int) -> bool:
+    member = stored_run.members(coupling.producer).get(producer)
+    feed = member.streams[coupling.input.output].feeds[coupling.key] if member else None
+    if not (blob := feed.reads.get(read) if feed else None):
+        return bool(feed and coupling.window(read)[1] in feed.unfolded)  # It may have.
+    return any(plane.counts is not None for plane in columns(stored_run.read(blob)))
 
 
 def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, gains: bool) -> None:

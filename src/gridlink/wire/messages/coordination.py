@@ -56,6 +56,17 @@ class Alive(Message):
     next_in: float
 
 
+class UntakenGain(Struct):
+    """Where a shard's ranks are in an input whose `vectors` or `extensive` differ on its disk."""
+
+    unread: list[int]
+    """The next reads of those that have sources."""
+    may_be_stuck: bool = False
+    """Without the gain the input cannot be planned there, or its map may refuse a read."""
+    taken_back: bool = False
+    """It is the disk that has more."""
+
+
 class RegisterBroker(Message):
     card: BrokerInfo
     disks: dict[str, DiskState]
@@ -70,6 +81,8 @@ class RegisterBroker(Message):
     """Likewise, the component, rank and last life of each rank of the shards that it serves."""
     marks: dict[str, Mark] = {}
     """Those that its disk had when it started."""
+    gains: dict[str, dict[str, UntakenGain]] = {}
+    """By shard and coupling, where machines share no folder."""
 
 
 class Update(Message):

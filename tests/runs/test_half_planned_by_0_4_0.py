@@ -1,0 +1,68 @@
+"""A job of 0.4.0 has ended while one shard of a consumer was still planning.
+
+Never write the archives anew to make this pass. They are what `store` wrote under 0.4.0.
+"""
+
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from tests.harness import Run, cli
+from tests.runs import stored
+from tests.runs import test_choice_of_weights as choice
+from tests.runs.stories import globe
+from tests.runs.test_stored_weights import OVERRUN
+
+TEXT = choice.TEXT.partition("[components.ocean]")[0]
+STILL_PLANNING = """
+from gridlink.broker.planning.plan_job import PlanJob
+
+review = PlanJob.review
+PlanJob.review = lambda job: None if job._epoch.shard == "b1" else review(job)
+"""
+
+
+def store(archive, grid):
+    """The job ends before the second rank's shard has its plan. The first has made a read."""
+    with tempfile.TemporaryDirectory() as scratch:
+        Path(scratch, "sitecustomize.py").write_text(STILL_PLANNING)
+        os.environ["PYTHONPATH"] = scratch
+        run = Run(scratch, TEXT).up()
+        with run.join("land", grid=grid) as link:
+            for t in range(3):
+                link.put("out", t, {"x": np.ones(grid.shape)})
+        first, second = (
+            choice.join(run, "sea", r, r, grid=globe(1, 2), cells=np.array([r])) for r in (0, 1)
+        )
+        with first, second:
+            first.get("in", 0)
+        run.down()
+        stored.pack(run.dir, archive)
+
+
+def unpacked(start_run, name="half_planned"):
+    run = start_run(TEXT, up=False)
+    stored.unpack(f"{name}_0.4.0.tar.gz", run.dir)
+    return run
+
+
+def test_it_is_left_to_that_release_if_the_read_would_have_both_weights(start_run):
+    run = unpacked(start_run)
+    manifest = run.folder.manifest_file.read_bytes()
+    for command in "check", "up":
+        done = cli(command, run.file, "--dir", run.dir)
+        assert done.returncode and "planned sea.in for only some ranks" in done.stderr
+    assert run.folder.manifest_file.read_bytes() == manifest
+    run.file.write_text(TEXT.replace("inputs.in", "inputs.new"))
+    assert cli("up", run.file, "--dir", run.dir).returncode == 0
+
+
+def test_it_goes_on_if_its_weights_were_right(start_run):
+    assert choice.read(unpacked(start_run, "half_planned_well").up(), "sea", 1, 1) == [[], [12]]
+
+
+if __name__ == "__main__":
+    store(sys.argv[1], globe(6, 4) if "well" in sys.argv[1] else OVERRUN)
