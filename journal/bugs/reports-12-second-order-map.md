@@ -65,3 +65,6 @@ new name begins past the saved steps.
 **A second reading** (by a model) found the test of totals stricter than the old. The case of `"cell"` and the expected failure became
 refusals, not passes: such a map beside any mask that it uses now stops the run, midway for invalid cells. The changelog has the upgrade step.
 The refusal also caught a first-order map: see `values7/03`.
+
+**Why the rest stays.** By the time of the edit, the other ranks have returned that read at second order, and the refused ranks have no right value of that order. So no weights can make
+the read one. Only a rewind can, and demanding one would leave a run without checkpoints with no way on.

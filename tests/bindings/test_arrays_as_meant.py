@@ -4,6 +4,7 @@ import gc
 from collections import deque
 from itertools import permutations
 
+import cftime
 import numpy as np
 import pytest
 import xarray as xr
@@ -381,3 +382,35 @@ def test_a_long_name_is_kept_only_while_its_standard_name_is(start_run, angle, l
         a.put("out", 0, {"u": TRUTH, "v": TRUTH})
         data = b.get("in", 0).to_xarray()
     assert (data.u.long_name, data.v.attrs.get("long_name")) == (label, None)
+
+
+@pytest.mark.parametrize("first", [0, 0.5], ids=["whole degrees", "half degrees"])
+def test_a_ranks_part_of_a_reversed_or_shifted_axis_is_refused(start_run, first):
+    x, y, tile = np.arange(360) + first, np.arange(-60, 60) + first, np.s_[:30, 20:90]
+    grid = Grid.rectilinear(*(np.append(c - 0.5, c[-1] + 0.5) for c in (x, y)))
+
+    def part(y, x):
+        return {"t": xr.DataArray(np.zeros(grid.shape), {"y": y, "x": x})[tile]}
+
+    run = run_of(start_run, '["t"]', 2)
+    with run.join("a", grid=grid, cells=grid.index[tile]) as a:
+        rest = np.setdiff1d(grid.index, grid.index[tile])
+        with run.join("a", 1, grid=grid, cells=rest):
+            for name, wrong in ("y", part(y[::-1], x)), ("x", part(y, x - 180)):
+                with pytest.raises(UsageError, match=f'"{name}" in another order'):
+                    a.put("out", 0, wrong)
+            rows, columns = map(np.arange, grid.shape)
+            sound = [(y, x), (y, x - 360), (rows, columns - 22), (rows + 1, columns + 1)]
+            for t, axes in enumerate([*sound, (y + 0.5, x + 0.5), (1e3 * rows, 1e3 * columns)]):
+                a.put("out", t, part(*axes))
+
+
+def test_a_climatology_goes_round_a_year_of_360_days(start_run):
+    run = start_run("""
+        run = { start = "2000-12-25", calendar = "360_day" }
+        components.a = { ranks = 1, outputs.out = { every = "1d", fields = ["t"] } }
+    """)
+    with run.join("a", grid=GRID) as a:
+        for day, end in enumerate(cftime.num2date(range(9), "days since 1850-12-26", "360_day")):
+            a.put("out", 86400 * day, {"t": xr.DataArray(TRUTH).assign_coords(time=end)})
+        assert a.next_time("out") == 9 * 86400

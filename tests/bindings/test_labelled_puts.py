@@ -114,3 +114,16 @@ def test_a_grids_own_arrays_are_held_to_their_labels(name):
     for values, message in [(FIELD.T, "Transpose"), (FIELD[::-1], "not in the order")]:
         with pytest.raises(ConfigError, match=message):
             grid(values)
+
+
+@pytest.mark.parametrize("stored", ["i2", "f4", "f8"])
+def test_values_are_unpacked_only_as_their_file_has_them(start_run, tmp_path, stored):
+    (2 * FIELD).astype(stored).assign_attrs(scale_factor=0.5).to_netcdf(tmp_path / "packed.nc")
+    raw, run = xr.load_dataarray(tmp_path / "packed.nc", mask_and_scale=False), start_run(RUN)
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        with pytest.raises(UsageError, match="unpacked already"):
+            a.put("out", 0, {"t": (raw * 0.5).assign_attrs(raw.attrs)})
+        advised = xr.decode_cf(raw.astype(float).to_dataset(name="t")).t
+        for t, sound in enumerate([raw, raw.T, advised, FIELD.assign_attrs(scale_factor=1.0)]):
+            a.put("out", t, {"t": sound})
+            assert b.get("in", t)["t"].tolist() == VALUES

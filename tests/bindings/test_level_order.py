@@ -41,3 +41,26 @@ def test_bare_level_numbers_say_nothing_of_evenly_spaced_values(start_run):
     with started(start_run, "values = [30, 20, 10]").join("sea") as link:
         link.put("out", 0, {"z": xarray.DataArray([1.0, 2.0, 3.0], {"lev": [1, 2, 3]})})
         assert link.next_time("out") > 0
+
+
+def at_depths(*depths, **others):
+    coordinates = {"depth": list(depths), **others}
+    labelled = {name: ("depth", values, {"units": "m"}) for name, values in coordinates.items()}
+    return xarray.DataArray([1.0, 2.0, 3.0], labelled, "depth")
+
+
+@pytest.mark.parametrize("given", [xarray.DataArray, list])
+def test_a_put_on_other_levels_is_refused_whole_or_level_by_level(start_run, given):
+    with started(start_run, DEPTHS).join("sea") as link:
+        for depths, message in [((100, 500, 4000), "on the levels"), ((30, 15, 5), "order")]:
+            with pytest.raises(gridlink.UsageError, match=message):
+                link.put("out", 0, {"z": given(at_depths(*depths))})
+        sound = at_depths(5.02, 15.1, 29.8, thickness=[10, 10.5, 20], top=[0, 10, 20.5])
+        link.put("out", 0, {"z": given(sound.assign_coords(z=((), 2, {"units": "m"})))})
+        assert link.next_time("out") > 0
+
+
+def test_scalars_may_have_been_selected_by_place(start_run):
+    with started(start_run, DEPTHS).join("sea") as link:
+        link.put("out", 0, {"z": at_depths(5, 15, 30).expand_dims(lat=[26.0, 50.0]).sel(lat=50)})
+        assert link.next_time("out") > 0

@@ -87,6 +87,7 @@ def test_threads_share_no_length_of_a_text(tmp_path):
 def test_fields_of_a_get_share_only_what_they_agree_in(start_run, tmp_path):
     run = start_run(COMPONENTS.replace('fields = ["x"]', 'scalars = true, fields = ["u", "v"]'))
     said = printed(run, "shared.f90", tmp_path)
-    assert said.keys() == {"values", "1", "after"}
+    assert said.keys() == {"values", "fraction", "1", "after"}
+    assert '`values` of field "v" and `fraction` of field "u" share' in said["fraction"]
     assert said["after"] == "1 -2", "the refused get has neither read nor written"
     assert "share memory" in said["values"] and "differ in `valid`" in said["1"]

@@ -1,8 +1,10 @@
 """Open bugs of input that is hard to tell from other input: it is misread or refused."""
 
 import numpy as np
+import xarray as xr
 
-from gridlink import ConfigError
+from gridlink import ConfigError, Grid, UsageError
+from tests.bindings.test_arrays_as_meant import run_of
 from tests.bindings.test_dates_and_zeros import put_dated
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_labels import winds_on_a_turned_grid
@@ -30,3 +32,12 @@ def test_eastward_winds_are_not_turned_for_a_guest_that_comes_first(start_run, t
 def test_the_record_in_force_may_be_put_where_records_get_sparser(start_run):
     got = outcome(put_dated, start_run, "2030-01-01", [0, 1, 2, 3, 3, 3, 6])
     promised(got == 7, got)
+
+
+@open_bug("clients9/03")
+def test_longitudes_with_no_units_that_could_be_column_numbers_are_checked(start_run):
+    grid = Grid.rectilinear(np.arange(-180.5, 180), [0, 1])
+    field = xr.DataArray(np.ones(grid.shape), {"x": np.arange(360.0)}, ("y", "x"))
+    with run_of(start_run, '["t"]').join("a", grid=grid) as a:
+        got = outcome(a.put, "out", 0, {"t": field})
+    promised(isinstance(got, UsageError), "it is put half a turn away")

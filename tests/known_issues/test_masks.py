@@ -1,8 +1,9 @@
-"""Open bugs of masks that two arrays share, and of invalid cells under a second-order map."""
+"""Open bugs of masks that two arrays share, and of cells that are invalid or unowned."""
 
 import numpy as np
 
-from tests.bindings.test_arrays_as_meant import GRID, TRUTH, run_of
+from gridlink import ConfigError, Grid
+from tests.bindings.test_arrays_as_meant import GRID, TRUTH, curvilinear, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.test_negative_weights import read_across_the_edit
 
@@ -40,3 +41,30 @@ def test_a_get_into_a_view_masks_an_array_that_had_no_mask(start_run):
 def test_a_read_that_a_second_order_map_refused_has_one_order_at_all_ranks(story, tmp_path):
     halves = read_across_the_edit(story, tmp_path)
     promised(len({np.ma.allclose(half[::2], half[1::2]) for half in halves}) == 1, halves)
+
+
+@open_bug("clients9/07")
+def test_a_cell_of_own_corners_that_is_only_in_halos_is_refused(start_run):
+    run, whole = run_of(start_run, '["t"]', 2), curvilinear()
+
+    def join(rank, cells):
+        own = Grid.polygons(whole.lon[cells], whole.lat[cells], cells=cells, shape=whole.shape)
+        return run.join("a", rank, grid=own, cells=cells, halo=cells % 10 == 4)
+
+    west, east = join(0, whole.index[:, :5]), join(1, whole.index[:, 4:])
+    with west, east, run.join("b", grid=whole) as b:
+        for a, columns in (west, 5), (east, 6):
+            outcome(a.put, "out", 0, {"t": np.ones((4, columns))})
+        promised(isinstance(outcome(b.get, "in", 0), ConfigError), "its column is read as missing")
+
+
+@open_bug("clients9/08")
+def test_nearest_has_a_value_above_any_valid_source(start_run):
+    run = start_run("""
+        components.a = { ranks = 1, outputs.out = { every = 1, fields = ["t"] } }
+        components.b = { ranks = 1, inputs.in = { from = "a.out", method = "nearest" } }
+    """)
+    fine, coarse = Grid.rectilinear([0, 1, 2, 3], [0, 1]), Grid.rectilinear([0, 3], [0, 1])
+    with run.join("a", grid=fine) as a, run.join("b", grid=coarse) as b:
+        a.put("out", 0, {"t": np.ma.masked_equal([[1.0, 0, 1]], 0)})
+        promised(b.get("in", 0)["t"].count(), "it is missing")

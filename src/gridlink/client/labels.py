@@ -10,14 +10,14 @@ from numpy.typing import ArrayLike
 
 from gridlink.client.frame import Frame
 from gridlink.client.gathering import gathered, is_sequence
-from gridlink.client.level_check import REORDERED, is_reordered
+from gridlink.client.level_check import REORDERED, is_reordered, other_levels
 from gridlink.client.stamps import Stamps
 from gridlink.config.coupling import Coupling
 from gridlink.config.directions import on_earth, on_grid
 from gridlink.config.meaning import component_of, disagreement, put_vectors
-from gridlink.config.spec import FieldSpec, RunSpec
+from gridlink.config.spec import SCALARS, FieldSpec, RunSpec
 from gridlink.errors import UsageError
-from gridlink.grids.dimensions import tile_of
+from gridlink.grids.dimensions import role_of, tile_of
 from gridlink.grids.labelled import Arranger
 from gridlink.plan.registration import Registration
 
@@ -78,6 +78,7 @@ class Labels:
             return values  # The writer names the fields that there are.
         if spec.levels and is_sequence(values):
             levels = [self._array(output, name, level, 0) for level in values]
+            _check_listed_levels(name, spec, [_as_data_array(level) for level in values])
             return gathered(levels, f'field "{name}"')
         return self._array(output, name, values, spec.levels)
 
@@ -97,11 +98,14 @@ class Labels:
             return gathered(getattr(values, "magnitude", values), f'field "{name}"')
         if hasattr(quantity, "magnitude"):
             array = array.copy(data=quantity.magnitude)
+        if self._outputs[output].grid == SCALARS:  # It has no place, wherever it was taken from.
+            array = array.drop_vars([key for key, each in array.coords.items() if not each.ndim])
         try:
             array = self._arrangers[output].arranged(array, levels, partial(_check_levels, spec))
+            array = _decoded(array)
         except ValueError as error:
             raise UsageError(f'field "{name}" {error}') from None
-        return _decoded(array).to_masked_array(copy=False)  # NaN is xarray's mark for missing.
+        return array.to_masked_array(copy=False)  # NaN is xarray's mark for missing.
 
     def _check_component(self, output: str, name: str, component: str) -> None:
         """A vector is taken along the grid's `angle` if it has one, and else eastward."""
@@ -124,6 +128,31 @@ def _check_levels(spec: FieldSpec, axis: "xarray.DataArray") -> None:
     units, positive = (str(axis.attrs.get(key, "")) for key in ("units", "positive"))
     if spec.coordinate and is_reordered(spec.coordinate, axis, units, positive):
         raise ValueError(REORDERED)
+    is_own = axis.dims == (axis.name,)  # Any other may be a thickness, or the layers' tops.
+    if spec.coordinate and is_own and (problem := other_levels(spec.coordinate, axis, units)):
+        raise ValueError(f"{problem}. Interpolate it, or correct its coordinate or the run file.")
+
+
+def _check_listed_levels(name: str, spec: FieldSpec, levels: list[Any]) -> None:
+    """Each may say which level it is, as one of an array's does once it is selected."""
+    if len(levels) != spec.levels or any(level is None for level in levels):
+        return
+    import xarray
+
+    axes = {}
+    for key, first in levels[0].coords.items():
+        found = [level.coords.variables.get(key) for level in levels]
+        if all(c is not None and not c.ndim and c.dtype.kind in "fiu" for c in found):
+            values, units = [c.item() for c in found], {str(c.attrs.get("units")) for c in found}
+            if len(set(values)) == len(levels) > 1 and len(units) == 1:
+                axes[key] = values, first.attrs
+    vertical = [key for key, (_, labels) in axes.items() if role_of(key, labels) == "z"]
+    for key, (values, labels) in axes.items():
+        along = [key] if vertical == [key] else None
+        try:
+            _check_levels(spec, xarray.DataArray(values, dims=along, name=key, attrs=labels))
+        except ValueError as error:
+            raise UsageError(f'field "{name}" {error}') from None
 
 
 def _as_data_array(values: Any) -> "xarray.DataArray | None":
@@ -143,5 +172,13 @@ def _decoded(array: "xarray.DataArray") -> "xarray.DataArray":
         return array
     import xarray
 
+    said = array.attrs
+    scales = np.any(said.get("scale_factor", 1) != 1) or np.any(said.get("add_offset", 0) != 0)
+    is_as_stored = "dtype" in array.encoding and array.encoding["dtype"] == array.dtype
+    if scales and array.dtype.kind == "f" and not is_as_stored:
+        raise ValueError(
+            "has a scale_factor or an add_offset, but holds floats that may be unpacked already. "
+            "If they are, remove those attributes, and if not, apply xarray.decode_cf."
+        )
     stored = xarray.Dataset({"field": array.variable})
     return xarray.decode_cf(stored, decode_times=False, decode_timedelta=False)["field"]

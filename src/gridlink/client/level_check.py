@@ -1,11 +1,13 @@
-"""Whether labelled data has its levels in the order of the run file's values."""
+"""Whether labelled data is on the run file's levels, and has them in their order."""
 
 import re
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.config.spec import Levels
+from gridlink.config.units import conversion, same_units
 from gridlink.grids.arrays import Floats
 
 REORDERED = "has the run file's levels in another order. Reorder it, or the run file's values."
@@ -27,6 +29,21 @@ def is_reordered(levels: Levels, given: ArrayLike, units: str, positive: str) ->
         if np.allclose(np.sort(one), np.sort(other), 0, _ROUNDED):
             return bool((np.argsort(one, kind="stable") != np.argsort(other, kind="stable")).any())
     return _upward(ours, levels.units, levels.positive) * _upward(theirs, units, positive) < 0
+
+
+def other_levels(levels: Levels, given: ArrayLike, units: str) -> str:
+    """Says how they differ, if they do. Those of another kind, as pressures for heights, pass."""
+    ours, values = abs(np.array(levels.values)), np.ravel(given)
+    if not (units and levels.units) or values.dtype.kind not in "fiu":
+        return ""
+    with suppress(ValueError):
+        factor = 1 if same_units(units, levels.units) else conversion(units, levels.units)[0]
+        theirs = abs(values.astype(float)) * factor
+        slack = abs(np.gradient(ours)) / 10 if len(ours) > 1 else ours / 50
+        if (abs(theirs - ours) > np.maximum(slack, ours / 1000)).any():
+            has, wanted = (np.array2string(each, threshold=6) for each in (theirs, ours))
+            return f"is on the levels {has} {levels.units}, but the run file gives {wanted}"
+    return ""
 
 
 def _shares(values: Floats) -> Floats:

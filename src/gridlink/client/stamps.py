@@ -63,7 +63,8 @@ class Stamps:
             return abs(stamp - t) <= allowed
         one, other = (self._date(time) for time in (stamp, t))
         apart = abs(one.dayofyr - other.dayofyr) * _DAY
-        return bool(min(apart, _YEAR - apart) <= allowed + _DAY)
+        year = 360 * _DAY if one.calendar == "360_day" else _YEAR
+        return bool(min(apart, year - apart) <= allowed + _DAY)
 
     def _date(self, t: int) -> Any:
         return start_date(self._run) + datetime.timedelta(seconds=t)

@@ -5,10 +5,14 @@ lacks or would misread is replaced. A word whose size nobody knows gets an arbit
 words must cancel.
 """
 
+import locale
 import math
 import re
+import threading
 import unicodedata
 import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import lru_cache
 from typing import Any
 
@@ -92,6 +96,9 @@ A speed is a factor of its own, as in `mol/m3 m/s`.
 """
 
 
+_LOCALE_LOCK = threading.RLock()
+
+
 @lru_cache(1024)
 def same_units(one: str, other: str) -> bool:
     """True for `m s-1` and `m/s`, or `Pa` and `N m^-2`. False for `K` and `degC`.
@@ -162,7 +169,8 @@ def has_offset(units: str) -> bool:
 
 def step_of(units: str) -> str:
     """The units of a difference between two such temperatures: `K` for `degC`."""
-    return str(_unit(units).definition.partition(" @")[0])
+    with _udunits():
+        return str(_unit(units).definition.partition(" @")[0])
 
 
 def measures(units: str, *kinds: str) -> bool:
@@ -200,9 +208,7 @@ def _loosely(units: str) -> str:
 
 def _line(ours: Any, theirs: Any) -> tuple[float, float] | None:
     """None unless they have one dimension."""
-    import cf_units
-
-    with cf_units.suppress_errors():
+    with _udunits():
         try:
             quotient = ours / theirs
         except (ValueError, TypeError):
@@ -253,10 +259,23 @@ def _unit(units: str, doubting: bool = False) -> Any:
     return unit
 
 
-def _read(text: str) -> Any:
-    import cf_units
+@contextmanager
+def _udunits() -> Iterator[Any]:
+    """The library reads and writes numbers by the locale, in which a model may have set a comma."""
+    with _LOCALE_LOCK:
+        before = locale.setlocale(locale.LC_NUMERIC)
+        try:
+            locale.setlocale(locale.LC_NUMERIC, "C")
+            import cf_units
 
-    with cf_units.suppress_errors():
+            with cf_units.suppress_errors():
+                yield cf_units
+        finally:
+            locale.setlocale(locale.LC_NUMERIC, before)
+
+
+def _read(text: str) -> Any:
+    with _udunits() as cf_units:
         try:
             unit = cf_units.Unit(text)
         except ValueError:

@@ -40,6 +40,16 @@ def checked_longitudes(values: ArrayLike) -> Floats:
     return edges
 
 
+def two_readings(lon: Floats) -> str:
+    """Why these edges are refused, if they are: one column's cannot show that they jump."""
+    if len(lon) > 2 or not 180 < lon[0] - lon[1] < 360 - SINGLE_PRECISION:
+        return ""
+    return (
+        f"lon_edges of [{lon[0]:g}, {lon[1]:g}] may run east across a jump, or west. Give them "
+        f"rising: [{lon[0]:g}, {lon[1] + 360:g}], or else [{lon[1]:g}, {lon[0]:g}]."
+    )
+
+
 def checked_latitudes(values: ArrayLike) -> Floats:
     edges = _vector(values, "lat_edges")
     if np.abs(edges).max() > 90 + SINGLE_PRECISION:

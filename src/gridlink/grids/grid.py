@@ -107,6 +107,7 @@ class Grid:
             model_area=checked_area(model_area, shape, exists),
             angle=None if angle is None else per_cell(angle, "angle", shape, exists),
         )
+        grid.refusal = edges.two_readings(lon) if lines is None else ""
         check_arguments(grid.cells, shape, None, mask=mask, model_area=model_area, angle=angle)
         return grid
 
@@ -230,7 +231,7 @@ class Grid:
             grid = copy(self)
             grid._first_stands = True
             return grid.earlier(release)
-        if release == "0.4.0":
+        if release == "0.4.0" and (self.read_from or not self.is_rectilinear):
             with as_in_0_4():
                 return (
                     self.from_file(self.read_from[0], **self.read_from[1])

@@ -17,7 +17,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
 from gridlink.grids.cells import Cells
 from gridlink.grids.dimensions import Tile, is_doubtful, is_nameless, role_of, tile_of
-from gridlink.grids.placement import axis_of, is_mirrored, misplacement
+from gridlink.grids.placement import axis_of, is_elsewhere, is_mirrored, misplacement
 
 if TYPE_CHECKING:
     from xarray import DataArray, Variable
@@ -186,13 +186,17 @@ class Arranger:
         own: dict[str, Any] = {}
         for name, axis in axes.items():
             values = axis.set_dims(sizes).values
-            own[axis_of(str(name), axis.attrs.get("standard_name", ""))] = values
+            own[kind := axis_of(str(name), axis.attrs.get("standard_name", ""))] = values
             if (role := role_of(name, axis.attrs)) in ("x", "y"):
                 ours = self._cells.centres()[role == "y"][self._places]
                 is_same_set = np.allclose(np.sort(values, None), np.sort(ours, None), 0, 1e-4)
-                if is_same_set and not np.allclose(values, ours, 0, 1e-4):
+                is_wrong = is_same_set and not np.allclose(values, ours, 0, 1e-4)
+                if self._cells.rectilinear and not kind:
+                    is_wrong |= is_elsewhere(self._cells, self._places, role, values)
+                if is_wrong:
                     raise ValueError(
-                        f'has "{name}" in another order than the cells. Sort it first.'
+                        f'has "{name}" in another order than the cells. Sort or shift it first, '
+                        "or drop that coordinate if it is not in degrees."
                     )
         has_both = len(order) == 2 and {"x", "y"} <= own.keys()
         if has_both and is_mirrored(self._cells, self._places, own["x"], own["y"]):

@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridlink.grids import edges
-from gridlink.grids.arrays import Floats, Ints
+from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.polygons import vectors
 
@@ -13,6 +13,8 @@ _OUTSIDE = 0.6
 """In widths of a cell from its centre. No value may be further."""
 _STAGGERED = 0.25
 """Some may be further, as on a stretched grid. If most are, they are on faces or corners."""
+_WIDEST_HALO = 10
+"""A model may number its columns from this far below 0."""
 _OWN_AXES = {
     **dict.fromkeys(("rlon", "grid_longitude", "projection_x_coordinate"), "x"),
     **dict.fromkeys(("rlat", "grid_latitude", "projection_y_coordinate"), "y"),
@@ -71,6 +73,32 @@ def _offsets_in_polygons(
 def axis_of(name: str, standard_name: str) -> str:
     """Gives "x" or "y" for an axis of a rotated or projected grid, and nothing for any other."""
     return _OWN_AXES.get(standard_name) or _OWN_AXES.get(name, "")
+
+
+def is_elsewhere(cells: Cells, places: Ints, role: str, values: Floats) -> bool:
+    """Whether an "x" or "y" with no units has a rectilinear grid's centres, reversed or shifted.
+
+    There is one value for each place. Any that may just number the rows or columns say nothing.
+    """
+    line = cells.centre_lines()[role == "y"]
+    at, first = np.unique(cells.rows_and_columns()[role == "x"][places], return_index=True)
+    theirs = values.ravel()[first].astype(np.float64)
+    if not (abs(theirs) <= edges.MOST_DEGREES).all():
+        return False
+    steps = np.diff(theirs)
+    counts = not steps.size or ((steps == 1) | (steps == np.diff(at))).any()
+    if counts and ((theirs % 1 == 0) & (theirs > -_WIDEST_HALO)).all():
+        return False
+
+    def same(one: Floats, other: Floats) -> Bools:
+        return abs((one - other + 180) % 360 - 180) <= edges.SINGLE_PRECISION
+
+    ours = line[at]
+    if same(theirs, ours).all():
+        return False
+    if same(theirs - ours, theirs[0] - ours[0]).all():
+        return all(same(value, line).any() for value in theirs)
+    return bool(same(theirs, line[::-1][at]).all())
 
 
 def is_mirrored(cells: Cells, places: Ints, x: Floats, y: Floats) -> bool:

@@ -14,6 +14,10 @@ program shared
     call link%put("out", t, [gridlink_field("u", u, known), gridlink_field("v", v)])
     call link%get("in", t, [gridlink_field("u", scratch), gridlink_field("v", scratch)], status=status)
     if (status /= GRIDLINK_OK) print "(2a)", "values: ", gridlink_message()
+    if (t == 1) then
+      call link%get("in", t, [gridlink_field("u", u, fraction=v), gridlink_field("v", v)], status=status)
+      if (status /= GRIDLINK_OK) print "(2a)", "fraction: ", gridlink_message()
+    end if
     v = -v
     call link%get("in", t, [gridlink_field("u", u, found), gridlink_field("v", v, found)], status=status)
     if (status /= GRIDLINK_OK) print "(i0, 2a)", t, ": ", gridlink_message()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from itertools import combinations
+from itertools import combinations, product
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -71,6 +71,17 @@ def _refuse_unequal(frame: Frame, bundle: _Bundle) -> None:
 
 def _sharing(arrays: Arrays) -> list[tuple[str, str]]:
     return [(a, b) for a, b in combinations(arrays, 2) if np.shares_memory(arrays[a], arrays[b])]
+
+
+def _refuse_mixed_uses(bundle: _Bundle) -> None:
+    uses = {"values": bundle.values, "valid": bundle.valid, "fraction": bundle.fractions}
+    for one, other in combinations(uses, 2):
+        for a, b in product(uses[one], uses[other]):
+            if np.shares_memory(uses[one][a], uses[other][b]):
+                raise UsageError(
+                    f'`{one}` of field "{a}" and `{other}` of field "{b}" share memory. Give each '
+                    "its own array."
+                )
 
 
 class Joined:
@@ -219,6 +230,7 @@ class Joined:
                 raise UsageError(
                     f'fields "{one}" and "{other}" share memory. Leave out one that is not wanted.'
                 )
+            _refuse_mixed_uses(bundle)
             for what, arrays in (("valid", bundle.valid), ("fraction", bundle.fractions)):
                 bundle.shared += [(what, *names) for names in _sharing(arrays)]
         if bundle.shared:  # Its get may be refused, so nothing is written until the frame is seen.
