@@ -295,3 +295,15 @@ def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(
     for rank in order:
         start_archiver(run, "--out", tmp_path / "new", rank=rank).result()
     assert means(tmp_path / "new") == [0, 1, 2, 3]
+
+
+def test_a_new_folder_is_not_owed_the_first_read_of_a_rewind_that_came_before_it(start_run):
+    text = DAILY.format(ranks=1, archiver=SEA).replace('every = "1d"', 'every = "2d"')
+    run, branch = start_run(text), start_run(text, up=False)
+    daily_job(run, [0, 2, 4]).result()
+    rewind(run, "2d")
+    daily_job(run, [2, 4]).result()
+    done = cli("branch", branch.dir, "--dir", run.dir, "--to", "4d")
+    assert done.returncode == 0, done.stderr
+    daily_job(branch, [4, 6], value=100).result()
+    assert means(branch.dir / "archive") == [104, 106]

@@ -87,14 +87,17 @@ class Writers:
 
     def are_others_past(self, run: str, t: int) -> bool:
         """Whether another run, such as this one's original, has written after the read at `t`."""
-        entries = self._entries()
+        entries = [entry for entry in self._entries() if entry.stop]
         return all(e.run != run for e in entries) and any(e.time > t for e in entries)
 
     def go_back(self, run: str, t: int) -> None:
-        """The files after the read at `t` have been taken away."""
-        entries, cells = self._entries(), self._cells
+        """The files after the read at `t` have been taken away.
+
+        If nobody has written here, an entry with no cells says that the rewinds are heeded.
+        """
+        entries = self._entries()
         make_folder(self._folder)
-        for entry in entries or [Entry(self._content, run, cells.start, cells.stop, t)]:
+        for entry in entries or [Entry(self._content, run, 0, 0, t)]:
             new = entry._replace(time=min(entry.time, t), history=self.history)
             (self._folder / new.name).touch()
         sync_folder(self._folder)
