@@ -73,6 +73,11 @@ class Link:
 
     _aside: frozenset[str] = frozenset()
     _is_gated = False
+    _untold: tuple[str, PendingCall[m.PutAck]] | None = None
+    """A put that did not wait, from when a call waits for it until the model has the outcome.
+
+    An interrupt may take the place of its error, so only a call's outermost handler forgets it.
+    """
 
     def __init__(
         self,
@@ -164,6 +169,8 @@ class Link:
                 began = self._now()
                 if self._session.torn:
                     self._recover()
+                if self._untold:
+                    self._finish(*self._untold)
                 if flow is not None and flow.pending is not None:
                     self._finish(output, flow.pending)
                 try:
@@ -186,6 +193,7 @@ class Link:
             return None if wait else Receipt(lambda: self._redeem(output, call))
         except BaseException as error:  # It calls nothing: a signal may be handled after any call.
             if "_from_call" in error.__dict__:
+                self._untold = None
                 raise
             self._session.torn = True
             if flow is not None and expected is not None:
@@ -319,6 +327,14 @@ class Link:
 
     def checkpoint(self, t: Any) -> None:
         """Say that this rank can restart at `t`. It returns when that is on two disks."""
+        try:
+            self._checkpoint(t)
+        except GridlinkError as error:
+            if "_from_call" in error.__dict__:
+                self._untold = None
+            raise
+
+    def _checkpoint(self, t: Any) -> None:
         with self._turn():
             self._finish_puts()
             try:
@@ -477,6 +493,7 @@ class Link:
 
     def _end(self) -> None:
         self._closed = self._ended = True
+        self._untold = None
         self._progress.stop()
         self._poller.close()
 
@@ -494,7 +511,12 @@ class Link:
 
     def _redeem(self, output: str, call: PendingCall[m.PutAck]) -> None:
         if call.reply is None or call.reply.outcome != "same":
-            self._finish(output, call)
+            try:
+                self._finish(output, call)
+            except GridlinkError as error:
+                if "_from_call" in error.__dict__ and self._untold == (output, call):
+                    self._untold = None
+                raise
             self._progress.mind()
 
     def _finish(self, output: str, call: PendingCall[m.PutAck]) -> None:
@@ -503,6 +525,7 @@ class Link:
             try:
                 if flow.pending is call:
                     self._find(output, self._outputs, "output")
+                    self._untold = self._untold or (output, call)
                     flow.redeem()
                 elif call.reply is not None:  # An interrupt may have hidden the first report.
                     flow.require_same(call)
@@ -514,8 +537,12 @@ class Link:
                 raise self._placed(
                     error, "put", output, getattr(call.message, "time", None)
                 ) from None
+            if self._untold == (output, call):
+                self._untold = None
 
     def _finish_puts(self) -> None:
+        if self._untold:
+            self._finish(*self._untold)
         for output, flow in self._outputs.items():
             if flow.pending:
                 self._finish(output, flow.pending)
