@@ -19,3 +19,11 @@ and at each change of the missing cells for one that is made anew.
 
 **Tests.** `test_a_mask_that_only_views_share_is_set`, and against too wide a fix `test_views_do_not_hide_another_array_that_shares_their_mask`. Both fail without it.
 The test that expected an early view to be refused now keeps a view of the mask alone, which still is. In the table, all 266 now pass, and the same 138 lent masks are refused.
+
+**The same mistake elsewhere.** Both releases were also compared on real brokers in these ways, and no other refusal was unplanned.
+
+| Input | Differences |
+| --- | --- |
+| 6,198 puts: plain, masked, strided, foreign and xarray, on six tiles | 247 xarray puts without longitudes and latitudes are now refused as unclear, as the changelog says. For that, 130 that arrived wrong are now right or refused |
+| Some 25 real grid files, as source and target of each method, with totals, `fill` and `strays` | The angles of four cells round the pole of SCRIP's POP grid. And `bilinear` from LMDZ's polar row, whose error in a smooth field fell from 0.04 to 5e-8. Both are in the changelog |
+| Their two maps, and eleven of the files as forcing | None |
