@@ -162,6 +162,7 @@ def test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint(star
         put_daily(sea, range(first, last))
         wait_until(lambda last=last: len(names(out)) == last)
         wait_until(lambda last=last: run.status().components[1].restart_time == last * DAY)
+        wait_until(lambda: len(list(run.dir.glob("lives/*/*"))) == len(run.processes))  # all joined
         wait_until(lambda: run.status().ranks[2].inputs["sea"] >= 100 * DAY)
         wait_until(lambda: not list(out.glob(".gridlink/*/steps/*.draft")))
         run.down()

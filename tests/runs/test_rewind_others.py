@@ -2,14 +2,17 @@
 
 import netCDF4
 import numpy as np
+import pytest
 
 import gridlink
 from gridlink.client import admin
+from gridlink.cluster.rewinding import cuts_with
+from gridlink.plan.schedule import SendTable, ShardSchedule
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, Run, cli, gridlink_command, wait_until
 from tests.launch.runs import HOSTS, free_seeds, token_file
 from tests.runs.experiment import files
-from tests.runs.stories import GRID, check, pair, values
+from tests.runs.stories import GRID, NORTH, SOUTH, check, pair, put, values
 from tests.runs.test_rewind import CHECKPOINTS, advance, job, rewind
 
 
@@ -118,3 +121,43 @@ def test_machines_rewind_with_one_missing_which_returns_as_the_last_holder(start
         assert (ocean.next_time("out"), air.next_time("ocean")) == (40, 40)
         ocean.put("out", 40, {"x": values(4000)})
         check(air.get("ocean", 40), 4000)
+
+
+@pytest.mark.parametrize("how", ["stopped", "through brokers", "as a branch"])
+def test_a_rank_that_nobody_reads_may_run_far_ahead_and_the_cuts_are_kept(story, how):
+    every = {"checkpoint_every": 20}
+    run = story(pair(every | {"ranks": 2}, every, lag=10))
+    south, north = run.link("ocean", 0, cells=SOUTH), run.link("ocean", 1, cells=NORTH)
+    region = gridlink.Grid.rectilinear(np.linspace(0, 360, 7), [45, 90])
+    air = run.link("air", grid=region)
+
+    def step(link, t, cells):
+        t % 20 or link.checkpoint(t)
+        put(link, t, cells=cells)
+
+    step(north, 0, NORTH), air.get("ocean", 10)
+    for t in range(0, 300, 10):
+        step(south, t, SOUTH)
+    for t in range(10, 60, 10):
+        step(north, t, NORTH)
+        t % 20 or air.checkpoint(t)
+        t == 10 or air.get("ocean", t)
+    run.down(), south.abort(), north.abort(), air.abort()
+    if how == "as a branch":
+        done = cli("branch", child := run.path / "child", "--dir", run.dir)
+        assert not done.returncode, done.stderr
+        run.dir, run.folder = child, RunFolder(child)
+    else:
+        assert "t=40" in rewind(run if how == "stopped" else run.up())
+    south, north = run.up().link("ocean", 0, cells=SOUTH), run.link("ocean", 1, cells=NORTH)
+    air = run.link("air", grid=region)
+    assert south.next_time("out") == north.next_time("out") == air.restart_time == 40
+    north.put("out", 40, {"x": values(4000, NORTH)})
+    check(air.get("ocean", 40), 30, NORTH[1:])
+    check(air.get("ocean", 50), 4000, NORTH[1:])
+
+
+def test_a_gap_counts_if_its_rank_is_read_or_may_be():
+    schedule = ShardSchedule(False, {"b0": SendTable({0: [1]}, [], {})}, {}, 0)
+    gaps = {(20, "air.sea", 0), (40, "air.sea", 1), (60, "unplanned.sea", 0)}
+    assert cuts_with(gaps, lambda key: [schedule] * (key == "air.sea")) == {40, 60}

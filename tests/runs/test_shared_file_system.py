@@ -1,5 +1,7 @@
 """All brokers' disks stall, or fill up, at once. A run with copies in memory loses only time."""
 
+from concurrent.futures import wait
+
 import pytest
 
 import gridlink
@@ -34,11 +36,11 @@ has_met_it, os.pwritev, shutil.disk_usage = False, pwritev, disk_usage
 def begin(story, tmp_path, monkeypatch):
     """The ocean has a checkpoint, so its shard cannot move without a write."""
 
-    def start(fault, **timeouts):
+    def start(fault, durability="memory", **timeouts):
         (tmp_path / "sitecustomize.py").write_text(_FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
         text = table("timeouts", lost=4, **timeouts) + pair({"checkpoint_every": 20}, max_behind=20)
-        run = story(text, brokers=5)
+        run = story(table("storage", durability=durability) + text, brokers=5)
         ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
         exchange(ocean, air, 0, 10)
         ocean.checkpoint(20)
@@ -59,6 +61,22 @@ def test_a_stall_of_several_times_lost_is_waited_out_and_named(begin, tmp_path, 
     (tmp_path / "stalled").unlink()
     held.result()
     read(air, 20, 30)
+
+
+_SYNCED = pytest.mark.xfail(raises=gridlink.NotSaved, reason="core9/02", strict=False)
+
+
+@pytest.mark.parametrize("durability", ["memory", pytest.param("disk", marks=_SYNCED)])
+def test_a_write_that_must_be_on_disk_waits_out_a_stall_too(begin, tmp_path, durability):
+    _, ocean, air = begin("none", durability)
+    exchange(ocean, air, 20, 30)
+    (tmp_path / "stalled").touch()
+    held = Pending(put, ocean, 40) if durability == "disk" else Pending(ocean.checkpoint, 40)
+    assert not wait([held], 12).done, held.result()
+    (tmp_path / "stalled").unlink()
+    held.result()
+    put(ocean, *range(ocean.next_time("out"), 60, 10))
+    read(air, 40, 50)
 
 
 def test_a_stall_without_end_gives_errors_that_name_the_disks(begin):

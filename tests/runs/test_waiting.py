@@ -199,6 +199,24 @@ def test_a_live_producer_that_makes_no_call_is_stalled_and_not_lost(story, froze
     exchange(ocean, air, 10, 20)
 
 
+def test_a_wait_that_ends_in_an_error_is_no_part_of_a_stall(story):
+    mean = {"ocean": {"every": 200, "reduce": "mean"}}
+    chain = model("ocean", puts=True) + model("post", puts=True, reads=mean)
+    run = story(table("timeouts", lost=2, stalled=6) + chain + model("plot", reads={"post": {}}))
+    ocean, post, plot = run.link("ocean"), run.link("post"), run.link("plot")
+    window, result = Pending(post.get, "ocean", 200), Pending(plot.get, "post", 0)
+    for t in range(0, 100, 10):
+        put(ocean, t)
+        time.sleep(0.4)
+    before_the_end = time.monotonic()
+    ocean.close()
+    with pytest.raises(gridlink.EndOfStream):
+        window.result()
+    with blames(gridlink.PeerStalled, "post"):
+        result.result()
+    assert time.monotonic() - before_the_end >= 6
+
+
 def test_a_producer_that_keeps_calling_is_not_stalled_however_long_the_window(story):
     run = story(IMPATIENT + pair(every=200, reduce="mean"))
     ocean, air = run.link("ocean"), run.link("air")

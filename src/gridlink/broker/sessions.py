@@ -169,6 +169,7 @@ class RankSession:
     def fail(self, ticket: int, failure: Failure) -> None:
         if self.waiting:
             self.asked.pop(self.waiting.name, None)
+            self.last_call = self.env.now()
         self.waiting = None
         self.peer.send(m.Failed(ticket, failure))
 

@@ -3,7 +3,7 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from math import inf
 from typing import Any, Literal
@@ -14,7 +14,7 @@ import numpy as np
 from gridlink.client.net.caller import calling
 from gridlink.client.net.discovery import RunLocator
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.cluster.rewinding import choose_cut, refuse_lost
+from gridlink.cluster.rewinding import Gap, choose_cut, cuts_with, refuse_lost
 from gridlink.config.cuts import most_cuts
 from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.grids.arrays import Bools
@@ -216,11 +216,16 @@ def rewind(
     if history not in (None, before.run.history):
         return before.run.rewinds[-1], before
     refuse_lost(before, [shard for shard, each in before.placements.items() if each.lost])
-    lacking: set[int] = set()
+    gaps: set[Gap] = set()
     for shard in [shard for shard, p in before.placements.items() if p.complete and not p.lost]:
         if answer := _ask_shard(folder, before.placements, m.GetLackingCuts(shard, 0), timeout):
-            lacking |= msgspec.msgpack.decode(answer.data.data, type=set[int])
-    cut = choose_cut(before, wanted, lacking)
+            gaps |= msgspec.msgpack.decode(answer.data.data, type=set[Gap])
+
+    def schedules(key: str) -> list[ShardSchedule]:
+        consumer = before.couplings[key].consumer
+        return list(_as_schedules(_inspect(folder, before, consumer, "schedule", key, timeout)))
+
+    cut = choose_cut(before, wanted, cuts_with(gaps, schedules))
     _ask(folder, m.Rewind(1, cut, before.run.history), timeout)
     made = browse(folder, timeout).run.rewinds[before.run.history :]
     if not made or (history is None and made != (cut,)):  # A late request is answered too.
@@ -248,8 +253,7 @@ def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
     report = PlanReport(inputs={}, storage={})
     for key, coupling in view.couplings.items():
         bodies = _inspect(folder, view, coupling.consumer, "schedule", key, timeout)
-        schedules = (codec.decode(body.data, ShardSchedule) for body in bodies or ())
-        report.inputs[key] = summarize(coupling, schedules) if bodies else None
+        report.inputs[key] = summarize(coupling, _as_schedules(bodies)) if bodies else None
     for component, footprints in view.footprints.items():
         fed = [coupling for coupling in view.couplings.values() if coupling.producer == component]
         for shard, footprint in footprints.items():
@@ -315,6 +319,10 @@ def _inspect(
             return None
         bodies.append(body)
     return bodies or None
+
+
+def _as_schedules(bodies: list[Body] | None) -> Iterator[ShardSchedule]:
+    return (codec.decode(body.data, ShardSchedule) for body in bodies or ())
 
 
 def _ask_shard(

@@ -1,11 +1,29 @@
 """Which cut a run may go back to, and who goes back with it."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.quantities import duration_text
 from gridlink.errors import ConfigError
+from gridlink.plan.schedule import ShardSchedule
+
+Gap = tuple[int, str, int]
+"""A cut, a coupling, and a producer rank that has not kept that coupling's steps for the cut."""
+
+
+def cuts_with(gaps: Collection[Gap], schedules: Callable[[str], list[ShardSchedule]]) -> set[int]:
+    """Nothing holds back a rank that nobody reads, so it may have gaps. They do no harm.
+
+    `schedules` gives a coupling's, or none unless each of its consumer's shards has one.
+    """
+    found = set[int]()
+    for key in {key for _, key, _ in gaps}:
+        known = schedules(key)
+        tables = (table for schedule in known for table in schedule.tables.values())
+        needed = {rank for table in tables for ranks in table.needs.values() for rank in ranks}
+        found |= {cut for cut, each, rank in gaps if each == key and (rank in needed or not known)}
+    return found
 
 
 def choose_cut(view: ClusterMetadata, wanted: int | None, lacking: Collection[int]) -> int:

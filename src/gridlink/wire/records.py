@@ -124,7 +124,7 @@ def not_back(names: Sequence[str]) -> str:
 
 
 def stalled_disks(placement: Placement) -> str:
-    """What a shard's ranks wait for, while neither holder can write a put's digest."""
+    """What a shard's ranks wait for, while neither holder can write."""
     names = " and ".join(holder.name for holder in placement.holders)
     return f"the disks of brokers {names}, which take no writes"
 

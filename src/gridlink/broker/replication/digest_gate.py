@@ -11,13 +11,12 @@ from dataclasses import dataclass
 from functools import partial
 
 from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.replication.stall_notice import StallNotice
 from gridlink.broker.storage.digest_log import PATIENCE, DigestLog
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 
 Action = Callable[[], None]
-_LOOK = 0.25
-"""A stall is counted in looks, so that the time for which a job is suspended is no part of it."""
 
 
 @dataclass(slots=True)
@@ -38,10 +37,7 @@ class DigestGate:
         self._number = 0
         self._sent: deque[tuple[m.NoteDigests, list[Action]]] = deque()
         self._sender, self._overdue = epoch.timer(self._send), epoch.timer(self._let_go)
-        self._watch = epoch.timer(self._look)
-        self._looks = 0
-        """Since a put was last let go."""
-        self.stalled_for = 0.0
+        self.stall = StallNotice(epoch, lambda: bool(self._sent))
 
     def note(self, put: m.PutDigest) -> None:
         self._puts.append(put)
@@ -67,19 +63,7 @@ class DigestGate:
         self._puts, self._behind_puts = [], []
         self._near.send(note)
         self._log.add(note, partial(self._noted, self._here))
-        self._watch.set(_LOOK)
-
-    def _look(self) -> None:
-        if self._sent:
-            self._looks += 1
-            self._watch.set(_LOOK)
-            if (seconds := (self._looks - 1) * _LOOK) > PATIENCE:
-                self._tell_ranks(seconds)
-
-    def _tell_ranks(self, stalled_for: float) -> None:
-        self.stalled_for = stalled_for
-        for peer in list(self._epoch.sessions.by_peer):
-            peer.send(m.DisksStalled(stalled_for))
+        self.stall.watch()
 
     def _noted(self, disk: _Progress, answer: m.NoteDigestsReply) -> None:
         disk.answered, disk.written = answer.number, answer.written
@@ -98,8 +82,6 @@ class DigestGate:
                     return self._overdue.set(left)
                 behind[0].slow = True
             self._sent.popleft()
-            self._looks = 0
-            if self.stalled_for:
-                self._tell_ranks(0.0)
+            self.stall.end()
             for action in actions:
                 action()

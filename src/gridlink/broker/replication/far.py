@@ -73,7 +73,7 @@ class FarHolder:
 
     @property
     def stalled_for(self) -> float:
-        return self._gate.stalled_for if self._gate else 0.0
+        return self._gate.stall.seconds if self._gate else 0.0
 
     def review(self) -> None:
         """The coordinator's records have changed."""

@@ -20,6 +20,7 @@ from gridlink.broker.exchange.read_server import ReadServer
 from gridlink.broker.exchange.reduction import TimeReducer
 from gridlink.broker.exchange.regrid_worker import RegridWorker
 from gridlink.broker.planning.registry import Registry
+from gridlink.broker.replication.stall_notice import StallNotice
 from gridlink.broker.sessions import RankSession, detached
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.rank_state import RankState
@@ -67,6 +68,7 @@ class NearHolder:
         self._unsynced: deque[tuple[int, int, Callable[[], None]]] = deque()
         """Answers in order, each with the write that this disk and the far one must have."""
         self._synced_here = self._synced_there = self._marked = 0
+        self._stall = StallNotice(epoch, self._waits_for_both_disks)
         self._unanswered_reads: deque[tuple[m.LogEntry, m.Get | m.ReadDone]] = deque()
         self._lines_changed = False
         self._log: Peer | None = None
@@ -354,8 +356,18 @@ class NearHolder:
         if entry.sync or (memory.used > memory.budget and isinstance(entry.write, m.Put)):
             self._unsynced.append((number, number if entry.sync else 0, answer))
             self.epoch.store.append(self._state, partial(self._stored, number))
+            self._stall.watch()
         else:
             answer()
+
+    def _waits_for_both_disks(self) -> bool:
+        """One disk that is stuck, or that fails, is a lost broker's, and is not waited out."""
+        awaited = max((there for _, there, _ in self._unsynced), default=0)
+        return awaited > max(self._synced_here, self._synced_there) and not self.epoch.store.error
+
+    @property
+    def stalled_for(self) -> float:
+        return self._stall.seconds
 
     def _stored(self, number: int) -> None:
         self._synced_here = max(self._synced_here, number)
@@ -379,6 +391,7 @@ class NearHolder:
             if here > self._synced_here or there > self._synced_there:
                 return
             self._unsynced.popleft()
+            self._stall.end()
             answer()
 
     def _ask_reader(self, peer: Peer, query: m.GetOldestRead | m.GetCoverage, _: None) -> None:

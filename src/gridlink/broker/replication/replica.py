@@ -63,7 +63,7 @@ class Replica:
 
     @property
     def stalled_for(self) -> float:
-        return self.role.stalled_for if isinstance(self.role, FarHolder) else 0.0
+        return self.role.stalled_for if self.role else 0.0
 
     def receive(self, peer: Peer, message: m.ForShard, body: Body | None) -> None:
         handler = self._handlers.get(type(message))

@@ -16,6 +16,7 @@ from gridlink.broker.state import cuts
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.carryover import Carryover
 from gridlink.broker.state.rank_state import DIGEST, Cursor, OutputState, RankState, Retention
+from gridlink.cluster.rewinding import Gap
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.plan.field_groups import gained_pairs
@@ -333,10 +334,10 @@ class ShardState(Struct):
                 feed = self.feed(coupling, rank)
                 feed.cuts = {t: copy for t, copy in feed.cuts.items() if t in wanted or t > latest}
 
-    def lacking(self, times: Collection[int], consumers: Collection[str]) -> set[int]:
-        """The cuts from which one of these consumers could not go on."""
+    def lacking(self, times: Collection[int], consumers: Collection[str]) -> set[Gap]:
+        """What one of these consumers could need to go on from a cut, and would not get."""
         return {
-            cut
+            (cut, coupling.key, rank)
             for coupling in self.couplings.values()
             if coupling.consumer in consumers
             for rank in self.members.get(coupling.producer, ())

@@ -56,8 +56,8 @@ class PendingCall(Generic[R]):
             silent = f"this rank's two brokers{f' ({holders})' if holders else ''} have"
         text = (
             f"{silent} not answered for {seconds:.0f} s. Fewer than two brokers may be running, "
-            "or a disk may be full: see `gridlink status`, and start missing brokers with "
-            "`gridlink up`."
+            "or a disk may be full or stuck: see `gridlink status`, and start missing brokers "
+            "with `gridlink up`."
         )
         if placement and placement.awaits:
             text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."

@@ -68,7 +68,7 @@ class _Change:
         view = stored_run.view
         self._stored_run, self._view = stored_run, view
         view.couplings = {k: c for k, c in view.couplings.items() if not view.is_guest(c.consumer)}
-        self._lacking = stored_run.lacking_cuts()
+        self._lacking = {cut for cut, _, _ in stored_run.gaps()}
         reached = progress(stored_run, run)
         map_digests.refuse_if_repeated(maps, reached.past_restart)
         self.run = run = edited(view.spec, run, reached)

@@ -17,6 +17,7 @@ from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.cluster.admission import why_old
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
+from gridlink.cluster.rewinding import Gap, cuts_with
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
@@ -55,12 +56,29 @@ class StoredRun:
         self._copies: dict[bytes, list[tuple[FolderDisk, str, Place]]] = {}
 
     def lacking_cuts(self) -> set[int]:
-        """Those that the newest copy of some shard could not go back to. It reads no steps."""
-        view, found = self.view, set[int]()
+        """Those from which a consumer could not go on."""
+        return cuts_with(self.gaps(), self._schedules)
+
+    def gaps(self) -> set[Gap]:
+        """Of the newest copy of each shard. It reads no steps."""
+        view, found = self.view, set[Gap]()
         for log in self._newest_logs().values():
             cuts = view.cuts()
-            found |= self._replayed(log).lacking(cuts, view.readers()) if log else set(cuts)
+            lost = {(cut, "", 0) for cut in cuts}
+            found |= self._replayed(log).lacking(cuts, view.readers()) if log else lost
         return found
+
+    def _schedules(self, key: str) -> list[ShardSchedule]:
+        """Those of 0.4.0 too. None, unless each of the consumer's shards has today's."""
+        if not (coupling := self.view.couplings.get(key)):
+            return []
+        shards = self.view.components[coupling.consumer].shards
+        with suppress(ConfigError, LookupError):
+            if not self.states:
+                self.open_states(after_a_crash=True)
+            blobs = [self.states[shard].schedules[plan_name(coupling)] for shard in shards]
+            return [self.schedule(blob) for blob in (*blobs, *self.plans(coupling).values())]
+        return []
 
     def lost_shards(self) -> list[str]:
         return [shard for shard, log in self._newest_logs().items() if not log]

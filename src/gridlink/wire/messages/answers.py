@@ -108,7 +108,7 @@ class Moved(Message):
 
 
 class DisksStalled(Message):
-    """From the far holder: the shard's calls wait, since neither disk has taken a put's digest."""
+    """From a holder: the shard's calls wait, since neither disk has taken a write."""
 
     seconds: float
     """So far, or 0 once it is over."""

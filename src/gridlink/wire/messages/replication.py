@@ -97,7 +97,7 @@ class NoteDigestsReply(ToShard):
 
 
 class GetLackingCuts(ToShard):
-    """From a command. The answer's body lists the cuts that the shard cannot go back to.
+    """From a command. The answer's body lists what the shard has not kept for each cut.
 
     The source answers before its epoch is active, which takes as long as reading back its disk.
     """

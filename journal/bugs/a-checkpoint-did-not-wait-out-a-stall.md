@@ -1,0 +1,20 @@
+# A checkpoint did not wait out a stall of the disks
+
+`core9/02`
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** All data folders stood still for longer than `lost`. A put in memory waited, but a checkpoint or a synced
+put raised `NotSaved`, and blamed missing brokers. Nothing was lost, and the call could be made again.
+
+**Cause.** Only the far holder's wait for digests told the ranks of a stall.
+
+**Fix.** The near holder tells them too, by the same `StallNotice`, while neither disk has a write that must be on both.
+
+**Cost.** One timer for each shard, while such a write is under way.
+
+**Test.** `test_a_write_that_must_be_on_disk_waits_out_a_stall_too` in `tests/runs/test_shared_file_system.py`.
+
+**What failed.** It does not mend a run with `durability = "disk"`. There a stuck disk soon counts as failing, the shard is moved
+from one stuck disk to the next, and no holder is at work that could tell the ranks. Not to move it would delay recovery from one
+stuck disk. That case is expected to fail, and its error now names a stuck disk among the causes.
