@@ -9,6 +9,7 @@ gridlink run "$1" --dir "$2" --spares 1 "${@:3}"
 status=$?
 
 if [ $status = 75 ]; then # stopped in good order: the next job resumes
+    for word; do shift; [ "$word" = --redecompose ] || set -- "$@" "$word"; done # only once
     exec sbatch --dependency="afterok:$SLURM_JOB_ID" "$0" "$@"
 fi
 exit $status

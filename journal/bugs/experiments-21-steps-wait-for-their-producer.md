@@ -22,6 +22,10 @@ that joined with other cells was refused at once, and sent to `--redecompose`. T
 It also did nothing for Slurm or a branch, and started the brokers twice. It was not kept. A sound fix needs a provisional member,
 which its rank's first join can replace on another shard while readers plan again. That is a change of the protocol.
 
+A reader could also regrid from the carryover's files itself. That would be a second read path, with its own cursors, totals, budgets and
+merges, and was not built. What was mended is the error: it now says that the edit is why saved steps need the producer's join.
+
 **Cost.** None.
 
 **Test.** `test_saved_steps_are_read_without_their_producer` in tests/runs/test_files_of_an_edit.py, which is expected to fail.
+The test before it has the error, and follows its advice.

@@ -87,6 +87,16 @@ def test_a_rewind_leaves_no_run_in_the_format_of_an_earlier_release(tmp_path):
     assert folder.manifest().format == FORMAT
 
 
+def test_a_reader_is_told_why_saved_steps_need_their_producer(story):
+    edited = pair({"ranks": 2}, delivery="bundled") + '[timeouts]\nstalled = "5s"\n'
+    air = (run := resume(halves(story, 0), edited)).link("air")
+    with pytest.raises(gridlink.PeerStalled, match=r"ocean rank 0.* since the run was edited"):
+        air.get("ocean", 0)
+    for rank, cells in enumerate((SOUTH, NORTH)):
+        run.link("ocean", rank, cells=cells).close()
+    read(air, 0)
+
+
 @pytest.mark.xfail(strict=True, raises=gridlink.Timeout, reason="only its join brings them back")
 def test_saved_steps_are_read_without_their_producer(story):
     run = resume(halves(story, 0), pair({"ranks": 2}, delivery="bundled"))

@@ -5,7 +5,7 @@ import pytest
 
 from gridlink import ConfigError
 from tests.grids.gridfiles import EAST, NORTH, write
-from tests.runs.stories import INDEX, check, globe, model, pair, put, read
+from tests.runs.stories import INDEX, check, exchange, globe, model, pair, put, read
 from tests.runs.test_redecompose import resume
 from tests.runs.test_rewind import rewind
 
@@ -108,3 +108,28 @@ def test_nor_is_one_whose_initial_file_came_after_those_reads_were_due(story, tm
         run.down(), resume(run, text(air, initial=file))
         _, link = run.link("ocean"), run.link("air", grid=globe(2, 2))
     assert link.restart_time == 40
+
+
+@pytest.mark.parametrize(
+    "edits", [[{}], [CUTS], [{}, CUTS]], ids=["alone", "with cuts", "then cuts"]
+)
+def test_the_first_output_of_a_reader_begins_at_its_next_read(story, edits):
+    run = story(pair())
+    with run.link("ocean") as ocean, run.link("air") as air:
+        exchange(ocean, air, 0, 10, 20, 30)
+    for keys in edits:
+        text = model("air", puts=True, reads={"ocean": {}}, **keys)
+        run.down(), resume(run, model("ocean", puts=True, reads={"air": {}}) + text)
+    ocean, air = run.link("ocean"), run.link("air")
+    assert air.next_time("out") == ocean.next_time("air") == 40
+    put(air, 40), read(ocean, 40, input="air")
+
+
+def test_a_new_output_begins_at_a_gained_restart_time_between_two_puts(story):
+    rare = '[components.air.outputs.rare]\nevery = 40\nfields = ["x"]\n'
+    run = story(pair() + rare)
+    with run.link("ocean") as ocean, run.link("air") as air:
+        air.put("rare", 0, {"x": INDEX}), exchange(ocean, air, 0, 10)
+    run.down(), resume(run, pair({}, {"puts": True, **CUTS}) + rare)
+    air = run.link("air")
+    assert air.next_time("out") == air.restart_time == 20

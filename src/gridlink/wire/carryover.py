@@ -109,6 +109,8 @@ class ComponentCarryover(Struct):
     """The digest of each old rank's file. An earlier release noted none."""
     furthest: dict[str, Time] = {}
     """For each output in which some rank is ahead, the first step that no rank had put."""
+    goes_on: Time | None = None
+    """The time from which its new outputs are put. An earlier release did not say."""
 
     def has_output(self, component: str, name: str, output: OutputSpec) -> bool:
         old = self.components[component].outputs.get(name) if self.components else output
@@ -117,7 +119,9 @@ class ComponentCarryover(Struct):
     def beginning_of(self, spec: ComponentSpec, output: OutputSpec) -> int:
         """Of an output that an edit has added."""
         nexts = [stream.next for stream in self.streams.values()]
-        return first_put(spec, output, self.standing.checkpoint, nexts or [self.standing.time or 0])
+        time = min(nexts, default=self.standing.time or 0)
+        time = self.standing.checkpoint if spec.checkpoint_every else time
+        return first_put(output, time if self.goes_on is None else self.goes_on)
 
     def must_compare(self, history: int) -> bool:
         """Whether the puts that a power cut took are still this history's, and stay so."""
@@ -127,10 +131,9 @@ class ComponentCarryover(Struct):
         return np.frombuffer(zlib.decompress(self.owners[grid]), np.int32)
 
 
-def first_put(spec: ComponentSpec, output: OutputSpec, checkpoint: int, nexts: list[int]) -> int:
+def first_put(output: OutputSpec, goes_on: int) -> int:
     """A new output begins where its component goes on from."""
-    time = checkpoint if spec.checkpoint_every else min(nexts)
-    time = max(time, output.begin)
+    time = max(goes_on, output.begin)
     return time + -time % output.every
 
 

@@ -62,7 +62,11 @@ class RootCauseClassifier:
         if shard in self._unserved and (report is None or not report.away):
             return self.unreachable(key, shard, time)
         if report is None or not report.joined:
-            return _failing("absent", key, time, "has not joined", "PeerStalled", inf)
+            state = "has not joined"
+            is_open = self._view.components[key[0]].registration == "open"
+            if is_open and key[0] == coupling.producer and key[0] in (spec.carryovers or ()):
+                state += " since the run was edited, as it must for its saved steps to be read"
+            return _failing("absent", key, time, state, "PeerStalled", inf)
         where = f"process {report.pid} on {report.host}"
         if puts and (report.closed or report.wait) and (why := report.unplanned.get(coupling.name)):
             state = f'has no plan for "{coupling.name}": {why.text.rstrip(".")}'

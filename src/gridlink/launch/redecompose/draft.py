@@ -17,7 +17,7 @@ from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_
 from gridlink.launch.redecompose.carryover import bequeath
 from gridlink.launch.redecompose.gains import refuse_within_a_read
 from gridlink.launch.redecompose.positions import Reading, reading
-from gridlink.launch.redecompose.progress import is_archiver, progress, restart_time
+from gridlink.launch.redecompose.progress import goes_on, is_archiver, progress, restart_time
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.util.durable import sync_folder
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
@@ -70,13 +70,14 @@ class _Change:
         view.couplings = {k: c for k, c in view.couplings.items() if not view.is_guest(c.consumer)}
         self._lacking = {cut for cut, _, _ in stored_run.gaps()}
         reached = progress(stored_run, run)
+        self._known = [name for name in run.components if name in view.spec.components]
+        self._goes_on = {name: goes_on(stored_run, run, name) for name in self._known}
         map_digests.refuse_if_repeated(maps, reached.past_restart)
         self.run = run = edited(view.spec, run, reached)
         refusals.refuse_lost_checkpoints(stored_run, run, reached)
         refusals.refuse_untraced(stored_run, run)
         before, staying = with_settings(view.spec, run), couplings(run.components)
         view.couplings = {key: each for key, each in view.couplings.items() if key in staying}
-        self._known = [name for name in run.components if name in view.spec.components]
         self._gained = {
             name: restart_time(stored_run, run, name)
             for name, spec in run.components.items()
@@ -126,7 +127,7 @@ class _Change:
             if found := bequeath(stored_run, name, self._readings, inexact, place):
                 refusals.refuse_uneven(name, found, name in self._same_ranks, name in self._gained)
                 refusals.refuse_uncompared(name, found, self.run, view.run.history)
-                carried[name] = found
+                carried[name] = replace(found, goes_on=self._goes_on[name])
         for old in view.couplings.values():
             if producer := carried.get(old.producer):
                 earlier_carryovers.note_lacking(stored_run, old, producer)

@@ -19,11 +19,10 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
     view, unput, past, latest = stored_run.view, {}, set(), -1
     for name in run.components.keys() & view.spec.components.keys():
         spec, record, puts = view.specs[name], view.components[name], next_puts(stored_run, name)
-        times = [member.time for member in stored_run.members(name).values() if member.time]
-        nexts = [min(each) for each in puts.values()] or [min(times, default=0)]
+        start = goes_on(stored_run, run, name)
         timeless = record.timeless or own_program(spec) == "stand-in"
         for output, entry in run.components[name].outputs.items():
-            new = [first_put(spec, entry, record.checkpoint, nexts)]
+            new = [first_put(entry, start)]
             last = max(puts.get(output, new)) - entry.every
             unput[f"{name}.{output}"] = last + entry.every
             latest = latest if timeless else max(latest, last)
@@ -99,6 +98,25 @@ def next_puts(stored_run: StoredRun, component: str) -> dict[str, list[int]]:
             times = [min([t, *view.run.rewinds[carried.standing.history :]]) for t in times]
         found[name] += [time + -time % output.every for time in times]
     return found
+
+
+def goes_on(stored_run: StoredRun, run: RunSpec, component: str) -> int:
+    """Where the new outputs of a component begin. Without checkpoints or puts, its reads say."""
+    view, gains = stored_run.view, run.components[component].checkpoint_every
+    if view.specs[component].checkpoint_every:
+        return view.components[component].checkpoint
+    if puts := next_puts(stored_run, component):
+        return (
+            restart_time(stored_run, view.spec, component)
+            if gains
+            else min(map(min, puts.values()))
+        )
+    inputs = [c for c in couplings(view.spec.components).values() if c.consumer == component]
+    staying = [each for each in inputs if each.name in run.components[component].inputs]
+    unread = [time for each in staying or inputs for time in _unread(stored_run, each)]
+    # A rank with no sources need not read at all.
+    times = [m.time for m in stored_run.members(component).values() if m.time and not gains]
+    return max(min(unread, default=0), min(times, default=0))
 
 
 def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
