@@ -93,9 +93,9 @@ def winds_on_a_turned_grid(start_run, tmp_path):
     grid = f'grid = {{ file = "{path}", angle = "angle" }}'
     run = start_run(run_file('["u", "v", "a", "b"]', grid=grid))
 
-    def guest(*pair):
+    def guest(*pair, name="guest"):
         inputs = {"in": {"from": "files.out", "vectors": [list(pair)]}}
-        return attach("guest", inputs, grid=grid_of(4), run=run.folder.path)
+        return attach(name, inputs, grid=grid_of(4), run=run.folder.path)
 
     return run, gridlink_command("stand-in", "files", path, "--until", "0"), guest
 
@@ -106,6 +106,16 @@ def test_a_guest_is_refused_a_vector_that_would_be_turned_twice(start_run, tmp_p
     with pytest.raises(ConfigError, match='"a" is eastward or northward'):
         guest("a", "b").close()
     guest("u", "v").close()
+
+
+def test_a_guest_that_comes_first_is_refused_such_a_vector_at_each_get(start_run, tmp_path):
+    run, stand_in, guest = winds_on_a_turned_grid(start_run, tmp_path)
+    with guest("a", "b") as eastward, guest("u", "v", name="other") as along:
+        run.start(stand_in).result()
+        for _ in range(2):
+            with pytest.raises(ConfigError, match='"a" is eastward or northward'):
+                eastward.get("in", 0, timeout=60)
+        assert np.allclose(along.get("in", 0, timeout=60)["a"], 1)
 
 
 def test_an_eastward_vector_does_not_make_an_unnamed_one_eastward(tmp_path):

@@ -45,6 +45,10 @@ def whole_and_chain(tmp_path, reader):
     return outputs[0], outputs[1] + outputs[2]
 
 
+def reads_in(output):
+    return sorted(line for line in output.splitlines() if "] read " in line)
+
+
 def model(tmp_path, more=""):
     """One of its ranks has no sources in the first job, so its gets wait for nobody."""
     (tmp_path / "model.py").write_text(MODEL)
@@ -78,26 +82,48 @@ def test_its_archive_is_that_of_an_unbroken_run(ranks, option, tmp_path):
 
 def test_a_model_with_checkpoints_reads_what_it_does_in_an_unbroken_run(tmp_path):
     outputs = whole_and_chain(tmp_path, model(tmp_path, 'checkpoint_every = "1d"'))
-    whole, chain = ([line for line in each.splitlines() if "] read " in line] for each in outputs)
+    whole, chain = map(reads_in, outputs)
     assert len(whole) == 16
-    assert sorted(chain) == sorted(whole)
+    assert chain == whole
+
+
+def as_left_by_0_4(folder):
+    (folder / "files.masks").unlink()
+    manifest = json.loads((file := folder / "run.json").read_text())
+    del manifest["left_by_0_4"]
+    file.write_text(json.dumps(manifest))
+
+
+def slow_script(tmp_path):
+    (script := tmp_path / "slow.sh").write_text('sleep 3; exec gridlink stand-in "$@"')
+    return f"sh {script}"
 
 
 @pytest.mark.parametrize("by_0_4", [False, True])
 def test_a_model_that_cannot_restart_is_not_started_twice(tmp_path, by_0_4):
-    paths = spreading_ice(tmp_path)
-    assert not job(tmp_path, "chain", paths[:1], model(tmp_path)).returncode
+    paths, rest = spreading_ice(tmp_path), (model(tmp_path), slow_script(tmp_path))
+    assert not job(tmp_path, "chain", paths[:1], *rest).returncode
     if by_0_4:
-        (tmp_path / "chain/files.masks").unlink()
-        manifest = json.loads((file := tmp_path / "chain/run.json").read_text())
-        del manifest["left_by_0_4"]
-        file.write_text(json.dumps(manifest))
-    refused = job(tmp_path, "chain", paths, model(tmp_path))
+        as_left_by_0_4(folder := tmp_path / "chain")
+        for words in ("up", tmp_path / "run.toml"), ("down",):
+            subprocess.run(gridlink_command(*words, "--dir", folder), check=True)
+    refused = job(tmp_path, "chain", paths, *rest)
     assert refused.returncode == 1
     assert "start it again" in refused.stderr
     assert "] read " not in refused.stdout
-    again = job(tmp_path, "chain", paths, model(tmp_path))
+    again = job(tmp_path, "chain", paths, *rest)
     assert (again.returncode, again.stdout.count("] read ")) == (0, 8)
+
+
+def test_after_0_4_0_readers_wait_for_a_stand_in_that_passes_for_a_model(tmp_path):
+    paths, saves = spreading_ice(tmp_path), 'checkpoint_every = "1d"'
+    rest = saves + model(tmp_path, saves), slow_script(tmp_path)
+    whole, first = job(tmp_path, "whole", paths, *rest), job(tmp_path, "chain", paths[:1], *rest)
+    as_left_by_0_4(tmp_path / "chain")
+    later = job(tmp_path, "chain", paths, *rest)
+    assert not later.returncode, later.stderr
+    assert len(reads_in(whole.stdout)) == 16
+    assert reads_in(first.stdout + later.stdout) == reads_in(whole.stdout)
 
 
 def test_nobody_waits_for_a_stand_in_whose_command_ends_without_joining(tmp_path):

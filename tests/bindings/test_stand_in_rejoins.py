@@ -250,7 +250,7 @@ def test_the_wait_for_a_stand_in_is_in_a_get_and_heeds_its_timeout(
     start_run, tmp_path, monkeypatch
 ):
     job(run := start_run(run_file(grid='command = "a stand-in"')), tmp_path, (4, 4), "0").result()
-    set_gates(run.folder, run.folder.manifest().run, shut=True)
+    set_gates(run.folder, run.folder.manifest().run, shut=True, is_timeless=lambda _: True)
     monkeypatch.setenv(STARTED_BY, f"{run.folder.run_id()}:{run.folder.path}")
     with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
         with pytest.raises(Timeout, match="files has yet to join"):

@@ -20,10 +20,11 @@ def test_files_that_are_missing_at_a_forecasts_spacing_are_a_gap(tmp_path):
 
 
 @open_bug("values4/04")
-def test_eastward_winds_are_not_turned_for_a_guest_that_comes_first(start_run, tmp_path):
+def test_eastward_winds_are_not_turned_for_a_guest_with_another_folder(start_run, tmp_path):
     run, stand_in, guest = winds_on_a_turned_grid(start_run, tmp_path)
     with guest("a", "b") as link:
         run.start(stand_in).result()
+        (run.folder.path / "files.eastward").unlink()  # It is only in the stand-in's folder.
         got = outcome(link.get, "in", 0, timeout=60)
     promised(isinstance(got, ConfigError) or np.allclose(got["a"], 1), "they are turned")
 

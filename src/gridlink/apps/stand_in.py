@@ -31,8 +31,9 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
             "cells, mask or the angle of its vectors, or refuse it.",
             component,
         )
+    if link.run_id and (link.rank == 0 or any(data.eastward.values())):
+        handle.declare_eastward(component, data.eastward)  # Any rank may be the first to put.
     if link.rank == 0 and link.run_id:
-        handle.declare_eastward(component, data.eastward)
         if not all(data.grids[each.grid].mask.all() for each in link.spec.outputs.values()):
             handle.declare_masking(component)
         _declare(handle, component)

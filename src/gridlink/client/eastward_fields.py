@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gridlink.config.meaning import put_vectors, vectors_in_expressions
-from gridlink.config.spec import ComponentSpec
+from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
 from gridlink.wire.folder import RunFolder
@@ -32,8 +32,9 @@ def note_eastward(folder: RunFolder, component: str, fields: Mapping[str, set[st
         _file(folder, component).unlink(missing_ok=True)
 
 
-def refuse_eastward_vectors(folder: RunFolder, name: str, guest: ComponentSpec) -> None:
-    run = folder.manifest().run
+def refuse_eastward_vectors(
+    folder: RunFolder, run: RunSpec, name: str, guest: ComponentSpec
+) -> None:
     producers = {each: replace(spec, inputs={}) for each, spec in run.components.items()}
     run = replace(run, components=producers | {name: guest})
     for read in guest.inputs.values():

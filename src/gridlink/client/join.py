@@ -126,7 +126,7 @@ def join(
         )
         if rank == 0:
             open_own_gate(folder, component)
-        link._is_gated = True
+        link._gated = frozenset((*spec.outputs, *link.couplings))
         return link
 
     try:
@@ -184,13 +184,16 @@ def attach(
     folder = find_folder(run)
     manifest = folder.manifest()
     spec = guest(manifest.run, name, ranks, inputs)
-    refuse_eastward_vectors(folder, name, spec)
+    refuse = partial(refuse_eastward_vectors, folder, manifest.run, name, spec)
+    refuse()
     check_world(name, ranks)
     rank = find_rank(name, ranks, rank)
     locator = RunLocator.of_rank(folder, manifest, name, rank)
-    return enter(
+    link = enter(
         Poller(folder, manifest.run), locator, name, spec, rank, grid, cells, None, guest=True
     )
+    link._first_checks = dict.fromkeys(link.couplings, refuse)  # A stand-in may be yet to join.
+    return link
 
 
 def enter(

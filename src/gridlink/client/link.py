@@ -72,12 +72,13 @@ class Link:
     """Made by `gridlink.join`. Calls from several threads take turns."""
 
     _aside: frozenset[str] = frozenset()
-    _is_gated = False
     _untold: tuple[str, PendingCall[m.PutAck]] | None = None
     """A put that did not wait, from when a call waits for it until the model has the outcome.
 
     An interrupt may take the place of its error, so only a call's outermost handler forgets it.
     """
+    _gated: frozenset[str] = frozenset()
+    """The inputs and outputs whose first call is yet to wait for the job's stand-ins."""
 
     def __init__(
         self,
@@ -102,6 +103,8 @@ class Link:
             for name, flow in inputs.items()
         }
         self._confirmation = Confirmation(session)
+        self._first_checks: dict[str, Callable[[], None]] = {}
+        """By input, what can be checked only once its producers have put."""
         self._closed = self._ended = False
         self._stopwatch = Stopwatch(session, [*inputs.values(), *outputs.values()])
         self._account = self._stopwatch.account
@@ -161,7 +164,7 @@ class Link:
         With `wait=False` it returns before the acknowledgement. The output's next put, a
         checkpoint and close all wait for that, and raise its error if it has one.
         """
-        if self._is_gated:
+        if output in self._gated:
             self._pass_gates("put", output, t, inf)
         flow, expected = self._outputs.get(output), None
         try:
@@ -213,7 +216,7 @@ class Link:
 
         The read counts as made only once `keep` has been given the frame, and has given it back.
         """
-        if self._is_gated:
+        if input in self._gated:
             left = self._pass_gates("get", input, t, inf if timeout is None else timeout)
             timeout = timeout and left
         flow, expected, early, backup = self._inputs.get(input), None, None, Backup()
@@ -249,6 +252,9 @@ class Link:
                             return frame
                     expected = time if flow.cursor.next in (None, time) else None
                     frame = flow.fetch(time, began, timeout, out)
+                    if input in self._first_checks:
+                        self._first_checks[input]()
+                        del self._first_checks[input]
                     backup.take(out)
                     frame = keep(flow.hand_over(frame, out))
                     self._labels.named(frame, flow.coupling)
@@ -279,14 +285,20 @@ class Link:
     def _pass_gates(self, call: str, name: str, t: Any, timeout: float) -> float:
         """Gives what is left of the timeout."""
         began = self._now()
+        parts = self.couplings[name].each_part() if name in self.couplings else []
+        producers = [part.producer for part in parts]
         try:
             await_gates(
-                self.folder, self.run, timeout, lambda: self._closed or self._session.evicted
+                self.folder,
+                self.run,
+                producers,
+                timeout,
+                lambda: self._closed or self._session.evicted,
             )
         except GridlinkError as error:
             with self._lock:
                 raise self._placed(error, call, name, t) from None
-        self._is_gated = False
+        self._gated -= {name}
         return timeout - (self._now() - began)
 
     def _confirm_life(self, input: str, time: int, began: float, timeout: float | None) -> None:

@@ -6,7 +6,7 @@ those cells missing, before a stand-in could say that its new files have values 
 
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
@@ -29,34 +29,56 @@ def is_left_by_0_4(folder: RunFolder) -> bool:
     return False
 
 
-def set_gates(folder: RunFolder, run: RunSpec, shut: bool, after_0_4: bool = False) -> None:
-    """0.4.0 did not note which stand-ins mask cells."""
+def note_unknown(folder: RunFolder, run: RunSpec) -> None:
+    """0.4.0 did not note which producers are stand-ins that mask cells. Their next joins tell."""
     for name, spec in run.components.items():
-        is_unnoted = after_0_4 and own_program(spec) == "stand-in"
-        if shut and spec.command and (is_unnoted or _note(folder, name).exists()):
+        if spec.outputs:
+            _unknown(folder, name).touch()
+
+
+def set_gates(
+    folder: RunFolder, run: RunSpec, shut: bool, is_timeless: Callable[[str], bool]
+) -> None:
+    """Under 0.4.0, a stand-in with checkpoints, inside a script, left the records of a model.
+
+    Only the readers of such a component wait for it, as those with sources would anyway.
+    """
+    for name, spec in run.components.items():
+        open_gate(folder, name)
+        if not (shut and spec.command):
+            continue
+        if _note(folder, name).exists():
             _gate(folder, name).touch()
-        else:
-            _gate(folder, name).unlink(missing_ok=True)
+        elif _unknown(folder, name).exists():
+            if own_program(spec) == "stand-in" or is_timeless(name):
+                _gate(folder, name).touch()
+            elif spec.checkpoint_every:
+                _readers_gate(folder, name).touch()
 
 
 def open_gate(folder: RunFolder, component: str) -> None:
     """For this job alone: its command has ended, perhaps without joining."""
-    _gate(folder, component).unlink(missing_ok=True)
+    _remove(_gate(folder, component), _readers_gate(folder, component))
 
 
 def open_own_gate(folder: RunFolder, component: str) -> None:
-    for file in filter(Path.exists, (_gate(folder, component), _note(folder, component))):
-        file.unlink(missing_ok=True)
+    open_gate(folder, component)
+    _remove(_note(folder, component), _unknown(folder, component))
 
 
 def await_gates(
-    folder: RunFolder, run: RunSpec, timeout: float, is_over: Callable[[], object]
+    folder: RunFolder,
+    run: RunSpec,
+    producers: Collection[str],
+    timeout: float,
+    is_over: Callable[[], object],
 ) -> None:
-    """Only a supervisor's ranks wait: it has set the gates for this job."""
+    """Only a supervisor's ranks wait: it has set the gates for this job. A get has `producers`."""
     began = time.monotonic()
     while STARTED_BY in os.environ and folder.path.exists() and not is_over():
         names = os.listdir(folder.path)  # Over NFS, a listing is fresher than a look at one file.
         shut = [name for name in run.components if _gate(folder, name).name in names]
+        shut += [name for name in producers if _readers_gate(folder, name).name in names]
         if not shut or folder.stopped_file.name in names:
             return
         if (waited := time.monotonic() - began) >= min(timeout, run.stalled):
@@ -65,9 +87,22 @@ def await_gates(
         time.sleep(min(0.1, timeout - waited))
 
 
+def _remove(*files: Path) -> None:
+    for file in filter(Path.exists, files):
+        file.unlink(missing_ok=True)
+
+
+def _unknown(folder: RunFolder, component: str) -> Path:
+    return folder.path / f"{component}.may_mask"
+
+
 def _note(folder: RunFolder, component: str) -> Path:
     return folder.path / f"{component}.masks"
 
 
 def _gate(folder: RunFolder, component: str) -> Path:
     return folder.path / f"{component}.awaited"
+
+
+def _readers_gate(folder: RunFolder, component: str) -> Path:
+    return folder.path / f"{component}.awaited_by_readers"

@@ -5,6 +5,7 @@ import re
 
 from msgspec.structs import replace
 
+from gridlink.client.mask_gate import is_left_by_0_4, note_unknown
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.late_declarations import with_gains, without_gains
@@ -29,7 +30,10 @@ def begin_job(
     """The last step of every launcher before its brokers start. It must have the folder's turn."""
     if apart and folder.manifest_file.exists():
         manifest = replace(manifest, left_by_0_4=folder.manifest().left_by_0_4)
+    is_upgraded = is_left_by_0_4(folder)
     folder.create(manifest, token, apart)
+    if is_upgraded and not apart:
+        note_unknown(folder, manifest.run)
     folder.stopped_file.unlink(missing_ok=True)
 
 

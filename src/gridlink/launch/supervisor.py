@@ -12,7 +12,7 @@ from threading import current_thread, main_thread
 from typing import TypeVar
 
 from gridlink.client import admin
-from gridlink.client.mask_gate import is_left_by_0_4, open_gate, set_gates
+from gridlink.client.mask_gate import open_gate, set_gates
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, RunStopped
@@ -112,7 +112,6 @@ class _Supervisor:
     ) -> None:
         self._launcher, self._cwd, self._restarts, self._echo = launcher, cwd, restarts, echo
         self._tasks, self._repeatable = launcher.tasks(), repeatable
-        self._after_0_4 = is_left_by_0_4(launcher.folder)
         self._lives: dict[Task, TaskProcess] = {}
         self._crashes: list[Crash] = []
         self._tries = RestartPolicy(launcher.folder, restarts)
@@ -202,7 +201,7 @@ class _Supervisor:
         if launcher.heir:
             self._restart(self._tasks)
         else:
-            set_gates(launcher.folder, launcher.run, launcher.starts_all, self._after_0_4)
+            set_gates(launcher.folder, launcher.run, launcher.starts_all, self._is_timeless)
             self._relaunch(self._tasks, job=True)
             self._start(self._tasks)
         while self._lives or not launcher.is_over():
@@ -219,6 +218,10 @@ class _Supervisor:
             launcher.watch()
         if reason := launcher.folder.displacement():
             raise RunStopped(reason)
+
+    def _is_timeless(self, component: str) -> bool:
+        view = self._ask(partial(admin.browse, self._launcher.folder, self._patience))
+        return view.components[component].timeless
 
     def _must_begin_again(self) -> bool:
         """Only if every component is one that could be restarted after a crash, or a stand-in."""
