@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray
 
 from gridlink.wire.folder import RunFolder
 from tests.apps.ocean import DAY
@@ -97,6 +98,40 @@ def test_no_day_is_lost_if_only_one_ranks_cells_differ(start_run, tmp_path, rank
     assert job(run, range(2, 7), tmp_path / "a", value=north) == [0, 1]
     assert job(run, [7], tmp_path / "b", ranks, value=north) == [0, 0]
     assert means(tmp_path / "b")[-6:] == [52, 53, 54, 55, 56, 57]
+
+
+def compress_with_loss(out):
+    for file in list(out.glob("*.nc")):
+        data = xarray.load_dataset(file, decode_cf=False)
+        data.x.values = data.x.values.round()
+        data.to_netcdf(file, encoding={"x": {"zlib": True}})
+
+
+def restored_to_day_2(start_run, tmp_path, value):
+    run = even_job(start_run(TWO_RANKS), range(2), tmp_path / "a")
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    return restore(even_job(run.up(), range(2, 5), tmp_path / "a", value), tmp_path)
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_no_day_is_lost_or_rounded_as_a_compressed_folder_is_left(start_run, tmp_path, when):
+    run, north = restored_to_day_2(start_run, tmp_path, 0.25), np.repeat([0.25, 100.25], 3)[:, None]
+    if when == "before":
+        compress_with_loss(tmp_path / "a")
+    assert job(run, range(2, 7), tmp_path / "a", value=north) == [0, 1]
+    if when == "after":
+        compress_with_loss(tmp_path / "a")
+    assert job(run, [7], tmp_path / "b", value=north) == [0, 0]
+    assert means(tmp_path / "b")[-6:] == [day + 50.25 for day in range(2, 8)]
+
+
+def test_no_values_stay_beside_compressed_files_that_all_ranks_agree_with(start_run, tmp_path):
+    run = restored_to_day_2(start_run, tmp_path, 0.25)
+    compress_with_loss(out := tmp_path / "a")
+    assert job(run, range(2, 6), out, [0], value=0.25) == [0]
+    assert any(out.rglob("kept.*"))
+    assert job(run, [], out, [1]) == [0]
+    assert not any(out.rglob("kept.*"))
 
 
 def test_a_new_folder_gets_no_cells_that_only_the_abandoned_history_agreed_to(start_run, tmp_path):

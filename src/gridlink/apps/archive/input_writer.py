@@ -336,8 +336,8 @@ class InputWriter:
             self._has_signed = True
         if not is_finished:
             digests.note(number, extents)
-        elif not self._steps.contradicts(name, extents, layout.form, layout.length):
-            self._steps.agree(name)
+        else:
+            self._steps.agree(name, extents, layout.form, layout.length, read.repeated)
         self._steps.write(name, extents, layout.form)
         for month, series in self._months:
             series.finish()

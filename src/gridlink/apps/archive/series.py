@@ -28,6 +28,7 @@ from contextlib import contextmanager, suppress
 from functools import cache
 from math import inf, isinf
 from pathlib import Path
+from typing import BinaryIO
 
 from gridlink.apps.archive.peers import Peers, shared
 from gridlink.errors import ConfigError, DataLost
@@ -37,7 +38,7 @@ from gridlink.util.exclusive import unused
 log = logging.getLogger(__name__)
 _MARK = re.compile(r"(\d+)-(\d+)(?:\.(\w+))?\.(?:re)?written")
 _SIGNATURE = re.compile(r"by\.(\d+)-(\d+)\.(.+)")
-_NOTE = re.compile(r"(withdrawn|agreed)\.(\d+)-(\d+)\.(.+)")
+_NOTE = re.compile(r"(withdrawn|agreed|kept)\.(\d+)-(\d+)\.(.+)")
 _MOST_TRIES = 100
 
 Extents = Iterable[tuple[int, bytes]]
@@ -98,8 +99,8 @@ class Series:
                 with suppress(FileNotFoundError):
                     _touch(place, _note("withdrawn", band, run))
                     os.fsync(place)
-        for note in self._drafts.glob(f"*.compared/agreed.*.{run}"):
-            (band,) = _noted([note.name], "agreed", run)
+        for note in self._drafts.glob(f"*.compared/*.{run}"):
+            band = range(*map(int, note.name.split(".")[1].split("-")))
             if order(note.parent.stem) >= order(first) and shared(band, self._cells):
                 note.unlink(missing_ok=True)
 
@@ -109,12 +110,45 @@ class Series:
                 for band, _ in _marks(place):
                     yield draft.stem, place, band
 
-    def agree(self, name: str) -> None:
-        """Note that a finished file has this history's bytes in these cells."""
-        if self._peers:
-            make_folder(notes := self._drafts / f"{name}.compared")
+    def agree(self, name: str, extents: Extents, form: str, length: int, repeated: bool) -> None:
+        """Note that a finished file is of this history in these cells.
+
+        A new folder needs their bytes if another rank refuses this one, and users compress files.
+        So they are kept beside the file until all the ranks agree. Of the read that is `repeated`
+        at each start, which the others may never make again, an intact file is copy enough.
+        """
+        if self._peers is None:
+            return
+        extents = list(extents)
+        make_folder(notes := self._drafts / f"{name}.compared")
+        is_same = not self.contradicts(name, extents, form, length)
+        if is_intact := is_same and self._is_as_long(name, length):
             (notes / _note("agreed", self._cells, self._peers.run)).touch()
-            sync_folder(notes)
+        if not (is_intact and repeated):
+            part = notes / f"{os.urandom(4).hex()}.part"
+            try:
+                with part.open("wb") as file:
+                    _write_extents(file, extents)
+                part.replace(self._share(name, self._cells, form))
+            finally:
+                part.unlink(missing_ok=True)
+        sync_folder(notes)
+        if _covers((kept := self._kept(name, form)) | self._agreed(name), range(self._size)):
+            for band in kept:
+                self._share(name, band, form).unlink(missing_ok=True)
+
+    def _is_as_long(self, name: str, length: int) -> bool:
+        return (file := self._folder / name).exists() and file.stat().st_size == length
+
+    def _share(self, name: str, band: range, form: str) -> Path:
+        return self._drafts / f"{name}.compared" / _note("kept", band, self._kept_for(form))
+
+    def _kept(self, name: str, form: str) -> set[range]:
+        return _noted(self._comparisons(name), "kept", self._kept_for(form))
+
+    def _kept_for(self, form: str) -> str:
+        assert self._peers is not None
+        return f"{form}.{self._meaning}.{self._peers.run}"
 
     def vouched(self, name: str, form: str, length: int) -> Iterator[tuple[range, Path]]:
         """The bands that this history has written or agreed to in this form, and where they are."""
@@ -127,14 +161,21 @@ class Series:
                     self._peers.ask()
                 bands = [b for b in self._sure(name, place) if (b, self._meaning) in _marks(place)]
         yield from ((band, draft / "data") for band in bands)
-        if self._agreed(name) and file.exists() and file.stat().st_size == length:
-            if not all(self._is_past(name, band) for band in self._agreed(name)):
-                self._peers.ask()  # Then list them anew: a rank withdraws them before it reads on.
-            yield from ((band, file) for band in self._agreed(name) if self._is_past(name, band))
+
+        def compared() -> dict[range, Path]:
+            agreed = self._agreed(name) if self._is_as_long(name, length) else ()
+            kept = {band: self._share(name, band, form) for band in self._kept(name, form)}
+            return dict.fromkeys(agreed, file) | kept
+
+        if not all(self._is_past(name, band) for band in compared()):
+            self._peers.ask()  # Then list them anew: a rank withdraws them before it reads on.
+        yield from (each for each in compared().items() if self._is_past(name, each[0]))
 
     def _agreed(self, name: str) -> set[range]:
-        notes = (note.name for note in self._drafts.glob(f"{name}.compared/*"))
-        return _noted(notes, "agreed", self._peers.run) if self._peers else set()
+        return _noted(self._comparisons(name), "agreed", self._peers.run) if self._peers else set()
+
+    def _comparisons(self, name: str) -> list[str]:
+        return [note.name for note in self._drafts.glob(f"{name}.compared/*")]
 
     def write(self, name: str, extents: Extents, form: str = "") -> None:
         """Put this rank's bytes on disk. The numbers in the names give the files' order.
@@ -328,11 +369,7 @@ class Series:
             # pages, over another machine's bytes. Other file systems need no lock.
             with suppress(OSError):
                 fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, self._cells.start)
-            for offset, content in extents:
-                file.seek(offset)
-                file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
+            _write_extents(file, extents)
 
     def _publish_all(self) -> None:
         unfinished: list[Path] = []
@@ -385,6 +422,14 @@ class Series:
             return True
         ask()
         return _covers(self._sure(name, place), whole)
+
+
+def _write_extents(file: BinaryIO, extents: Extents) -> None:
+    for offset, content in extents:
+        file.seek(offset)
+        file.write(content)
+    file.flush()
+    os.fsync(file.fileno())
 
 
 def _note(kind: str, band: range, run: str) -> str:
