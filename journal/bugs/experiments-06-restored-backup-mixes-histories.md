@@ -26,8 +26,15 @@ the folder.
 **A second fix.** A rank whose own cells are equal in both histories may read on before another rank refuses, and the new folder then
 lacked those days. It now notes each finished file that it agrees with. In the new folder, the ranks that were behind copy its cells from
 those files, and from its drafts (`Handover`; `test_no_day_is_lost_if_only_one_ranks_cells_differ`). That costs an empty file for each read
-that is made again. If such a file has been compressed, or an edit has changed its header, the day still fails with `DataLost`. Making
+that is made again. Making
 all ranks wait for each other's comparisons was rejected, since after any power cut one late rank would stall the rest.
+
+**A third fix.** If such a file had been compressed, or had another header, the day still failed with `DataLost`. Reading the cells back through netCDF
+was rejected, since after compression with loss they are not the run's values. The rank has those values as it compares, so it now keeps them
+beside the file, and the last rank to agree removes them (`test_no_day_is_lost_or_rounded_as_a_compressed_folder_is_left`, and the test after it).
+A read that is made again costs one more synced write. If only some ranks ever make it again, as in a refused folder, their copies stay in `.gridlink/`.
+The one read that a rank repeats at its start is copied only if the file is no longer intact, or most jobs would leave copies. So one day can still be
+lost, loudly: if a rank is killed between that get and its copy, and the file is compressed after its restart and before the new folder is begun.
 
 Telling a restored folder by a mark in it was rejected: it would refuse the ordinary recovery in which the values
 are the same, and machines need not share a folder.

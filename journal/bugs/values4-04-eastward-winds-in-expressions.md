@@ -18,6 +18,11 @@ pair could be a guest's vector along the grid: one that is named so, or two vari
 refuses a vector of them (`test_a_guest_is_refused_a_vector_that_would_be_turned_twice`). Turning them to the grid's axes would spoil them for readers of single
 fields, and naming them in the registration would lock stored runs out.
 
-**What is left.** A guest that attaches before the stand-in's first join, or on a machine that does not share its first rank's folder, sees no note.
+**A guest that comes first** saw no note. It now looks again when its first frame of each input has come, before that is handed over, and every rank of
+the stand-in writes the note before it puts (`test_a_guest_that_comes_first_is_refused_such_a_vector_at_each_get`).
+
+**What is left.** A guest on a machine that shares a folder with no rank of the stand-in sees no note. The note would have to go into the run's records,
+which changes the protocol and the store; that was not tried. Refusing all such guests would refuse every true vector of a model on a turned grid.
+The expected failure hides the note from the guest.
 
 **Test.** `test_eastward_winds_are_not_turned_though_no_pair_names_them`.

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable
-from contextlib import suppress
 from functools import partial
 from itertools import combinations
 from pathlib import Path
@@ -13,10 +12,10 @@ from numpy.typing import NDArray
 
 from gridlink.client.grid_check import GridCheck as GridCheck
 from gridlink.client.grid_check import role_in
-from gridlink.client.level_check import REORDERED, is_reordered
+from gridlink.client.level_check import REORDERED, is_reordered, other_levels
 from gridlink.config.meaning import component_of, disagreement
 from gridlink.config.spec import FieldSpec, Levels
-from gridlink.config.units import conversion, same_units
+from gridlink.config.units import same_units
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
 from gridlink.grids.files.missing import is_marked, is_out_of_range, with_its_sign
@@ -188,21 +187,9 @@ def _is_classes(file: File, variable: str) -> bool:
 
 
 def _refuse_other_levels(file: File, variable: str, axis: str, levels: Levels) -> None:
-    """Levels of another kind, such as pressures for heights, cannot be compared."""
-    units, ours = file.text(axis, "units"), abs(np.array(levels.values))
-    if not (units and levels.units):
-        return
-    with suppress(ValueError):
-        factor = 1 if same_units(units, levels.units) else conversion(units, levels.units)[0]
-        theirs = abs(file.numbers(axis)) * factor
-        slack = abs(np.gradient(ours)) / 10 if len(ours) > 1 else ours / 50
-        rounding = np.maximum(slack, ours / 1000)
-        if (abs(theirs - ours) > rounding).any():
-            has, wanted = (np.array2string(each, threshold=6) for each in (theirs, ours))
-            raise file.error(
-                f'"{variable}" is on the levels {has} {levels.units}, but the run file gives '
-                f"{wanted}. Interpolate the file, or correct the run file."
-            )
+    units = levels.units and file.text(axis, "units")
+    if units and (problem := other_levels(levels, file.numbers(axis), units)):
+        raise file.error(f'"{variable}" {problem}. Interpolate the file, or correct the run file.')
 
 
 def _times(file: File, variable: str, dimension: str) -> tuple[str, str]:
