@@ -1,6 +1,6 @@
 # An xarray put was unpacked a second time
 
-`clients9/01`
+`clients9/01`, `clients9/14`
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -8,9 +8,11 @@
 
 **Cause.** Any array with a `scale_factor` or `add_offset` was decoded.
 
-**Fix.** Floats with those attributes are refused, unless xarray's `encoding` says that the file stores that very type. They are not simply taken as they are, since
+**Fix.** Floats with those attributes are refused. They are not simply taken as they are, since
 `raw.where(...)` also gives floats, which are still packed.
 
-**Cost.** A program that puts such packed floats must call `xarray.decode_cf`. Floats of a file that are scaled in place, with attributes and encoding kept, still look packed.
+**Cost.** A program that puts such packed floats must call `xarray.decode_cf`.
 
-**Test.** `test_values_are_unpacked_only_as_their_file_has_them`.
+**A wrong guess.** At first floats passed if xarray's `encoding` had their type. The same tester showed that `+=` keeps that (`clients9/14`).
+
+**Test.** `test_only_integers_are_taken_for_packed`.

@@ -1,6 +1,6 @@
 # One column over the date line stood for the rest of the circle
 
-`clients9/05`
+`clients9/05`, `clients9/13`
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -8,9 +8,11 @@
 
 **Cause.** A jump is seen only where edges do not run one way, and two edges always do.
 
-**Fix.** `join` refuses one column whose edges fall by between 180° and 360°, unless its centre is given. The message has both readings as rising edges. Taking the short way would
+**Fix.** `join` refuses one column whose edges fall by less than 360°, unless its centre is given. The message has both readings as rising edges. Taking the short way would
 have changed a westward column in silence. The refusal is `join`'s and not the grid's, so that a run that was begun on such a grid goes on, with a warning.
 
-**Cost.** A new run needs rising edges there.
+**A wrong guess.** At first only a fall of over 180° was refused. The same tester showed that the Pacific, as `[100, -70]`, falls by less (`clients9/13`).
+
+**Cost.** A new run needs rising edges for a single column, even one that was meant to run west.
 
 **Tests.** `tests/runs/test_one_column.py`.

@@ -117,13 +117,15 @@ def test_a_grids_own_arrays_are_held_to_their_labels(name):
 
 
 @pytest.mark.parametrize("stored", ["i2", "f4", "f8"])
-def test_values_are_unpacked_only_as_their_file_has_them(start_run, tmp_path, stored):
+def test_only_integers_are_taken_for_packed(start_run, tmp_path, stored):
     (2 * FIELD).astype(stored).assign_attrs(scale_factor=0.5).to_netcdf(tmp_path / "packed.nc")
     raw, run = xr.load_dataarray(tmp_path / "packed.nc", mask_and_scale=False), start_run(RUN)
     with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
-        with pytest.raises(UsageError, match="unpacked already"):
-            a.put("out", 0, {"t": (raw * 0.5).assign_attrs(raw.attrs)})
+        for unpacked in (raw * 0.5).assign_attrs(raw.attrs), raw.copy(data=raw.values * 0.5):
+            with pytest.raises(UsageError, match="unpacked already"):
+                a.put("out", 0, {"t": unpacked})
+        packed = [raw, raw.T] if stored == "i2" else []
         advised = xr.decode_cf(raw.astype(float).to_dataset(name="t")).t
-        for t, sound in enumerate([raw, raw.T, advised, FIELD.assign_attrs(scale_factor=1.0)]):
+        for t, sound in enumerate([*packed, advised, FIELD.assign_attrs(scale_factor=1.0)]):
             a.put("out", t, {"t": sound})
             assert b.get("in", t)["t"].tolist() == VALUES

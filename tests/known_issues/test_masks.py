@@ -68,3 +68,12 @@ def test_nearest_has_a_value_above_any_valid_source(start_run):
     with run.join("a", grid=fine) as a, run.join("b", grid=coarse) as b:
         a.put("out", 0, {"t": np.ma.masked_equal([[1.0, 0, 1]], 0)})
         promised(b.get("in", 0)["t"].count(), "it is missing")
+
+
+@open_bug("clients9/12")
+def test_an_invalid_cell_is_missing_on_a_copy_of_its_grid_in_single_precision(start_run):
+    run, edges = run_of(start_run, '["t"]'), np.array([0, 0.8, 2])
+    double, single = (Grid.rectilinear(edges.astype(kind), [0, 1]) for kind in ("f8", "f4"))
+    with run.join("a", grid=double) as a, run.join("b", grid=single) as b:
+        a.put("out", 0, {"t": np.ma.masked_equal([[0.0, 1]], 0)})
+        promised(b.get("in", 0)["t"].count() == 1, "it has its neighbour's value")

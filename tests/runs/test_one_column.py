@@ -26,6 +26,8 @@ def test_they_are_refused_and_the_advice_is_right(start_run):
     run = start_run(RUN)
     with pytest.raises(ConfigError, match=r"rising: \[160, 210\]"):
         read(run, 0, Grid.rectilinear([160, -150], [-5, 5]))
+    with pytest.raises(ConfigError, match=r"rising: \[100, 290\]"):
+        read(run, 0, Grid.rectilinear([100, -70], [-5, 5]))
     assert read(run, 0, Grid.rectilinear([160, 210], [-5, 5])) == 1
 
 
@@ -38,6 +40,6 @@ def test_a_run_that_was_begun_on_them_goes_on(start_run, caplog):
     assert "across a jump" in caplog.text
 
 
-@pytest.mark.parametrize("edges", [[180, -180], [90, -90], [10, 0], [5, 355], [350, 150, 100]])
+@pytest.mark.parametrize("edges", [[180, -180], [5, 355], [350, 150, 100]])
 def test_edges_with_one_reading_are_taken(edges):
     assert not Grid.rectilinear(edges, [-5, 5]).refusal

@@ -174,8 +174,7 @@ def _decoded(array: "xarray.DataArray") -> "xarray.DataArray":
 
     said = array.attrs
     scales = np.any(said.get("scale_factor", 1) != 1) or np.any(said.get("add_offset", 0) != 0)
-    is_as_stored = "dtype" in array.encoding and array.encoding["dtype"] == array.dtype
-    if scales and array.dtype.kind == "f" and not is_as_stored:
+    if scales and array.dtype.kind == "f":
         raise ValueError(
             "has a scale_factor or an add_offset, but holds floats that may be unpacked already. "
             "If they are, remove those attributes, and if not, apply xarray.decode_cf."

@@ -42,7 +42,7 @@ def checked_longitudes(values: ArrayLike) -> Floats:
 
 def two_readings(lon: Floats) -> str:
     """Why these edges are refused, if they are: one column's cannot show that they jump."""
-    if len(lon) > 2 or not 180 < lon[0] - lon[1] < 360 - SINGLE_PRECISION:
+    if len(lon) > 2 or not 0 < lon[0] - lon[1] < 360 - SINGLE_PRECISION:
         return ""
     return (
         f"lon_edges of [{lon[0]:g}, {lon[1]:g}] may run east across a jump, or west. Give them "

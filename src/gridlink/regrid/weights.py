@@ -3,10 +3,14 @@
 import numpy as np
 
 from gridlink.config.spec import Method
-from gridlink.grids.arrays import distinct
+from gridlink.grids import edges
+from gridlink.grids.arrays import Bools, distinct, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.regrid import bilinear, clipping, nearest, second_order, separable
 from gridlink.regrid.rows import Rows
+
+_SLIVER = 1e-3
+"""The share of a cell by which a grid may overlap itself."""
 
 
 def weights(method: Method, source: Cells, target: Cells) -> Rows:
@@ -19,8 +23,11 @@ def weights(method: Method, source: Cells, target: Cells) -> Rows:
     source, existing = source.counted(), target.unmasked()
     overlap = separable if source.rectilinear and existing.rectilinear else clipping
     rows: Rows = overlap.conservative(source, existing, moments=method == "conservative2")
+    rows, copied = _without_slivers(rows, source, existing)
     if method == "conservative2":
         rows = second_order.with_slopes(rows, source, existing)
+        assert rows.offsets is not None
+        rows.offsets[rows.starts[:-1][copied]] = 0
     elif method != "conservative":
         covered = np.diff(rows.starts) > 0
         existing, rows = (
@@ -34,6 +41,37 @@ def weights(method: Method, source: Cells, target: Cells) -> Rows:
             rows = Rows(np.arange(count + 1), nearest.closest(existing, source)[0], np.ones(count))
         rows = rows.scattered(covered)
     return rows.scattered(target.mask)
+
+
+def _without_slivers(rows: Rows, source: Cells, target: Cells) -> tuple[Rows, Bools]:
+    """A target that is itself a source takes that alone. Also says which rows it has so set.
+
+    A grid in single precision may overlap itself a little at its seam.
+    """
+    copied = np.zeros(len(target), bool)
+    if source.rectilinear and target.rectilinear:
+        alike = np.array_equal(source.lon, target.lon) and np.array_equal(source.lat, target.lat)
+    else:
+        alike = source.lon.shape[1:] == target.lon.shape[1:] and source.boxed == target.boxed
+    if not alike or source.shape != target.shape:
+        return rows, copied
+    row = rows.targets()
+    own = np.flatnonzero((rows.sums() < 1 + _SLIVER)[row] & (rows.weights > 1 - _SLIVER))
+    if not source.rectilinear:
+        own = own[np.diff(rows.starts)[row[own]] > 1]
+        theirs, ours = np.searchsorted(source.index, rows.sources[own]), row[own]
+        same = (source.lon[theirs] == target.lon[ours]) & (source.lat[theirs] == target.lat[ours])
+        own = own[same.all(axis=1)]
+    else:
+        column = target.rows_and_columns()[1][row[own]]
+        own = own[rows.sources[own] % source.shape[1] == edges.originals(source.lon)[column]]
+    copied[row[own]] = True
+    kept = ~copied[row]
+    kept[own] = True
+    starts = starts_of(np.bincount(row[kept], minlength=len(rows)))
+    shares = np.where(copied[row], 1, rows.weights)[kept]
+    offsets = None if rows.offsets is None else rows.offsets[kept]
+    return Rows(starts, rows.sources[kept], shares, offsets), copied
 
 
 def reach(method: Method, source_diameter: float, target_diameter: float) -> float:

@@ -1,0 +1,41 @@
+"""A grid whose seam overlaps by the rounding of single precision still copies onto itself."""
+
+import numpy as np
+import pytest
+
+from gridlink import Grid
+
+RING = np.linspace(-0.4, 359.6, 451).astype("f4")
+CORNERS = [
+    np.stack([c[:-1, :-1], c[:-1, 1:], c[1:, 1:], c[1:, :-1]], -1)
+    for c in np.meshgrid(RING, [60, 61, 62])
+]
+GRIDS = {
+    "ring": Grid.rectilinear(RING, [60, 61, 62]),
+    "halo": Grid.rectilinear((np.arange(454) * 0.8 - 1.2).astype("f4"), [60, 61, 62]),
+    "polygons": Grid.polygons(*CORNERS),
+    "boxes": Grid.polygons(*CORNERS, parallels=True),
+}
+
+
+@pytest.mark.parametrize("kind", GRIDS)
+def test_nothing_crosses_it(start_run, kind):
+    run = start_run("""
+        components.a = { ranks = 1, outputs.out = { every = 1, fields = ["t"] } }
+        [components.b]
+        ranks = 2
+        inputs.first = "a.out"
+        inputs.second = { from = "a.out", method = "conservative2" }
+    """)
+    grid = GRIDS[kind]
+    field = np.ma.array(2 + np.sin(np.radians(0.8 * grid.index)))
+    field[0, 449] = np.ma.masked
+    with run.join("a", grid=grid) as a:
+        tiles = np.s_[:, :449], np.s_[:, 449:]
+        links = [run.join("b", n, grid=grid, cells=grid.index[t]) for n, t in enumerate(tiles)]
+        a.put("out", 0, {"t": field})
+    expected = field[:, np.arange(grid.shape[1]) % 450]
+    for link, tile in zip(links, tiles, strict=True):
+        with link:
+            for name in "first", "second":
+                assert link.get(name, 0)["t"].tolist() == expected[tile].tolist()
