@@ -1,6 +1,7 @@
 """Steps that were only in memory are gone after a power cut, but their digests are not."""
 
 import shutil
+from contextlib import nullcontext
 
 import pytest
 
@@ -121,6 +122,21 @@ def test_the_digests_outlast_a_failover_and_a_second_power_cut(begun):
     put(ocean, *range(ocean.restart_time, 30, 10))
     with pytest.raises(gridlink.ReplayMismatch):
         put_other_values(ocean, 30)
+
+
+@pytest.mark.parametrize("went_past", [False, True])
+@pytest.mark.parametrize("original", [False, True])
+def test_after_a_second_power_cut_the_first_version_stands_unless_the_model_went_past_it(
+    begun, original, went_past
+):
+    run, _ = begun
+    put(ocean := cut_the_power(run, 40), *range(ocean.restart_time, 40, 10))
+    with pytest.raises(gridlink.ReplayMismatch):
+        put_other_values(ocean, 40)
+    put(ocean, *[50] * went_past)
+    put(ocean := cut_the_power(run, 40), *range(ocean.restart_time, 40, 10))
+    with pytest.raises(gridlink.ReplayMismatch) if original == went_past else nullcontext():
+        (put if original else put_other_values)(ocean, 40)
 
 
 def test_a_rewind_lets_the_lost_steps_change(begun):

@@ -59,6 +59,8 @@ class DigestLog:
         self._changed: set[Output] = set()
         self._ahead: dict[Output, dict[int, bytes]] = {}
         """The near holder hears of a put before its state has it."""
+        self._replaying: set[Output] = set()
+        """Those for which the file has lost steps' digests in place of their replay's."""
         self._file = self._end = self._full_at = 0
         self._busy = self._discarded = self._unwanted = False
         self._timer = Timer(env, self._write)
@@ -149,9 +151,10 @@ class DigestLog:
         if anew:
             self._written, self._end = {}, 0
             self._changed = {(c, r, o) for c, r, member in state.everyone() for o in member.streams}
-        runs = [self._run(output) for output in self._changed]
+        runs = [self._run(output, state.lost) for output in self._changed]
         for output in self._changed & self._ahead.keys():
-            runs += [(output_name(*output), t, 0, d) for t, d in self._ahead[output].items()]
+            lost = state.lost.get(name := output_name(*output), {})
+            runs += [(name, t, 0, lost.get(t, d)) for t, d in self._ahead[output].items()]
         runs += [(n, t, 0, d) for n, puts in state.lost.items() if anew for t, d in puts.items()]
         history = len(state.rewinds)
         text = msgspec.msgpack.encode(_Record(state.generation, history, runs, state.epoch))
@@ -201,14 +204,23 @@ class DigestLog:
         assert self._state is not None
         return self._state.members[output[0]][output[1]].streams[output[2]]
 
-    def _run(self, output: Output) -> tuple[str, int, int, bytes]:
-        stream = self._stream(output)
+    def _run(self, output: Output, lost: LostPuts) -> tuple[str, int, int, bytes]:
+        """A lost step's first version stands until its model has gone past all that were lost."""
+        stream, name = self._stream(output), output_name(*output)
+        if output in self._replaying and name not in lost:
+            self._replaying.remove(output)
+            self._written.pop(output, None)
         count = len(stream.digests) // DIGEST
         if output in self._written:
             count = min(count, (stream.next - self._written[output]) // stream.period)
         self._written[output] = stream.next
         digests = bytes(stream.digests[len(stream.digests) - count * DIGEST :])
-        return output_name(*output), stream.next - count * stream.period, stream.period, digests
+        times = range(stream.next - count * stream.period, stream.next, stream.period)
+        if name in lost:
+            self._replaying.add(output)
+            made = (digests[at : at + DIGEST] for at in range(0, len(digests), DIGEST))
+            digests = b"".join(map(lost[name].get, times, made))
+        return name, times.start, stream.period, digests
 
     def _files(self) -> dict[int, int]:
         return self._disk.files().get(self._shard, {})
