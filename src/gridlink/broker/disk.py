@@ -56,7 +56,8 @@ class Disk(Protocol):
     def uncache(self, shard: str, number: int) -> None:
         """So that the next read of the file comes from the disk itself."""
 
-    def free(self) -> int: ...
+    def free(self) -> int:
+        """A broker asks this on its event loop."""
 
     def steps(self) -> list[Step]:
         """One for each call that has yet to return. This does not block."""

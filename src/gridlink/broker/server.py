@@ -26,6 +26,7 @@ from gridlink.broker.storage.ack_mark import MarkFiles
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
+from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer, Pool
@@ -141,6 +142,7 @@ class Server:
     ) -> None:
         self._folder, self.now, self._ended = folder, time.monotonic, ended
         self._manifest = folder.manifest()
+        self._local_seeds = LastAnswer(self._read_seeds)
         self._token, self._folder_run = folder.token(), folder.run_id()
         advertised = [sockets.numeric(card.address)]
         self.channel_of = transport.Transport(folder, self._manifest.run, advertised).channel
@@ -248,6 +250,9 @@ class Server:
         return connection
 
     def seeds(self) -> list[str]:
+        return self._manifest.seeds or self._local_seeds()
+
+    def _read_seeds(self) -> list[str]:
         if not self._manifest.seeds and len(self._manifest.local) < 3:  # `up` may add a third.
             self._manifest = self._folder.manifest()
         return self._folder.seeds(self._manifest)

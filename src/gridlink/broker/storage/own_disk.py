@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gridlink.broker.disk import Chunk, FolderDisk
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
@@ -23,6 +24,7 @@ class OwnDisk(FolderDisk):
         self._unused = folder.own_stamp()
         self._admitted = stamp.read(self._path)
         self._turn = threading.Lock()
+        self._free = LastAnswer(super().free)
 
     @property
     def _path(self) -> Path:
@@ -44,6 +46,9 @@ class OwnDisk(FolderDisk):
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
         self.require_own()
         super().remove(shard, numbers)
+
+    def free(self) -> int:
+        return self._free()
 
     def stamp(self) -> None:
         """Raises `ConfigError` if another run's disk has taken this one's place."""
