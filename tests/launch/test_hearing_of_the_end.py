@@ -113,3 +113,37 @@ def test_a_machine_whose_broker_is_slow_to_start_again(held):
     os.kill(RunFolder(run.path / "disk3").card("m3").pid, signal.SIGKILL)
     (run.path / "hold-ocean-6").unlink()
     results(machines)
+
+
+def freeze_a_seed(run):
+    broker = psutil.Process(RunFolder(run.path / "disk0").card("m0").pid)
+    broker.parent().suspend(), broker.suspend()
+    status = partial(admin.status, RunFolder(run.path / "disk1"), PATIENCE)
+    wait_until(lambda: any(broker.state == "down" for broker in status().brokers))
+
+
+def test_a_spare_leaves_beside_a_seed_that_stays_frozen(held):
+    run, seeds, _ = held
+    spares = [start_machine(run, seeds, index, "spare") for index in (4, 5)]
+    wait_until(lambda: all("Standing by" in spare.output for spare in spares))
+    freeze_a_seed(run)
+    cli("down", "--dir", run.path / "disk1")
+    assert {spare.wait() for spare in spares if "Taking over" not in spare.output} == {1}
+
+
+@pytest.mark.parametrize("end", ["finish", "down"])
+def test_so_does_a_machine_whose_broker_missed_the_end(held, end):
+    run, _, machines = held
+    status = partial(admin.status, RunFolder(run.path / "disk1"), PATIENCE)
+    wait_until(lambda: {b.name for b in status().brokers if b.unfinished} == {"m1", "m2"})
+    freeze_a_seed(run)
+    (run.path / "slow-start").touch()
+    os.kill(RunFolder(run.path / "disk3").card("m3").pid, signal.SIGKILL)
+    wait_until(lambda: "m3 died" in machines[3].output)
+    if end == "down":
+        cli("down", "--dir", run.path / "disk1")
+    (run.path / "hold-ocean-6").unlink()
+    statuses = [machine.wait() for machine in machines[1:3]]
+    (run.path / "slow-start").unlink()
+    assert [*statuses, machines[3].wait()] == [end == "down"] * 3, machines[3].output
+    assert ("The run was stopped" in machines[3].output) == (end == "down")

@@ -41,6 +41,7 @@ _LEAST_KNOCKS = 3
 """Time alone does not show that they are gone, since this job may have been suspended."""
 _WITNESSES = 16
 """Only the first machines keep the last status of a run that failed, since all may fail at once."""
+_UNFINISHED = "The run was stopped, before all its ranks had finished."
 _UNTOLD = (
     "the seeds are gone, and have not said whether the run did finish. The other machines' "
     "commands tell."
@@ -87,7 +88,7 @@ def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerCon
         if (finished := end.wait(_LONGEST_REST)) is None:
             raise PeerLost(f"This spare was not needed, but {_UNTOLD}")
         if not finished:
-            raise RunStopped("The run was stopped, before all its ranks had finished.")
+            raise RunStopped(_UNFINISHED)
         return None
     log.warning("Taking over share %s from %s, which is lost.", vacancy.share, vacancy.broker)
     return replace(config, name=vacancy.broker, share=vacancy.share)
@@ -289,15 +290,23 @@ class PerMachineLauncher(Launcher):
         knocks = self._unanswered_knocks
         if (now := time.monotonic()) > self._next_knock:
             self._next_knock = now + self.run.lost / _KNOCKS
-            seeds = enumerate(self.folder.manifest().seeds)
             knocks.append(now)
-            if any(_listens(seed) for at, seed in seeds if at != self._config.seed):
+            if self._may_yet_be_told():
                 knocks.clear()
+        if knocks and self._end.finished is False:
+            raise RunStopped(_UNFINISHED)
         if knocks and self._end.finished:
             return True
         if len(knocks) >= _LEAST_KNOCKS and knocks[-1] - knocks[0] >= self.run.lost:
             raise PeerLost(f"The ranks here have finished, but {_UNTOLD}")
         return False
+
+    def _may_yet_be_told(self) -> bool:
+        """A frozen seed's port stays open, so once the run has ended only an answer counts."""
+        seeds = enumerate(self.folder.manifest().seeds)
+        return any(_listens(seed) for at, seed in seeds if at != self._config.seed) and (
+            self._end.finished is None or admin.is_stopping(self.folder, self.run.lost, self._card)
+        )
 
     def _stop_if_idle(self) -> None:
         """A status keeps a large run's coordinator busy for seconds, so it only has to confirm."""
