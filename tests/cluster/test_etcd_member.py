@@ -10,6 +10,7 @@ import pytest
 
 from gridlink.cluster.store.embedded_etcd.credentials import seed_login, write_credentials
 from gridlink.cluster.store.embedded_etcd.member import EtcdMember, proxy_addresses
+from gridlink.cluster.store.embedded_etcd.process import EtcdProcess
 from gridlink.cluster.store.etcd_http import Gateway
 from gridlink.cluster.store.etcd_store import Login
 from gridlink.cluster.store.interface import StoreUnavailable
@@ -257,3 +258,13 @@ def test_a_port_in_use_is_named(unstarted):
 def test_bad_seeds_are_refused(addresses, message):
     with pytest.raises(ConfigError, match=message):
         proxy_addresses(addresses)
+
+
+def test_the_report_of_a_crash_gives_etcd_s_own_reason(tmp_path):
+    (tmp_path / "disk").touch()
+    etcd = EtcdProcess(etcd_or_skip(), tmp_path, 0)
+    etcd.start([0], joining=False)
+    try:
+        assert "not a directory" in eventually(etcd.obituary)
+    finally:
+        etcd.stop()

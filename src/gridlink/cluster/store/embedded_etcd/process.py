@@ -35,6 +35,8 @@ SETTINGS = {
     "log-level": "error",
 }
 
+_HARMLESS = "unrecognized environment variable"
+"""Version 3.4 says this at each start."""
 FOUNDING, REFUSAL = "disk/founding", "refusal"
 """Files that ask a member to go on from its disk alone, and that say why it will not."""
 
@@ -129,7 +131,8 @@ class EtcdProcess:
         """Why etcd ended, if it has."""
         if self._process is None or self._process.poll() is None:
             return None
-        said = self._log_file.read_text(errors="replace").strip().partition("\n")[0][:400]
+        lines = self._log_file.read_text(errors="replace").splitlines()
+        said = next((line[:400] for line in lines if line and _HARMLESS not in line), "")
         return f"etcd ended with status {self._process.returncode}. {said}"
 
     def stop(self) -> None:
