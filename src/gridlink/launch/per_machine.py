@@ -294,6 +294,7 @@ class PerMachineLauncher(Launcher):
             if self._may_yet_be_told():
                 knocks.clear()
         if knocks and self._end.finished is False:
+            self._broker_process.stop()  # Or `await_stop` would wait for it to be told.
             raise RunStopped(_UNFINISHED)
         if knocks and self._end.finished:
             return True
