@@ -5,11 +5,14 @@
 #SBATCH --time=04:00:00
 #SBATCH --no-kill --requeue --open-mode=append
 
+again=() # only the first start changes the cells
+for word; do [ "$word" = --redecompose ] || again+=("$word"); done
+[ "${SLURM_RESTART_COUNT:-0}" = 0 ] || set -- "${again[@]}"
+
 gridlink run "$1" --dir "$2" --spares 1 "${@:3}"
 status=$?
 
 if [ $status = 75 ]; then # stopped in good order: the next job resumes
-    for word; do shift; [ "$word" = --redecompose ] || set -- "$@" "$word"; done # only once
-    exec sbatch --dependency="afterok:$SLURM_JOB_ID" "$0" "$@"
+    exec sbatch --dependency="afterok:$SLURM_JOB_ID" "$0" "${again[@]}"
 fi
 exit $status

@@ -1,14 +1,17 @@
 # A chain redecomposed in every job
 
-**Found by** a model that read the example. It was not shown on Slurm.
+`tools9/06`
+
+**Found by** a model that read the example. An independent tester (a model) of the tools then showed on Slurm that a requeued job was refused.
 
 **How it showed.** `chain.sbatch` passed `--redecompose` on to each later job. Each would then be an edit, with an edit's conditions, and
 send a consumer's ranks back to the slowest.
 
 **Cause.** The script submitted itself with all its arguments.
 
-**Fix.** It leaves that one out. A first job that Slurm requeues still has it, and after a crash is refused with the way forward.
+**Fix.** It leaves that one out of later jobs, and of a requeued one. If the first is requeued before it has made the change, the ranks' joins
+are refused, and name the option.
 
-**Cost.** One line.
+**Cost.** Three lines.
 
 **Test.** `tests/launch/test_slurm_chain_script.py`.

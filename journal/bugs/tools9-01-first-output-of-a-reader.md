@@ -15,4 +15,4 @@ at the later one.
 
 **Cost.** One more optional key in a carryover.
 
-**Test.** The last two in `tests/runs/test_what_an_edit_leaves_to_the_past.py`.
+**Test.** Those of a first and a new output, in `tests/runs/test_what_an_edit_leaves_to_the_past.py`.

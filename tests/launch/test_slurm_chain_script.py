@@ -2,10 +2,14 @@
 
 import subprocess
 
+import pytest
+
 from tests.harness import REPOSITORY
 
 
-def test_only_the_first_job_of_a_chain_redecomposes():
+@pytest.mark.parametrize("requeues, given", [("0", "--redecompose|--more"), ("1", "--more")])
+def test_only_the_first_start_of_a_chain_redecomposes(monkeypatch, requeues, given):
+    monkeypatch.setenv("SLURM_RESTART_COUNT", requeues)
     stubs = """
         gridlink() { printf '%s|' "$@"; echo; return 75; }
         exec() { printf '%s|' "${@:4}"; }
@@ -14,4 +18,4 @@ def test_only_the_first_job_of_a_chain_redecomposes():
     words = REPOSITORY / "examples/slurm/chain.sbatch", "a b.toml", "d", "--redecompose", "--more"
     said = subprocess.run(["bash", "-c", stubs, *words], capture_output=True, text=True).stdout
     first, second = said.splitlines()
-    assert first.endswith("|--redecompose|--more|") and second == "a b.toml|d|--more|"
+    assert first.endswith(f"|1|{given}|") and second == "a b.toml|d|--more|"

@@ -5,6 +5,7 @@ import pytest
 
 from gridlink import ConfigError
 from tests.grids.gridfiles import EAST, NORTH, write
+from tests.harness import cli
 from tests.runs.stories import INDEX, check, exchange, globe, model, pair, put, read
 from tests.runs.test_redecompose import resume
 from tests.runs.test_rewind import rewind
@@ -133,3 +134,10 @@ def test_a_new_output_begins_at_a_gained_restart_time_between_two_puts(story):
     run.down(), resume(run, pair({}, {"puts": True, **CUTS}) + rare)
     air = run.link("air")
     assert air.next_time("out") == air.restart_time == 20
+
+
+def test_rewind_says_where_an_input_that_was_added_after_the_cut_begins(story):
+    put((run := story(model("ocean", puts=True))).link("ocean"), 0, 10)
+    run.down(), resume(run, pair()).down()
+    assert 'air gets "ocean" again from t=0,' in cli("rewind", "--dir", run.dir, "--to", "0").stdout
+    assert resume(run, pair()).link("air").next_time("ocean") == 0

@@ -84,7 +84,7 @@ def inherit(
             if np.array_equal(old_index, index):
                 lost = source.lost
                 if name in old.ahead:
-                    source, outline = old.ahead[name], _own_outline(old.ahead[name], outline)
+                    source, outline = old.ahead[name], _own_outline(old.ahead[name], outline, wired)
                 digests = source.digests
             elif source.lost and carried.must_compare(history()):
                 raise ConfigError(uncomparable(component, name, source, "on other cells"))
@@ -120,8 +120,11 @@ def inherit(
     return Body.of(msgspec.msgpack.encode(RankCarryover(memoryview(encoded), standing, streams)))
 
 
-def _own_outline(own: KeptStream, common: KeptStream) -> KeptStream:
-    """What a rank that is ahead takes: nothing that the edit has made unfit for use."""
+def _own_outline(own: KeptStream, common: KeptStream, wired: Mapping[str, Coupling]) -> KeptStream:
+    """What a rank that is ahead takes: nothing that the edit has made unfit for use.
+
+    One plan serves an input's old fields and its new, which may need a rank that the old did not.
+    """
     feeds = {}
     for key, feed in own.feeds.items():
         shared = common.feeds[key]
@@ -131,6 +134,8 @@ def _own_outline(own: KeptStream, common: KeptStream) -> KeptStream:
             if put in shared.cuts or copy.floor >= max(shared.floor, shared.whole_from)
         }
         feeds[key] = msgspec.structs.replace(feed, floor=max(feed.floor, shared.floor), cuts=cuts)
+        if key in wired and wired[key].input.versions:
+            feeds[key].reach_back(wired[key], shared.floor, own.next)
     return KeptStream(own.next, b"", feeds)
 
 

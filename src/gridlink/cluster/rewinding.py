@@ -3,7 +3,9 @@
 from collections.abc import Callable, Collection
 
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.config.coupling import couplings
 from gridlink.config.cuts import cut_period, own_program
+from gridlink.config.history import in_history
 from gridlink.config.quantities import duration_text
 from gridlink.errors import ConfigError
 from gridlink.plan.schedule import ShardSchedule
@@ -85,8 +87,9 @@ def account(view: ClusterMetadata, cut: int) -> list[str]:
             lines.append(f"{name} is a guest, and is dropped.")
         elif not record.guest and (spec.checkpoint_every or spec.outputs):
             lines.append(f"{name} begins again at t={cut}.")
-    for coupling in view.couplings.values():
-        if not coupling.checkpoint_every and coupling.consumer in view.spec.components:
+    rewound = in_history(view.spec, (*view.run.rewinds, cut))
+    for key, coupling in couplings(rewound.components).items():
+        if not coupling.checkpoint_every and key in view.couplings:
             lines.append(
                 f'{coupling.consumer} gets "{coupling.name}" again from '
                 f"t={coupling.first_forgotten(cut)}, or from where it is if that is earlier."

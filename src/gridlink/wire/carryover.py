@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
 from gridlink.errors import DataLost
 from gridlink.grids.arrays import Ints
@@ -51,6 +52,18 @@ class KeptFeed(Struct):
             self.reads = {time: view for time, view in self.reads.items() if time >= floor}
             self.totals = {time: view for time, view in self.totals.items() if time >= first_put}
             self.grafts = {time: view for time, view in self.grafts.items() if time >= first_put}
+
+    def reach_back(self, coupling: Coupling, floor: int, unput: int) -> None:
+        """Name the released reads from `floor` too. A new rank gives them only invalid cells."""
+        if floor >= self.floor:
+            return
+        last_put, blank = unput - coupling.output.every, memoryview(b"")
+        reads = range(floor, min(self.floor, coupling.first_from(unput)), coupling.input.every)
+        whole = [read for read in reads if coupling.window(read)[1] <= last_put]
+        self.reads = dict.fromkeys(whole, blank) | self.reads
+        if len(whole) < len(reads):
+            self.totals = {last_put: blank}
+        self.floor, self.whole_from = floor, max(self.whole_from, self.floor)
 
 
 class KeptStream(Struct):

@@ -15,6 +15,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
 from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_edit, refusals
 from gridlink.launch.redecompose.carryover import bequeath
+from gridlink.launch.redecompose.gained_sources import keep_their_reads
 from gridlink.launch.redecompose.gains import refuse_within_a_read
 from gridlink.launch.redecompose.positions import Reading, reading
 from gridlink.launch.redecompose.progress import goes_on, is_archiver, progress, restart_time
@@ -70,6 +71,7 @@ class _Change:
         view.couplings = {k: c for k, c in view.couplings.items() if not view.is_guest(c.consumer)}
         self._lacking = {cut for cut, _, _ in stored_run.gaps()}
         reached = progress(stored_run, run)
+        self._archivers = reached.archivers
         self._known = [name for name in run.components if name in view.spec.components]
         self._goes_on = {name: goes_on(stored_run, run, name) for name in self._known}
         map_digests.refuse_if_repeated(maps, reached.past_restart)
@@ -133,12 +135,18 @@ class _Change:
                 earlier_carryovers.note_lacking(stored_run, old, producer)
         for key in self._needing_more:
             old, new = view.couplings[key], self._wired[key]
-            restart = self._gained.get(new.consumer, view.components[new.consumer].checkpoint)
             if producer := carried.get(new.producer):
-                start = restart if new.checkpoint_every else None
+                start = self._restart(new.consumer) if new.checkpoint_every else None
                 what = self._corrected.get(key, "this edit")
                 refusals.keep_whole_reads(stored_run, old, new, producer, start, what)
+        for key, new in self._wired.items():
+            if new.consumer not in self._archivers:  # They go on from what is kept.
+                restart = self._restart(new.consumer)
+                keep_their_reads(stored_run, view.couplings[key], new, carried, restart)
         return carried
+
+    def _restart(self, name: str) -> int:
+        return self._gained.get(name, self._view.components[name].checkpoint)
 
     def records(self, carried: dict[str, ComponentCarryover]) -> dict[str, object]:
         """Generations, epochs and lives go on counting, so that old ranks are still turned away."""
