@@ -11,7 +11,7 @@
 **Fix.** Floats with those attributes are refused. They are not simply taken as they are, since
 `raw.where(...)` also gives floats, which are still packed.
 
-**Cost.** A program that puts such packed floats must call `xarray.decode_cf`.
+**Cost.** A program that puts such packed floats must call `xarray.decode_cf`. That includes floats straight from `mask_and_scale=False`, which 0.4.0 took rightly.
 
 **A wrong guess.** At first floats passed if xarray's `encoding` had their type. The same tester showed that `+=` keeps that (`clients9/14`).
 

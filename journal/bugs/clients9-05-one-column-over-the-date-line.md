@@ -13,6 +13,6 @@ have changed a westward column in silence. The refusal is `join`'s and not the g
 
 **A wrong guess.** At first only a fall of over 180° was refused. The same tester showed that the Pacific, as `[100, -70]`, falls by less (`clients9/13`).
 
-**Cost.** A new run needs rising edges for a single column, even one that was meant to run west.
+**Cost.** A new run needs rising edges for a single column, even one that was meant to run west, as `[10, 0]`. 0.4.0's manual allowed that, so the changelog has the upgrade step.
 
 **Tests.** `tests/runs/test_one_column.py`.
