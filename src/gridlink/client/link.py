@@ -72,6 +72,7 @@ class Link:
     """Made by `gridlink.join`. Calls from several threads take turns."""
 
     _aside: frozenset[str] = frozenset()
+    _closed_in_call = False
     _untold: tuple[str, PendingCall[m.PutAck]] | None = None
     """A put that did not wait, from when a call waits for it until the model has the outcome.
 
@@ -187,20 +188,24 @@ class Link:
                         began = self._now()  # A lazy array's model was still computing.
                     call = flow.begin(time, arrays)
                     if wait:
-                        flow.finish()
+                        flow.finish(call)
                 except GridlinkError as error:
                     raise self._placed(error, "put", output, t) from None
                 self._account(began, time)
             if not wait or self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
-            return None if wait else Receipt(lambda: self._redeem(output, call))
-        except BaseException as error:  # It calls nothing: a signal may be handled after any call.
+            receipt = None if wait else Receipt(lambda: self._redeem(output, call))
+            if self._closed_in_call:
+                raise UsageError
+            return receipt
+        except BaseException as error:  # State first: a signal may be handled after any call.
             if "_from_call" in error.__dict__:
                 self._untold = None
                 raise
             self._session.torn = True
             if flow is not None and expected is not None:
                 flow.interrupted, flow.pending = expected, None
+            self._blame_close(error)
             raise
 
     def get(
@@ -248,6 +253,8 @@ class Link:
                             backup.take(out)
                             frame = keep(self._initial(input, time, out))
                             self._labels.named(frame, flow.coupling)
+                            if self._closed_in_call:
+                                raise UsageError
                             early, reads.next = reads, time + flow.coupling.input.every
                             return frame
                     expected = time if flow.cursor.next in (None, time) else None
@@ -267,6 +274,8 @@ class Link:
                 self._progress.rouse()
             elif self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
+            if self._closed_in_call:
+                raise UsageError
             if words[at] < unread:  # Another thread's later get may have returned first.
                 words[at] = unread  # No call follows. A rank that dies before this has not read.
             return frame
@@ -280,7 +289,14 @@ class Link:
                 if flow is not None and expected is not None:
                     flow.cursor.take_back(expected)
             backup.restore()
+            self._blame_close(error)
             raise
+
+    def _blame_close(self, error: BaseException) -> None:
+        """A call that goes on after a handler has closed its link may stumble anywhere."""
+        if self._closed_in_call and isinstance(error, Exception) and not is_foreign(error):
+            who = f"{self.component} rank {self.rank}"
+            raise UsageError(f"{who}: the link is closed, by a signal's handler.") from None
 
     def _pass_gates(self, call: str, name: str, t: Any, timeout: float) -> float:
         """Gives what is left of the timeout."""
@@ -322,6 +338,7 @@ class Link:
                 yield
             except BaseException as error:
                 self._session.torn |= not isinstance(error, GridlinkError) or is_foreign(error)
+                self._blame_close(error)
                 raise
 
     @contextmanager
@@ -365,7 +382,7 @@ class Link:
     def restart_time(self) -> int:
         """The component's last complete checkpoint, or 0."""
         with self._lock:
-            if not self._closed:
+            if not (self._closed or self._enclosing_calls()):
                 self._poller.wait(0)
             return self._session.restart_time
 
@@ -452,7 +469,8 @@ class Link:
                 return
             session = self._session
             try:
-                self._break_off_enclosing_call()
+                for call in self._enclosing_calls():
+                    self._break_off(call)
                 self._recover()
                 self._finish_puts()
                 session.post(m.Timed(self.timing))
@@ -481,17 +499,20 @@ class Link:
                 raise
             self._end()
 
-    def _break_off_enclosing_call(self) -> None:
-        """A signal handler may close the link in the middle of a call, which then never ends."""
-        for frame, _ in walk_stack(sys._getframe(2)):
-            call = frame.f_locals
-            if frame.f_code.co_name in _WAITING_CALLS and call.get("self") is self:
-                self._session.torn = True
-                flow, time = call.get("flow"), call.get("expected")
-                if isinstance(flow, Output) and time is not None:
-                    flow.interrupted, flow.pending = time, None
-                elif flow is not None and time is not None:
-                    flow.cursor.take_back(time)
+    def _enclosing_calls(self) -> list[dict[str, Any]]:
+        """The variables of each call that the caller, as a signal's handler, has interrupted."""
+        frames = (frame for frame, _ in walk_stack(sys._getframe(2)))
+        waiting = (frame.f_locals for frame in frames if frame.f_code.co_name in _WAITING_CALLS)
+        return [call for call in waiting if call.get("self") is self]
+
+    def _break_off(self, call: Mapping[str, Any]) -> None:
+        """The handler need not return to it. If it does, the call raises."""
+        self._session.torn = self._closed_in_call = True
+        flow, time = call.get("flow"), call.get("expected")
+        if isinstance(flow, Output) and time is not None:
+            flow.interrupted, flow.pending = time, None
+        elif flow is not None and time is not None:
+            flow.cursor.take_back(time)
 
     def abort(self, error: BaseException | None = None) -> None:
         """Leave as a crash does, at once. Ranks that wait for this one are told of the error."""
@@ -538,7 +559,7 @@ class Link:
                 if flow.pending is call:
                     self._find(output, self._outputs, "output")
                     self._untold = self._untold or (output, call)
-                    flow.redeem()
+                    flow.redeem(call)
                 elif call.reply is not None:  # An interrupt may have hidden the first report.
                     flow.require_same(call)
                 elif call.raised:

@@ -136,10 +136,9 @@ class Output:
         call.answered = self._answered
         return call
 
-    def finish(self) -> None:
+    def finish(self, call: PendingCall[m.PutAck]) -> None:
         """Wait for the acknowledgement of the put in flight."""
-        call, time = self.pending, self._pending_time
-        assert call is not None
+        time = self._pending_time
         try:
             outcome = self._session.wait(call).outcome
         except GridlinkError as error:
@@ -164,13 +163,11 @@ class Output:
                 who = self._session.component, self._session.rank
                 warn('%s rank %d: put("%s", t=%d): %s.', *who, self._name, time, text)
 
-    def redeem(self) -> None:
+    def redeem(self, call: PendingCall[m.PutAck]) -> None:
         """As `finish`, for a put that did not wait. Its model may no longer have the values, so
         after `NotSaved` it stays in flight. A model that has them may also make it again."""
-        call = self.pending
-        assert call is not None
         try:
-            self.finish()
+            self.finish(call)
         except NotSaved:
             call.failure, call.taken, self.pending, self._session.torn = None, False, call, True
             raise

@@ -1,0 +1,79 @@
+"""A signal's handler uses the link in the middle of a call, and then lets that call go on."""
+
+import sys
+from itertools import count
+
+import pytest
+
+import gridlink
+from tests.runs.stories import check, exchange, pair, put, read, values
+from tests.runs.test_calls_that_are_broken_off import striking
+
+
+def struck(point, handler, call, *arguments):
+    """The call's result or `UsageError`, and whether it had that many points for a handler."""
+    points, ran = count(), []
+
+    def when(name, event, _):
+        return event in ("call", "c_return") and name != "striking" and next(points) == point
+
+    striking(when, lambda: ran.append(handler()))
+    try:
+        return call(*arguments), ran
+    except gridlink.UsageError as error:
+        return error, ran
+    finally:
+        sys.setprofile(None)
+
+
+@pytest.mark.parametrize("broker", ["b1", "elsewhere"])
+def test_after_a_close_in_a_get_the_read_is_unread_unless_the_get_has_returned(story, broker):
+    run = story(pair(max_behind=2000, delivery="bundled"))
+    ocean, t = run.link("ocean"), 0
+    for point in count():
+        air = run.link("air", broker=broker)
+        assert air.next_time("ocean") == t, point
+        put(ocean, *range(ocean.next_time("out"), t + 30, 10))
+        read(air, t, t + 10)
+        outcome, ran = struck(point, air.close, air.get, "ocean", t := t + 20)
+        if not ran:
+            break
+        if isinstance(outcome, gridlink.Frame):
+            t += 10
+    check(outcome, t)
+    assert point > 20
+
+
+@pytest.mark.parametrize("wait", [True, False])
+def test_after_a_close_in_a_put_the_step_is_saved_if_the_put_has_returned(story, wait):
+    run, saved = story(pair(max_behind=2000)), 0
+    for point in count():
+        ocean = run.link("ocean")
+        assert (t := ocean.next_time("out")) >= saved, point
+        put(ocean, t)
+        fields = {"x": values(t + 10)}
+        outcome, ran = struck(point, ocean.close, ocean.put, "out", t + 10, fields, wait)
+        if not ran:
+            break
+        saved = t + (10 if isinstance(outcome, gridlink.UsageError) else 20)
+    read(run.link("air"), *range(0, saved, 10))
+    assert point > 20
+
+
+def test_a_handler_may_look_at_the_restart_time_at_any_point_of_a_put(story):
+    run = story(pair())
+    ocean, air = run.link("ocean", broker="elsewhere"), run.link("air")
+    exchange(ocean, air, 0)
+
+    def report():
+        run.status()  # The put's answer has had the time of a round trip to its brokers.
+        return ocean.restart_time
+
+    for point in count():
+        t = 10 + 10 * point
+        outcome, ran = struck(point, report, ocean.put, "out", t, {"x": values(t)})
+        assert outcome is None
+        read(air, t)
+        if not ran:
+            break
+    assert point > 20
