@@ -13,7 +13,10 @@ return, and never be saved. A handler that only read `restart_time` could fail a
 **Fix.** Such a close leaves a mark, which a put and a get look at after their last call. They then raise `UsageError`, as does
 any call that stumbles over the closed link. Inside another call, `restart_time` does not serve the sockets.
 
-**Cost.** One test of a flag in each call.
+The tester's lead of a put by a handler proved to lose an acknowledged put, with `DataLost`: the two commits took one place in
+the ring. A put or get inside another call is now refused, and so is a checkpoint there while a put is in flight.
+
+**Cost.** Two tests of a flag in each call. A handler that made a last put, and mostly got away with it, must now set a flag.
 
 **Test.** `tests/runs/test_handlers_that_return.py` runs the handler at every point of a call in turn.
 

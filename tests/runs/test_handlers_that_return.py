@@ -1,12 +1,13 @@
 """A signal's handler uses the link in the middle of a call, and then lets that call go on."""
 
 import sys
+from functools import partial
 from itertools import count
 
 import pytest
 
 import gridlink
-from tests.runs.stories import check, exchange, pair, put, read, values
+from tests.runs.stories import check, exchange, pair, put, read, table, values
 from tests.runs.test_calls_that_are_broken_off import striking
 
 
@@ -49,7 +50,8 @@ def test_after_a_close_in_a_put_the_step_is_saved_if_the_put_has_returned(story,
     run, saved = story(pair(max_behind=2000)), 0
     for point in count():
         ocean = run.link("ocean")
-        assert (t := ocean.next_time("out")) >= saved, point
+        t = ocean.next_time("out")
+        assert t >= saved, point
         put(ocean, t)
         fields = {"x": values(t + 10)}
         outcome, ran = struck(point, ocean.close, ocean.put, "out", t + 10, fields, wait)
@@ -77,3 +79,26 @@ def test_a_handler_may_look_at_the_restart_time_at_any_point_of_a_put(story):
         if not ran:
             break
     assert point > 20
+
+
+def test_a_put_by_a_handler_is_refused_inside_a_call_and_no_step_is_lost(story):
+    second = table("components.ocean.outputs.two", every=10, fields=["x"])
+    run = story(pair() + second + table("components.air.inputs.two", **{"from": "ocean.two"}))
+    ocean, air, refusals = run.link("ocean", broker="b1"), run.link("air"), []
+
+    def put_two(t):
+        try:
+            ocean.put("two", t, {"x": values(t)})
+        except gridlink.UsageError as error:
+            refusals.append(str(error))
+
+    for point in count():
+        t = 10 * point
+        outcome, ran = struck(point, partial(put_two, t), ocean.put, "out", t, {"x": values(t)})
+        assert outcome is None
+        if ocean.next_time("two") == t:
+            put_two(t)
+        read(air, t), read(air, t, input="two")
+        if not ran:
+            break
+    assert len(refusals) > 20 and all("inside another call" in text for text in refusals)

@@ -52,6 +52,11 @@ from gridlink.wire.report import Failure
 from gridlink.wire.status import Timing
 
 _WAITING_CALLS = "put", "get", "checkpoint", "next_time", "restart_time", "_finish", "_coverage"
+_CLOSED = "the link is closed."
+_NESTED = (
+    "This call was made inside another call of the same link, as by a signal's handler. Let the "
+    "handler set a flag, raise an exception or close the link."
+)
 
 Keep = Callable[[Frame], Frame]
 
@@ -72,6 +77,8 @@ class Link:
     """Made by `gridlink.join`. Calls from several threads take turns."""
 
     _aside: frozenset[str] = frozenset()
+    _in_call = False
+    """It may be true after a call too. It only spares most calls a look at the stack."""
     _closed_in_call = False
     _untold: tuple[str, PendingCall[m.PutAck]] | None = None
     """A put that did not wait, from when a call waits for it until the model has the outcome.
@@ -165,12 +172,14 @@ class Link:
         With `wait=False` it returns before the acknowledgement. The output's next put, a
         checkpoint and close all wait for that, and raise its error if it has one.
         """
+        if self._in_call and self._enclosing_calls():
+            raise UsageError(_NESTED)
         if output in self._gated:
             self._pass_gates("put", output, t, inf)
         flow, expected = self._outputs.get(output), None
         try:
             with self._lock:
-                began = self._now()
+                began, self._in_call = self._now(), True
                 if self._session.torn:
                     self._recover()
                 if self._untold:
@@ -192,11 +201,12 @@ class Link:
                 except GridlinkError as error:
                     raise self._placed(error, "put", output, t) from None
                 self._account(began, time)
+                self._in_call = False
             if not wait or self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
             receipt = None if wait else Receipt(lambda: self._redeem(output, call))
             if self._closed_in_call:
-                raise UsageError
+                raise UsageError(_CLOSED)
             return receipt
         except BaseException as error:  # State first: a signal may be handled after any call.
             if "_from_call" in error.__dict__:
@@ -221,6 +231,8 @@ class Link:
 
         The read counts as made only once `keep` has been given the frame, and has given it back.
         """
+        if self._in_call and self._enclosing_calls():
+            raise UsageError(_NESTED)
         if input in self._gated:
             left = self._pass_gates("get", input, t, inf if timeout is None else timeout)
             timeout = timeout and left
@@ -238,7 +250,7 @@ class Link:
                 if queued:
                     queued = []
                     self._lock.release()
-                began = self._now()
+                began, self._in_call = self._now(), True
                 if self._session.torn:
                     self._recover()
                 try:
@@ -254,7 +266,7 @@ class Link:
                             frame = keep(self._initial(input, time, out))
                             self._labels.named(frame, flow.coupling)
                             if self._closed_in_call:
-                                raise UsageError
+                                raise UsageError(_CLOSED)
                             early, reads.next = reads, time + flow.coupling.input.every
                             return frame
                     expected = time if flow.cursor.next in (None, time) else None
@@ -269,13 +281,14 @@ class Link:
                 except GridlinkError as error:
                     raise self._placed(error, "get", input, t) from None
                 self._account(began, time, flow)
+                self._in_call = False
                 words, at, unread = flow.cursor.receipt
             if type(flow) is Input and flow.wants_building:
                 self._progress.rouse()
             elif self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
             if self._closed_in_call:
-                raise UsageError
+                raise UsageError(_CLOSED)
             if words[at] < unread:  # Another thread's later get may have returned first.
                 words[at] = unread  # No call follows. A rank that dies before this has not read.
             return frame
@@ -333,6 +346,7 @@ class Link:
     @contextmanager
     def _turn(self) -> Iterator[None]:
         with self._lock:
+            self._in_call = True
             self._recover()
             try:
                 yield
@@ -356,6 +370,8 @@ class Link:
 
     def checkpoint(self, t: Any) -> None:
         """Say that this rank can restart at `t`. It returns when that is on two disks."""
+        if self._in_call and self._enclosing_calls() and self._session.unanswered_slots():
+            raise UsageError(_NESTED)
         try:
             self._checkpoint(t)
         except GridlinkError as error:
@@ -369,7 +385,7 @@ class Link:
             try:
                 time = t if type(t) is int else model_time(self.run, t)
                 if self._closed:
-                    raise UsageError("the link is closed.")
+                    raise UsageError(_CLOSED)
                 inputs = {name: f for name, f in self._inputs.items() if name not in self._aside}
                 checkpoint.check(self.run, self.component, self.spec, time, self._outputs, inputs)
                 for flow in self._inputs.values():
@@ -501,7 +517,7 @@ class Link:
 
     def _enclosing_calls(self) -> list[dict[str, Any]]:
         """The variables of each call that the caller, as a signal's handler, has interrupted."""
-        frames = (frame for frame, _ in walk_stack(sys._getframe(2)))
+        frames = (f for f, _ in walk_stack(sys._getframe(2)) if f.f_globals is globals())
         waiting = (frame.f_locals for frame in frames if frame.f_code.co_name in _WAITING_CALLS)
         return [call for call in waiting if call.get("self") is self]
 
@@ -582,7 +598,7 @@ class Link:
 
     def _find(self, name: str, known: Mapping[str, Any], kind: str) -> Any:
         if self._closed:
-            raise UsageError("the link is closed.")
+            raise UsageError(_CLOSED)
         if name not in known:
             raise UsageError(
                 f"{self.component} has no such {kind}. It has: {', '.join(known) or 'none'}."

@@ -113,7 +113,7 @@ class Session:
         return self.polls[input]
 
     def unanswered_slots(self) -> list[int]:
-        return [call.message.slot for call in list(self.calls.values()) if type(call.message) is m.Put]
+        return [call.message.slot for call in self.calls.values() if type(call.message) is m.Put]
 
     def await_puts(self) -> None:
         """Until none is in flight. Their answers and errors stay for their receipts."""
