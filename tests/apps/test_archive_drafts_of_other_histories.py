@@ -15,7 +15,7 @@ from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import NO_LAND, means, put_daily, rewind
 from tests.apps.test_archive_jobs import copy_of
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
-from tests.harness import cli, results, wait_until
+from tests.harness import cli, gridlink_command, results, wait_until
 from tests.runs.test_edits import edit
 
 
@@ -230,3 +230,19 @@ def test_an_original_is_refused_in_its_own_folder_once_a_copy_has_written_there(
     even_job(run, range(2), out := run.dir / "archive")
     even_job(copy_of(start_run, run, TWO_RANKS).up(), range(2, 4), out)
     assert job(run, range(2, 5), out) == [1, 1]
+
+
+def test_a_guest_of_a_copy_goes_on_in_its_archive_after_a_gap(start_run):
+    def guest_job(run, first):
+        with run.up().join("ocean", grid=NO_LAND) as ocean:
+            put_daily(ocean, range(first, first + 3))
+            guest = run.start(gridlink_command("archive"))
+            wait_until(lambda: any("get" in each.call for each in run.status().ranks))
+            put_daily(ocean, range(first + 3, first + 6))
+        output = guest.result()
+        run.down()
+        return output
+
+    text = TWO_RANKS.partition("[components.archiver]")[0]
+    guest_job(run := start_run(text, up=False), 0)
+    assert "has a gap" in guest_job(copy_of(start_run, run, text), 6)

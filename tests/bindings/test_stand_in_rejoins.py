@@ -351,3 +351,14 @@ def test_a_rewind_does_not_hide_that_a_reader_without_sources_is_behind(start_ru
     up_anew(run)
     run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "3d")).result()
     assert "were not kept" in refusal(run.start(gridlink_command("stand-in", "files", *paths)))
+
+
+def test_without_a_start_files_that_begin_later_do_not_shift_the_series(start_run, tmp_path):
+    days = [dataset(np.full((2, 2, 4), float(d)), days=[d, d + 1]) for d in (0, 2, 4)]
+    paths, run = saved(days, tmp_path), start_run(run_file(start="", read="max_behind = 9"))
+    run.start(gridlink_command("stand-in", "files", paths[0])).result()
+    assert "no `start`" in refusal(run.start(gridlink_command("stand-in", "files", *paths[1:])))
+    run.start(gridlink_command("stand-in", "files", *paths)).result()
+    with run.join("model", grid=grid_of(4)) as link:
+        found = [link.get("in", d * DAY, timeout=60)["x"].mean() for d in range(6)]
+    assert found == pytest.approx([0, 0, 2, 2, 4, 4])

@@ -4,7 +4,7 @@ import errno
 import os
 import shutil
 import sys
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -204,6 +204,24 @@ def test_it_does_not_go_on_with_another_normalize_if_it_has_budgets(story, tape)
     edit(run, pair(budget=True, normalize="cell")).up()
     with pytest.raises(ConfigError, match="change its budgets"):
         tape.record(run)
+
+
+@pytest.mark.parametrize("angle", [None, 90.0])
+def test_nor_with_a_vector_that_would_rename_its_earlier_frames(story, tape, angle):
+    text = """
+        components.air = { ranks = 1, inputs.ocean = "ocean.out" }
+        [components.ocean]
+        ranks = 1
+        [components.ocean.outputs.out]
+        every = 10
+        fields = { u.standard_name = "eastward_wind", v.standard_name = "northward_wind" }
+    """
+    grid = gridlink.Grid.rectilinear([0, 1], [0, 1], angle=angle and [[angle]])
+    tape.record(run := story(text), grid=grid).close()
+    run.down()
+    edit(run, text + 'vectors = [["u", "v"]]').up()
+    with pytest.raises(ConfigError, match="other axes") if angle else nullcontext():
+        tape.record(run, grid=grid).close()
 
 
 def test_its_label_has_nobodys_environment(story, tape):

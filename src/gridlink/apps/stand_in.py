@@ -8,6 +8,7 @@ from contextlib import suppress
 from gridlink import ConfigError, EndOfStream, GridlinkError, Link, RunHandle, join
 from gridlink.apps.wider_masks import as_stored_or_wider
 from gridlink.forcing import Forcing, ForcingData, HiddenValues
+from gridlink.util.durable import write_whole
 
 log = logging.getLogger(__name__)
 
@@ -40,7 +41,24 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
     if data.narrowed:
         log.warning("%s puts only the region that the run reads. The rest is masked.", component)
     with link:
+        if link.run_id and data.origin is not None:
+            _keep_origin(handle, link, data.origin)
         _serve(link, data)
+
+
+def _keep_origin(handle: RunHandle, link: Link, origin: int) -> None:
+    """Once a step is put, files that begin at another time would shift the rest of the series."""
+    note, own = handle.path / f"{link.component}.origin", str(origin).encode()
+    if note.exists():
+        if note.read_bytes() == own:
+            return
+        if any(link.next_time(name) > link.run.begin for name in link.spec.outputs):
+            raise ConfigError(
+                f"The run has no `start`, so time 0 is when the files of {link.component} begin, "
+                "and these begin at another time than those of its earlier puts. Give it the same "
+                f"first files as before. If the shift is meant, remove {note}."
+            )
+    write_whole(note, own, 0o666)
 
 
 def _declare(handle: RunHandle, component: str) -> None:

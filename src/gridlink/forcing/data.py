@@ -175,6 +175,8 @@ class ForcingData:
             key: _eastward(records[key], grids[each.grid]) for key, each in spec.outputs.items()
         }
         """By output, the components that do not lie along their grid's axes."""
+        self.origin = origin if dated and not (run.start or forcing.cycle) else None
+        """Where the files' beginning sets time 0: that, in seconds from 1970."""
         self.last = last
         """The last time for which there is a put."""
         self._outputs, self._series, self._masked = spec.outputs, series, masked

@@ -1,6 +1,6 @@
 """What one band of cells was given in each file, which users may since have compressed with loss.
 
-The digests are not synced. Where one is lost, the file's own values decide.
+Or they have moved it away. Where there is no digest, the file's own values decide.
 """
 
 import os
@@ -22,11 +22,19 @@ class Digests:
         with open(os.open(self._file, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
             file.seek(number * _SIZE)
             file.write(_digest(extents))
+            file.flush()
+            os.fsync(file.fileno())
 
     def has(self, number: int, extents: Extents) -> bool:
+        return self._noted(number) == _digest(extents)
+
+    def has_other(self, number: int, extents: Extents) -> bool:
+        return any(noted := self._noted(number)) and noted != _digest(extents)
+
+    def _noted(self, number: int) -> bytes:
         with suppress(FileNotFoundError), self._file.open("rb") as file:
-            return os.pread(file.fileno(), _SIZE, number * _SIZE) == _digest(extents)
-        return False
+            return os.pread(file.fileno(), _SIZE, number * _SIZE)
+        return b""
 
 
 def _digest(extents: Extents) -> bytes:

@@ -102,13 +102,15 @@ class InputWriter:
                 f"{out} has files of {name} from another run, or with other fields, "
                 "times or another grid. Choose another folder with --out, or move them away."
             )
-        meaning, self._forms = Meaning(target), Forms(own, lambda: self._steps.files(pattern))
+        meaning = Meaning(target, own, handle.grid)
+        self._forms = Forms(own, lambda: self._steps.files(pattern))
         new_series = partial(
             Series,
             size=grid.size,
             before_making=self._check_place,
-            meaning=meaning.name,
-            blank=lambda form, band: self._forms.layouts[form].blank(meaning.fields, band),
+            meaning=lambda: meaning.name,
+            changed=meaning.changed,
+            blank=lambda form, fields, band: self._forms.layouts[form].blank(fields, band),
             refit=self._forms.refit,
             life=lambda: lives.own,
             is_abandoned=lives.is_abandoned,
@@ -182,6 +184,7 @@ class InputWriter:
                 for at, content in layout.extents(*self.bounds(read.time), blank, self.cells)
             ]
         self._forms.keep(layout)
+        self._meaning.keep()
         self._steps.write(self.file_of(read.time), extents, layout.form)
 
     def _resume(self) -> None:
@@ -226,8 +229,10 @@ class InputWriter:
         if is_shared and not self._in_run_folder:
             raise self._another_runs()
         to, month = self.out / "rewound", self._name(begin, "%Y-%m")
-        moved = self._steps.take_back(self._pattern, self._step_name(begin), to)
-        moved += self._month_series(self.cells).take_back(self._pattern, month, to / "monthly")
+        moved = self._steps.take_back(self._pattern, self.file_of(last), self.file_of(first), to)
+        before = self._name(month_around(self._run, begin)[0] - 1, "%Y-%m")
+        series = self._month_series(self.cells)
+        moved += series.take_back(self._pattern, before, month, to / "monthly")
         take_back(self._own, begin)
         self._writers.go_back(run, last)
         if moved:
@@ -310,6 +315,7 @@ class InputWriter:
         frame = fit(read.frame)
         extents = list(layout.extents(begin, end, frame, self.cells))
         self._forms.keep(layout)
+        self._meaning.keep()
 
         def extents_of(band: range) -> Extents:
             at = np.s_[..., band.start - self.cells.start : band.stop - self.cells.start]
@@ -319,12 +325,16 @@ class InputWriter:
 
         is_finished, digests = (self.out / name).exists(), Digests(self._own, self.cells)
         number = (read.time - self._run.begin) // self._coupling.input.every
+        is_other = not (is_finished or self.sourceless) and digests.has_other(number, extents)
+        is_counted = any(month.has_passed(end) for month, _ in self._months)
+        is_old = read.repeated or self._outlived_a_rewind(read)
         # A power cut may bring a read again. Only with other values is it of another history.
         if (
-            not (read.repeated or read.time <= self._blank_to or self._outlived_a_rewind(read))
+            not (is_old or read.time <= self._blank_to)
             and (
                 self._steps.contradicts(name, extents, layout.form, layout.length)
                 or self._steps.contradicts_abandoned(name, extents_of, layout.form)
+                or (is_other and is_counted and not self._steps.is_marked(name))
             )
             and not (is_finished and digests.has(number, extents))
             and not layout.is_in(self.out / name, frame, self.cells)
@@ -334,16 +344,19 @@ class InputWriter:
         if not self._has_signed:
             self._lives.sign(self._own)
             self._has_signed = True
-        if not is_finished:
-            digests.note(number, extents)
-        else:
+        if is_finished:
             self._steps.agree(name, extents, layout.form, layout.length, read.repeated)
-        self._steps.write(name, extents, layout.form)
+            self._steps.write(name, extents, layout.form)
+        elif (last := self._steps.last_finished()) != name or not is_old:
+            digests.note(number, extents)
+            was_moved = bool(last) and order(name) <= order(last)
+            self._steps.write(name, extents, layout.form, again=was_moved and not is_other)
         for month, series in self._months:
             series.finish()
             if whole := month.add(begin, end, frame):
-                means = layout.extents(*whole, month.means(), month.cells)
-                series.write(self._name(begin, "%Y-%m"), means, layout.form)
+                if series.last_finished() != self._month_of(read.time) or not is_old:
+                    means = layout.extents(*whole, month.means(), month.cells)
+                    series.write(self._month_of(read.time), means, layout.form)
             elif end == month_around(self._run, begin)[1]:  # Its totals may be of the next month.
                 series.adopt(self._name(begin, "%Y-%m"))
             period, put = cut_period(self._run), self._coupling.window(read.time)[1]
@@ -371,7 +384,8 @@ class InputWriter:
         return t < self._left_at and self._steps.is_begun(self.file_of(t))
 
     def _version(self, read: Read) -> tuple[Layout, Callable[[Frame], Frame]]:
-        """A file from before an edit has the fields that its frame has."""
+        """A file from before an edit has the fields that its frame has, and their meaning."""
+        self._meaning.follow(read.time)
         version = version_at(self._coupling.input, self._coupling.window(read.time)[0])
         if (key := version.until if version else None) not in self._versions:
             target, layout = self._target, self._layout
@@ -384,6 +398,7 @@ class InputWriter:
     def close(self) -> None:
         """Leave what the next job needs, even if the archive was moved since the last read."""
         self._steps.finish()
+        self._meaning.keep()
         for month, series in self._months:
             series.finish()
             month.keep()

@@ -1,13 +1,22 @@
-"""Fields that became totals or vectors between two jobs, while a file or a month was half done.
+"""Fields that became totals or vectors, or ceased to be, while a file or a month was half done.
 
 What was regridded before that is something else than what follows. So it is written as missing.
+Work is signed with the name of its meaning, and a file of that name says what each field then was.
 """
 
 import hashlib
-from functools import cached_property
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache, partial
+from pathlib import Path
+from typing import NamedTuple
 
+import msgspec
+
+from gridlink import Grid
 from gridlink.apps.archive.target import Target
-from gridlink.spec import Coupling
+from gridlink.spec import Coupling, version_at
+from gridlink.util.durable import write_whole
 
 
 def quantities(coupling: Coupling) -> dict[str, str]:
@@ -21,24 +30,75 @@ def quantities(coupling: Coupling) -> dict[str, str]:
     return {name: "\n".join(words) for name, words in found.items()}
 
 
-class Meaning:
-    def __init__(self, target: Target) -> None:
-        self._target, coupling = target, target.coupling
-        read, specs = coupling.input, coupling.fields
-        self._totals = sorted(name for name, spec in specs.items() if spec.extensive)
-        self._components = sorted(set().union(*coupling.vectors[len(read.vectors) :]))
-        staying = (read.original or read).fields  # One that an edit adds changes no other.
-        gains = tuple(
-            [n for n in names if n in staying] for names in (self._totals, self._components)
-        )
-        self.name = hashlib.sha256(repr(gains).encode()).hexdigest()[:8] if any(gains) else ""
-        """Empty if the run file has neither key, as under 0.3.0."""
+class _Kind(NamedTuple):
+    is_total: bool = False
+    vectors: tuple[tuple[str, str], ...] = ()
 
-    @cached_property
-    def fields(self) -> list[str]:
-        """Those whose values would differ under another name. It waits for the producer."""
-        target = self._target
-        if target.is_sources:
-            return []
-        is_turned = any(grid.cells([]).angle is not None for grid in (target.grid, target.source()))
-        return self._totals + (self._components if is_turned else [])
+
+_Kinds = dict[str, dict[str, _Kind]]
+"""By part and field."""
+
+
+class Meaning:
+    """That of the read which a rank is writing."""
+
+    def __init__(self, target: Target, folder: Path, grid_of: Callable[[str, str], Grid]) -> None:
+        self._coupling, self._folder, source = target.coupling, folder, cache(grid_of)
+        self._targets = {
+            part.name: Target(part, target.grid, partial(source, part.producer, part.output.grid))
+            for part in target.coupling.each_part()
+        }
+        self.follow(target.coupling.first)
+
+    def follow(self, t: int) -> None:
+        """A read from before an edit has the fields and vectors of its time."""
+        begin = self._coupling.window(t)[0]
+        self._kinds = {part.name: _kinds(part, begin) for part in self._coupling.each_part()}
+        self._text = msgspec.json.encode(self._kinds, order="sorted")
+        self.name = hashlib.sha256(self._text).hexdigest()[:12]
+
+    def keep(self) -> None:
+        """Before anything is signed with its name."""
+        if not (file := self._file(self.name)).exists():
+            write_whole(file, self._text, 0o666)
+
+    def changed(self, name: str) -> set[str]:
+        """The fields whose values differ under that name. It may wait for their producers."""
+        found = set()
+        for part, kinds in ({} if name == self.name else self._under(name)).items():
+            target = self._targets[part]
+            for field in kinds.keys() & self._kinds[part].keys():
+                old, new = kinds[field], self._kinds[part][field]
+                if old == new or target.is_sources:
+                    continue
+                if old.is_total != new.is_total or target.may_turn():
+                    found.add(field)
+        return found
+
+    def _under(self, name: str) -> _Kinds:
+        """Without its file, each field that may have gained something is taken to have."""
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            kinds = msgspec.json.decode(self._file(name).read_bytes(), type=_Kinds)
+            return {part: kinds[part] for part in kinds.keys() & self._kinds.keys()}
+        read, specs = self._coupling.input, self._coupling.fields
+        totals = sorted(field for field, spec in specs.items() if spec.extensive)
+        components = sorted(set().union(*self._coupling.vectors[len(read.vectors) :]))
+        first = (read.original or read).fields
+        gains = tuple([n for n in names if n in first] for names in (totals, components))
+        by_0_4 = hashlib.sha256(repr(gains).encode()).hexdigest()[:8] if any(gains) else ""
+        plain = dict.fromkeys([] if name == by_0_4 else totals + components, _Kind())
+        return dict.fromkeys(self._kinds, plain)
+
+    def _file(self, name: str) -> Path:
+        return self._folder / f"{name}.meaning"
+
+
+def _kinds(part: Coupling, begin: int) -> dict[str, _Kind]:
+    """Today's vectors hold in an earlier version too, for the fields that it shares with today."""
+    read, version = part.beginning_at(begin), version_at(part.input, begin)
+    todays = {name for name in read.fields if not version or version.served.get(name, name) == name}
+    vectors = sorted({*read.vectors, *filter(todays.issuperset, part.vectors)})
+    return {
+        name: _Kind(bool(spec.extensive), tuple(pair for pair in vectors if name in pair))
+        for name, spec in read.fields.items()
+    }

@@ -106,6 +106,10 @@ class Month:
             self._count(first, end, frame, {} if begin == first else self._same_meaning())
         return (first, last) if end == last else None
 
+    def has_passed(self, end: int) -> bool:
+        """Whether a read that ends then would not be counted again."""
+        return self._reach is not None and end <= self._reach[1]
+
     def means(self) -> Frame:
         """By the same formula as a mean read of the whole month."""
         assert self._reach
@@ -176,16 +180,15 @@ class Month:
 
     def _same_meaning(self) -> dict[str, Floats]:
         """The totals, with NaN for fields that have become something else since."""
-        if self._meaning is None or self._meant == self._meaning.name:
-            return self._totals
-        for name in self._meaning.fields:
+        changed = self._totals.keys() & (
+            self._meaning.changed(self._meant) if self._meaning else ()
+        )
+        for name in sorted(changed):
             log.warning(
                 '%s: "%s" has changed its meaning, so this month has no mean of it',
                 *(self._coupling.key, name),
             )
-        return self._totals | {
-            name: self._totals[name] * np.nan for name in self._totals.keys() & self._meaning.fields
-        }
+        return self._totals | {name: self._totals[name] * np.nan for name in changed}
 
     def _unedited(self, totals: Mapping[str, Floats]) -> dict[str, Floats]:
         """Those that are of the same quantity as the latest frame's fields."""

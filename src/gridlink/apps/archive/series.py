@@ -23,7 +23,7 @@ import logging
 import os
 import re
 import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from math import inf, isinf
@@ -32,7 +32,7 @@ from typing import BinaryIO
 
 from gridlink.apps.archive.peers import Peers, shared
 from gridlink.errors import ConfigError, DataLost
-from gridlink.util.durable import make_folder, sync_folder
+from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.exclusive import unused
 
 log = logging.getLogger(__name__)
@@ -59,8 +59,9 @@ class Series:
         cells: range,
         size: int,
         before_making: Callable[[], None] = lambda: None,
-        meaning: str = "",
-        blank: Callable[[str, range], Extents] = lambda *_: (),
+        meaning: Callable[[], str] = lambda: "",
+        changed: Callable[[str], Collection[str]] = lambda _: (),
+        blank: Callable[[str, Collection[str], range], Extents] = lambda *_: (),
         refit: Refit = _no_refit,
         may_lack: Callable[[str], bool] = lambda _: True,
         life: Callable[[], str] = lambda: "",
@@ -69,17 +70,19 @@ class Series:
         """This rank writes `cells` of a grid of `size`. Both folders are on one file system.
 
         `before_making` may raise, if folders that have gone must not be made anew. `blank` gives
-        the bytes that strike out what a band of cells was given under another `meaning`. A file
+        the bytes that strike out the fields of a band that have `changed` their `meaning`. A file
         that some rank has passed over is an error, unless the series `may_lack` it. Marks are
         signed with the name of the rank's `life`.
         """
         self._meaning, self._blank, self._refit, self._may_lack = meaning, blank, refit, may_lack
         self._before_making, self._life, self._is_abandoned = before_making, life, is_abandoned
+        self._changed = changed
         self._folder = folder
         self._drafts = drafts
         self._cells = cells
         self._band = f"{cells.start}-{cells.stop}"
         self._token = drafts.with_name(f"{drafts.name}.{self._band}")
+        self._last = drafts.with_name(f"{drafts.name}.finished")
         self._size = size
         self._unfinished: dict[str, Extents] = {}
         self._forms: dict[str, str] = {}
@@ -148,7 +151,7 @@ class Series:
 
     def _kept_for(self, form: str) -> str:
         assert self._peers is not None
-        return f"{form}.{self._meaning}.{self._peers.run}"
+        return f"{form}.{self._meaning()}.{self._peers.run}"
 
     def vouched(self, name: str, form: str, length: int) -> Iterator[tuple[range, Path]]:
         """The bands that this history has written or agreed to in this form, and where they are."""
@@ -159,7 +162,7 @@ class Series:
             if _form_of(place) == form:
                 if self._doubted(name, place):
                     self._peers.ask()
-                bands = [b for b in self._sure(name, place) if (b, self._meaning) in _marks(place)]
+                bands = list(self._sure(name, place) & self._alike(place))
         yield from ((band, draft / "data") for band in bands)
 
         def compared() -> dict[range, Path]:
@@ -177,13 +180,28 @@ class Series:
     def _comparisons(self, name: str) -> list[str]:
         return [note.name for note in self._drafts.glob(f"{name}.compared/*")]
 
-    def write(self, name: str, extents: Extents, form: str = "") -> None:
+    def last_finished(self) -> str:
+        """The file that last came into sight in this history, wherever it is now, or empty."""
+        with suppress(FileNotFoundError):
+            name, _, life = self._last.read_text(errors="replace").partition("/")
+            return "" if life and self._is_abandoned(life) else name
+        return ""
+
+    def _note_finished(self, name: str) -> None:
+        write_whole(self._last, f"{name}/{self._life()}".encode(), 0o666)
+
+    def is_marked(self, name: str) -> bool:
+        """Whether a draft has just these cells, from any history."""
+        return any(self._draft(name).glob(f"{self._band}.*"))
+
+    def write(self, name: str, extents: Extents, form: str = "", again: bool = False) -> None:
         """Put this rank's bytes on disk. The numbers in the names give the files' order.
 
-        A file keeps the `form` that it was begun in, though the run file is edited meanwhile.
+        A file keeps the `form` that it was begun in, though the run file is edited meanwhile. One
+        that is written `again` was finished once, so it is no loss if other ranks pass it over.
         """
         extents, self._forms[name] = list(extents), form
-        self._while_in_place(name, extents)
+        self._while_in_place(name, extents, again)
         self._unfinished[name] = extents
 
     def finish(self) -> None:
@@ -197,7 +215,7 @@ class Series:
         """
         extents, draft = list(extents), self._draft(name)
         with suppress(FileNotFoundError), _opened(draft) as place:
-            if (self._cells, self._meaning) in _marks(place):
+            if self._cells in self._alike(place):
                 theirs = self._fitted(extents, form, _form_of(place) or form)
                 return _differs(draft / "data", [each for each in theirs if each[0]], 0)
         with suppress(FileNotFoundError):
@@ -225,8 +243,8 @@ class Series:
     def adopt(self, name: str) -> None:
         """Vouch for what an abandoned history wrote in these cells: it has proved the same."""
         with suppress(FileNotFoundError), _opened(self._draft(name)) as place:
-            withdrawn = [b for b in self._withdrawn(place) if (b, self._meaning) in _marks(place)]
-            if _covers(self._abandoned_marks(place) + withdrawn, self._cells):
+            withdrawn = self._withdrawn(place) & self._alike(place)
+            if _covers(self._abandoned_marks(place) | withdrawn, self._cells):
                 self._mark(place, "written")
                 os.fsync(place)
         self.finish()
@@ -247,8 +265,10 @@ class Series:
         drafts = (draft.stem for draft in self._drafts.glob("*.draft"))
         return max([*drafts, *(file.name for file in self.files(pattern))], key=order, default="")
 
-    def take_back(self, pattern: re.Pattern[str], first: str, to: Path) -> int:
-        """Drop the drafts from this name on, and move such files. Gives how many were moved."""
+    def take_back(self, pattern: re.Pattern[str], before: str, first: str, to: Path) -> int:
+        """Drop the drafts from the name `first` on, and move such files. Gives how many moved."""
+        if order(self.last_finished()) >= order(first):
+            self._note_finished(before)
         for draft in self._drafts.glob("*.draft"):
             if order(draft.stem) >= order(first):
                 _drop(draft)
@@ -260,9 +280,9 @@ class Series:
             sync_folder(folder)
         return len(files)
 
-    def _while_in_place(self, name: str, extents: Extents) -> None:
+    def _while_in_place(self, name: str, extents: Extents, again: bool = False) -> None:
         """Write a file's bytes, if one is named, and start again if the folder is moved."""
-        kind = "rewritten" if name in self._unfinished else "written"
+        kind = "rewritten" if again or name in self._unfinished else "written"
         for _ in range(_MOST_TRIES):
             if not (self._token.exists() and self._drafts.exists()):
                 self._before_making()
@@ -304,7 +324,8 @@ class Series:
                     form = _settle_form(place, own)
                     extents = self._fitted(extents, own, form)
                     for band, meaning in _marks(place):
-                        if meaning != self._meaning and (struck := list(self._blank(own, band))):
+                        if fields := self._changed(meaning):
+                            struck = list(self._blank(own, fields, band))
                             log.warning("%s: fields that changed their meaning have gaps", name)
                             self._write_data(place, self._fitted(struck, own, form))
                     self._write_data(place, extents)
@@ -313,7 +334,7 @@ class Series:
 
     def _has_written(self, draft: Path) -> bool:
         with suppress(FileNotFoundError), _opened(draft) as place:
-            is_marked = any(draft.glob(f"{self._band}.*"))
+            is_marked = self.is_marked(draft.stem)
             return is_marked and self._cells not in self._abandoned(place) | self._withdrawn(place)
         return False
 
@@ -321,7 +342,7 @@ class Series:
         if life := self._life():
             _touch(place, f"by.{self._band}.{life}")
         os.fsync(place)
-        _touch(place, ".".join(filter(None, (self._band, self._meaning, kind))))
+        _touch(place, ".".join(filter(None, (self._band, self._meaning(), kind))))
         if self._peers:
             with suppress(FileNotFoundError):
                 os.unlink(_note("withdrawn", self._cells, self._peers.run), dir_fd=place)
@@ -355,10 +376,12 @@ class Series:
         signed = [(range(int(by[1]), int(by[2])), self._is_abandoned(by[3])) for by in found]
         return {band for band, _ in signed} - {band for band, gone in signed if not gone}
 
-    def _abandoned_marks(self, place: int) -> list[range]:
-        """Under this rank's meaning."""
-        abandoned = self._abandoned(place)
-        return [b for b, meaning in _marks(place) if b in abandoned and meaning == self._meaning]
+    def _abandoned_marks(self, place: int) -> set[range]:
+        return self._abandoned(place) & self._alike(place)
+
+    def _alike(self, place: int) -> set[range]:
+        """The bands that were written with this rank's meaning of each field."""
+        return {band for band, meaning in _marks(place) if not self._changed(meaning)}
 
     def _fitted(self, extents: Extents, own: str, form: str) -> Extents:
         return extents if own == form else self._refit(extents, own, form)
@@ -384,6 +407,8 @@ class Series:
                 if not self._publish(earlier) and any(earlier.glob("*.written")):
                     self._give_up(earlier)
                 _drop(earlier)
+            with suppress(FileNotFoundError):  # It has gone with the archive.
+                self._note_finished(draft.stem)
             _drop(draft)  # Until now, it has told a later life of the earlier ones.
             unfinished.clear()
 

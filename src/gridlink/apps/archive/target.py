@@ -38,6 +38,10 @@ class Target:
         own, theirs = (cells.take(own.mask & theirs.mask) for cells in (own, theirs))
         return np.array_equal(own.lon, theirs.lon) and np.array_equal(own.lat, theirs.lat)
 
+    def may_turn(self) -> bool:
+        """Whether components arrive otherwise as a vector than one by one."""
+        return _has_angle(self.grid) or _has_angle(self.source())
+
     def angle(self) -> Floats | None:
         """Of the axes along which vectors are written."""
         directed = self._components() or _has_angle(self.grid)

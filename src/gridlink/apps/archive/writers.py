@@ -112,7 +112,7 @@ class Writers:
         if self.is_refused(run) or self.strangers():
             return False
         before = self._sharing()
-        resumed = any(other.run == run for other in before)
+        resumed = any(other.run == run or other.run in self.ancestors for other in before)
         if self._agree(before, run, resumed):
             self._make(entry)
             if self._agree(self._sharing(), run, resumed) and not self.strangers():

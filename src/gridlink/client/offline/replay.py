@@ -77,6 +77,7 @@ class RecordingLink(Link):
 
     def _prepare(self) -> None:
         root, inputs = self._root, inputs_of(self.run.components, self.component)
+        self._refuse_renamed_components(inputs)
         adopt(root, self.run_id, self.run)
         if self.rank == 0:
             sign(root, self.folder)
@@ -93,6 +94,17 @@ class RecordingLink(Link):
                 reels.append(CountedTrack.create(root, counted, share))
             self._tracks[name] = track = Track.create(root, coupling, share)
             self._reels[name] = [*reels, track]  # The last vouches for the others.
+
+    def _refuse_renamed_components(self, inputs: Mapping[str, Coupling]) -> None:
+        """A replay names all its frames' components by the last run file."""
+        for name, old in inputs_of(read_label(self._root).run.components, self.component).items():
+            before, now = map(self._labels._component_names, (old, inputs[name]))
+            for field in before.keys() ^ now.keys():
+                if (before | now)[field] not in ("", inputs[name].fields[field].standard_name):
+                    raise ConfigError(
+                        f"{self._root} was begun before an edit of `vectors`, by which "
+                        f'"{field}" lies along other axes. Record into another folder.'
+                    )
 
     def _coverage(self, coupling: Coupling) -> Floats:
         found, share = super()._coverage(coupling), self._shares[coupling.input.grid]

@@ -1,0 +1,18 @@
+# Without a start, tidying away the oldest file shifted the forcing
+
+`parts9/05`
+
+**Found by** an independent tester (a model) of the ready-made components.
+
+**How it showed.** The second job put hour 48's record at 24 hours, and exited with 0.
+
+**Cause.** Time 0 was worked out anew from each job's files.
+
+**Fix.** The stand-in notes it in the run's folder, and once it has put a step refuses files that begin at another time. Going on by the noted time was
+rejected: other files with other dates may be meant to count from their own beginning. Removing the note allows that.
+
+**Cost.** That step, for such a change of files.
+
+**Left.** 0.4.0 wrote no note, and `gridlink branch` does not copy it, so the first job after either is not checked. Nor are files with `--cycle`.
+
+**Tests.** `test_without_a_start_files_that_begin_later_do_not_shift_the_series`, and tests/known_issues/test_files_and_settings.py.

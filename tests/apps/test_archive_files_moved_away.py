@@ -1,0 +1,63 @@
+"""Finished files go to tape between jobs, and some of their reads are then made again."""
+
+import shutil
+
+import pytest
+
+from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restore
+from tests.apps.test_archive_histories import DAILY, daily_job, means, rewind
+from tests.apps.test_what_an_edit_inherits import TWO_RANKS
+from tests.runs.test_edits import edit
+
+MEAN = 'inputs.sea = { from = "ocean.surface", reduce = "mean", lag = "1d", max_behind = 40 }'
+MEANS = DAILY.format(ranks=1, archiver=MEAN)
+
+
+def to_tape(out, spared=0):
+    for file in sorted(out.glob("*.nc"))[spared:]:
+        file.unlink()
+
+
+def restored_in_mid_month(start_run, tmp_path):
+    """Gives the run, and the archiver's options. The month's totals are three days ahead."""
+    run, options = start_run(MEANS, up=False), ("--monthly", "--out", tmp_path / "a")
+    daily_job(run, range(2), *options).result()
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    daily_job(run, range(2, 5), *options).result()
+    to_tape(tmp_path / "a")
+    return restore(run, tmp_path), options
+
+
+@pytest.mark.parametrize("value", [0, 100])
+def test_a_month_has_no_days_of_an_abandoned_history(start_run, tmp_path, value):
+    run, options = restored_in_mid_month(start_run, tmp_path)
+    rank = daily_job(run, range(2, 31), *options, value=value)
+    assert ("another run" in rank.output) == bool(value)
+    assert means(tmp_path / "a/monthly") == pytest.approx([] if value else [15])
+
+
+def test_a_rank_that_is_behind_takes_no_finished_day_for_lost(start_run, tmp_path):
+    run = even_job(start_run(f'run.end = "3d"{TWO_RANKS}'), range(3), out := tmp_path / "a")
+    assert job(edit(run, TWO_RANKS), [3, 4], out, [0]) == [0]
+    to_tape(out, spared=1)
+    assert job(run, [5], out) == [0, 0]
+    assert means(out) == [0, 3, 4, 5]
+
+
+def test_nor_does_one_whose_reads_the_run_has_forgotten(start_run, tmp_path):
+    run = even_job(start_run(TWO_RANKS), range(2), out := tmp_path / "a")
+    assert job(run, range(2, 5), out, [0]) == [0]
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    assert job(run, [], out, [1]) == [0]
+    shutil.copytree(run.dir / "lives", tmp_path / "backup/lives", dirs_exist_ok=True)
+    to_tape(out)
+    assert job(restore(run, tmp_path), [5], out) == [0, 0]  # As after a power cut.
+    assert means(out) == [5]
+
+
+def test_after_a_rewind_just_the_days_from_the_cut_come_again(start_run, tmp_path):
+    run = even_job(start_run(TWO_RANKS), range(4), out := tmp_path / "a")
+    to_tape(out)
+    rewind(run, "2d")
+    assert job(run, [2, 3], out, value=100) == [0, 0]
+    assert means(out) == [102, 103]

@@ -1,0 +1,97 @@
+"""An edit in mid-month takes the mean of just those fields whose meaning it changes."""
+
+import numpy as np
+import pytest
+import xarray
+
+from gridlink import Grid
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_gains import DAY, GRID, OPTIONS
+from tests.runs.test_edits import edit
+
+TOTAL, PAIR = "{ extensive = true }", 'vectors = [["u", "v"]]'
+
+
+def text(b=None, read=PAIR):
+    return f"""
+        run.start = "2030-02-01"
+        [components.ocean]
+        ranks = 1
+        checkpoint_every = "1d"
+        [components.ocean.outputs.surface]
+        every = "1d"
+        fields = {{ u = {{}}, v = {{}}, a = {TOTAL} {f", b = {b}" if b else ""} }}
+        [components.archiver]
+        ranks = 1
+        [components.archiver.inputs.sea]
+        from = "ocean.surface"
+        reduce = "mean"
+        lag = "1d"
+        {read}
+    """
+
+
+def job(run, days, grids=(("ocean", GRID),)):
+    rank = start_archiver(run.up(), *OPTIONS)
+    links = [run.join(name, grid=grid) for name, grid in grids]
+    for day in days:
+        for link in links:
+            names = link.spec.outputs["surface"].fields
+            link.put("surface", day * DAY, dict.fromkeys(names, np.ones(link.cell_shapes[""])))
+            if link.spec.checkpoint_every:
+                link.checkpoint((day + 1) * DAY)
+    for link in links:
+        link.close()
+    rank.result()
+    run.down()
+
+
+def with_a_mean(run):
+    month = xarray.load_dataset(run.dir / "archive/monthly/sea_2030-02.nc")
+    return "".join(name for name in "abuv" if name in month and month[name].notnull().any())
+
+
+@pytest.mark.parametrize(
+    ("texts", "wanted"),
+    [
+        ((text(), text("{}"), text(TOTAL)), "auv"),
+        ((text("{}"), text("{}"), text(TOTAL)), "auv"),
+        ((text(TOTAL), text(TOTAL), text()), "auv"),
+        ((text(), text(), text(read="")), "a"),
+        ((text(), text(TOTAL), text(TOTAL)), "abuv"),
+    ],
+    ids=["an added field gains", "a field gains", "a total goes", "a vector goes", "no edit"],
+)
+def test_only_the_changed_fields_have_no_mean(start_run, texts, wanted):
+    texts = [each.replace("02-01", "01-31") for each in texts]
+    run = start_run(texts[0], up=False)
+    for each, days in zip(texts, ([0], range(1, 9), range(9, 29)), strict=True):
+        job(edit(run, each), days)
+    assert with_a_mean(run) == wanted
+
+
+def test_a_merge_whose_first_part_is_on_the_archives_grid_mixes_no_meanings(start_run):
+    plain = """
+        run.start = "2030-02-01"
+        [components]
+        land = { ranks = 1, outputs.surface = { every = "1d", fields = { a = "1", b = {} } } }
+        ocean = { ranks = 1, outputs.surface = { every = "1d", fields = { a = "1", b = {} } } }
+        archiver.ranks = 1
+        [components.archiver.inputs.sea]
+        every = "1d"
+        merge.land = { from = "land.surface", reduce = "mean", lag = "1d" }
+        merge.ocean = { from = "ocean.surface", reduce = "mean", lag = "1d" }
+    """
+    grids = ("land", Grid.rectilinear([0, 1], [-1, 0, 1])), ("ocean", GRID)
+    job(run := start_run(plain, up=False), range(9), grids)
+    job(edit(run, plain.replace("{}", TOTAL)), range(9, 28), grids)
+    assert with_a_mean(run) == "a"
+
+
+def test_a_day_or_month_that_was_moved_away_does_not_come_back_with_another_meaning(start_run):
+    """Only with an end does the next job make the last read again."""
+    job(run := start_run('run.end = "28d"' + text("{}"), up=False), range(28))
+    for file in list(run.dir.glob("archive/**/*.nc")):
+        file.unlink()
+    job(edit(run, text(TOTAL)), [28])
+    assert [file.name for file in run.dir.glob("archive/**/*.nc")] == ["sea_2030-03-01.nc"]

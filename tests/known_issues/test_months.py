@@ -1,0 +1,56 @@
+"""Open bugs of monthly means, and of archives that lack the notes of today's archiver."""
+
+import numpy as np
+import pytest
+
+from tests.apps import test_archive_meanings as meanings
+from tests.apps.test_archive_files_moved_away import MEANS, restored_in_mid_month
+from tests.apps.test_archive_histories import daily_job, means, rewind
+from tests.known_issues.verdict import open_bug, promised
+from tests.runs.test_edits import edit
+
+
+@open_bug("parts9/01")
+def test_a_month_of_0_4_0_has_no_days_of_an_abandoned_history(start_run, tmp_path):
+    run, options = restored_in_mid_month(start_run, tmp_path)
+    (digests,) = tmp_path.glob("a/.gridlink/*/*.digests")
+    digests.unlink()  # That release kept none.
+    daily_job(run, range(2, 31), *options, value=100)
+    right = pytest.approx([15 + 100 * 29 / 31])
+    promised((found := means(tmp_path / "a/monthly")) in ([], right), found)
+
+
+@open_bug("parts9/04")
+def test_a_month_outlives_a_rewind_to_a_cut_that_was_none_when_it_was_read(start_run):
+    daily_job(run := start_run(MEANS, up=False), range(4), "--monthly").result()
+    for copy in list(run.dir.glob("archive/.gridlink/*/*.cut")):
+        copy.unlink()  # None is made at such a time.
+    rewind(run, "2d")
+    daily_job(run, range(2, 31), "--monthly").result()
+    promised(means(run.dir / "archive/monthly"), "the month has no file")
+
+
+@open_bug("parts9/06")
+def test_the_last_day_of_0_4_0_does_not_come_back_with_another_meaning(start_run):
+    meanings.job(run := start_run('run.end = "1d"' + meanings.text("{}"), up=False), [0])
+    for file in (day := run.dir / "archive/sea_2030-02-01.nc"), *run.dir.rglob("steps.finished"):
+        file.unlink()  # The one goes to tape, and that release did not write the other.
+    meanings.job(edit(run, meanings.text(meanings.TOTAL)), [1])
+    promised(not day.exists(), "it is written again, as a total")
+
+
+@open_bug("parts9/03")
+def test_a_month_of_0_4_0_mixes_no_meanings_of_an_added_field(start_run):
+    plain = [
+        meanings.text(b).replace(f"a = {meanings.TOTAL}", "a = {}")
+        for b in (None, "{}", meanings.TOTAL)
+    ]
+    first, added, gained = (each.replace("02-01", "01-31") for each in plain)
+    meanings.job(run := start_run(first, up=False), [0])
+    meanings.job(edit(run, added), range(1, 9))
+    (file,) = run.dir.rglob("*.totals")
+    totals = dict(np.load(file), meaning=np.array(""))  # As that release named it.
+    with file.open("wb") as stream:
+        np.savez(stream, **totals)
+    meanings.job(edit(run, gained), range(9, 29))
+    promised("b" not in meanings.with_a_mean(run), "means and totals are added up")
