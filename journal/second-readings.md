@@ -18,3 +18,38 @@ the bugs' own files. Only the one that says so was tried with its rule taken out
 | `test_one_scratch_mask_serves_arrays_that_are_masked_for_a_get_alone` | Deleted, and its program is now refused. That is a break with 0.4.0, not a correction |
 | Second-order maps | Stricter for totals. The case of `normalize = "cell"` and the expected failure became refusals |
 | `tools6/07 --ahead` | The script is right: reads are promised back to `restart_time`. It is an open bug, though a loud one |
+
+## The last session
+
+Another developer (a model) read these, and had written none of them either. Where a test of `c43abd6` was changed or deleted, its old
+form was also run on the new source. "Old form passes" says that the change was not needed to get it through.
+
+### Stand-ins and archives, from `56c46b3` to `1cfed7a`
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_model_with_checkpoints_reads_what_it_does_in_an_unbroken_run` | Stricter: two ranks, one without sources. Its lines are sorted, but each has its rank and time |
+| `test_a_model_that_cannot_restart_is_not_started_twice` | Stricter: the refused job makes no read, and the next makes all |
+| `test_a_mask_that_has_widened_stays_so_with_files_that_have_less` | As strict: the same values, now with no option |
+| `test_the_mask_stays_for_an_archiver_that_has_taken_it_and_fills` | Narrower, and rightly. An archiver that does not fill must now write an unbroken run's files, by `test_its_archive_is_that_of_an_unbroken_run` |
+| `test_no_file_has_values_of_both_meanings` | It was weakened by a patch of the launcher, and `c43abd6` restored it |
+| The expected failures of `parts3/02` and `edits2/02`, deleted | Sound. The fixture `restored` has both cases of the first, and its test demands exact statuses and values. The old form of the second passes |
+
+### Since `c43abd6`
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_rank_that_has_only_land_keeps_in_step_and_ends_with_the_job`, `test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint` | As strict: each only waits for more before `down`, and asserts the same. The old wait could hold by the last job's cursor, and a rank that joins after `down` is meant to get `RunStopped` |
+| `test_a_kept_frame_keeps_its_mask_and_a_kept_mask_follows_if_asked_to` | Sound: the old one demanded a refusal of right input. That input must now be filled, and four ways to share a mask with a stranger must still be refused |
+| `test_no_mask_widens_until_all_ranks_are_at_one_read` | Stricter: a plain read too, and the advice is tried. Old form passes |
+| `test_a_model_that_cannot_restart_is_not_started_twice`, again | A harder case in place of the plain one: the stand-in is slow, and inside a script. Old form passes |
+| `test_fields_of_a_get_share_only_what_they_agree_in` | Stricter by one refusal |
+| The expected failures of `experiments/06` (compressed files) and `values4/04` (a guest that comes first) | Old forms pass, and the plain tests demand the values too |
+| That of `stored/01` | Sound. Its old form still fails, since it patched the local launcher into a state that no user has. The new test has four machines with their own folders |
+| That of `stored/03` | Other behaviour: a refusal that changes nothing, where it asked for the old weights. Of the two ways forward, only the renaming is tested |
+
+### The disputed `edits8/04`
+
+It is no bug. The script wants `fill = "nearest"` to reach cells that are invalid in a step, and docs/methods.md says that those are not filled.
+What is promised is that after a mask widens, every read is that of a run which had all the files from its start. With the script's own files and
+model, such a run has the same holes in hours 24 to 26, and in all before. Its values and fractions from hour 24 to 47 equal the chain's, bit for bit.

@@ -41,7 +41,7 @@ takes views before the first get, is refused until it says so. So is a scratch m
 
 **A wrong guess.** The mark was at first numpy's own `sharedmask`. But numpy clears that for a result such as `-frame["x"]`, which does share
 its mask, so a get into it changed the kept frame's (`core7/06`, found by an independent tester (a model) of the core). The mark is now an attribute
-of Gridlink's. Test: `test_a_kept_frame_keeps_its_mask_and_an_early_view_follows_if_asked_to`.
+of Gridlink's. Test: `test_a_kept_frame_keeps_its_mask_and_a_kept_mask_follows_if_asked_to`.
 
 **What is left.** An array with views for both values and mask is in every attribute like `big[1:-1]`, and writes through. And a result such as `-sst`
 that is made after the first get into `sst` follows its mask, as a view would. Refusing every mask that anything else can see would close both. But it would refuse

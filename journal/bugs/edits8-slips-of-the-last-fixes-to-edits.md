@@ -10,7 +10,7 @@
 | `edits8/01` | A consumer that gained checkpoints was sent back to 0 | No note of an `initial` read was taken to mean that none was made | That holds only for a consumer that has made no other call |
 | `edits8/02` | A model that gets the step before was sent back a step | The fix of `edits7/03` | Undone. The two kinds of model leave the same puts and reads, and this one works under 0.4.0 |
 | `edits8/05` | A new input's `initial` records miss `restart_time` if its producer is a put ahead | They are counted back from the first window | Open; no fix was tried |
-| `edits8/04` | Saved steps are no longer filled in the cells that a mask has gained | Those cells are now invalid there, not masked | Left as it is. A refusal was built, and failed `test_a_chain_whose_ice_spreads_reads_what_an_unbroken_run_does`: an unbroken run gives those same frames. No second reader has checked that judgement |
+| `edits8/04` | Saved steps are no longer filled in the cells that a mask has gained | Those cells are now invalid there, not masked | Left as it is. A refusal was built, and failed `test_a_chain_whose_ice_spreads_reads_what_an_unbroken_run_does`: an unbroken run gives those same frames. A [second reader](../second-readings.md#the-disputed-edits804) agrees |
 
 The whole suite then showed that the refusal of a gain within a read also stopped a stored archive of 0.3.0 from taking the keys
 that its upgrade needs. Archivers, which keep a file's meaning themselves, and runs begun by 0.3.0 are now exempt, and

@@ -14,7 +14,7 @@ that the first or the second fix took.
 **Cost.** A model that runs past the end of its file is refused up to five records late. Up to then its puts are the same
 as those of a series with a record missing, so the test of `clients/13` had to move from 04:00 to 08:00.
 
-**Test.** `test_the_record_in_force_is_taken`.
+**Test.** It went with this fix. `test_the_record_in_force_may_be_put_where_records_get_sparser` is the expected failure.
 
 **Tightened** to four times the last spacing. See `values5-06-stale-record-for-days.md`.
 

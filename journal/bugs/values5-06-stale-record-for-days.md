@@ -14,8 +14,9 @@
 
 **What is left.** In the script 24 stale puts are still taken. They are the same as those of a series that turns daily again.
 
-**Test.** `test_how_long_a_record_is_held_goes_by_the_last_spacing`, `test_an_hourly_record_is_not_held_for_four_hours`.
+**Test.** `test_how_long_a_record_is_held_goes_by_the_last_spacing`, and one of an hourly record that is held for four hours, which has become a case of
+`test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date`.
 
-**A second reading.** A developer (a model) who had not written the changes found `test_a_date_that_has_moved_may_not_stay_behind` weaker than its first form: it lets the stale puts of 04:00 and 05:00 pass. Those puts are the same as a right program's whose spacing grows, so the first form refused right input, and the difference is an open bug with its expected failure. `test_an_hourly_record_is_not_held_for_four_hours` is not as strict as the test that it replaced, but its opposite: the same right forecast, hourly and then six-hourly, which 0.4.0 took, must now be refused. The refusal is loud and is in the changelog, but the test pins a cost, not a promise, and none shows that its advice works on that series.
+**A second reading.** A developer (a model) who had not written the changes found `test_a_date_that_has_moved_may_not_stay_behind` weaker than its first form: it lets the stale puts of 04:00 and 05:00 pass. Those puts are the same as a right program's whose spacing grows, so the first form refused right input, and the difference is an open bug with its expected failure. The test of the hourly record is not as strict as the test that it replaced, but its opposite: the same right forecast, hourly and then six-hourly, which 0.4.0 took, must now be refused. The refusal is loud and is in the changelog, but the test pins a cost, not a promise, and none shows that its advice works on that series.
 
 **Replaced** by a rule of one spacing, which takes none of those 24 but the first. See `values2-02-held-record.md`.
