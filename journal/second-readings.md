@@ -46,7 +46,8 @@ form was also run on the new source. "Old form passes" says that the change was 
 | `test_fields_of_a_get_share_only_what_they_agree_in` | Stricter by one refusal |
 | The expected failures of `experiments/06` (compressed files) and `values4/04` (a guest that comes first) | Old forms pass, and the plain tests demand the values too |
 | That of `stored/01` | Sound. Its old form still fails, since it patched the local launcher into a state that no user has. The new test has four machines with their own folders |
-| That of `stored/03` | Other behaviour: a refusal that changes nothing, where it asked for the old weights. Of the two ways forward, only the renaming is tested |
+| That of `stored/03` | Other behaviour: a refusal that changes nothing, where it asked for the old weights. Of the two ways forward, the test tries the renaming; the other was tried once |
+| `test_only_integers_are_taken_for_packed`, `test_edges_with_one_reading_are_taken` | Narrower than their first forms. Packed floats, and one column that runs west, are now refused. Both are ambiguous and have upgrade steps, but they are breaks with 0.4.0 |
 
 ### The disputed `edits8/04`
 
