@@ -12,7 +12,7 @@ from tests.known_issues.verdict import open_bug, promised
 def test_a_large_shard_is_encoded_before_its_broker_is_suspected():
     """A holder does that in one turn, and is suspected after a second without a heartbeat."""
     memory, state = MemoryBudget(1 << 40), ShardState(1)
-    pieces = {t: Blob(memory, t.to_bytes(16), 100) for t in range(1_500_000)}
+    pieces = {t: Blob(memory, t.to_bytes(16), 100) for t in range(3_000_000)}
     stream = OutputState(1, feeds={"air.sea": Retention(0, pieces)})
     state.members["ocean"] = {0: RankState(pieces[0], {"out": stream}, {}, False)}
     began = time.thread_time()
