@@ -160,6 +160,13 @@ def test_a_job_that_loses_the_seeds_node_is_requeued_and_resumes(start_run, subm
     assert all(reads(run, "ocean", rank) == [*range(6), *range(4, 12)] for rank in range(5))
 
 
+def test_so_does_one_that_was_given_redecompose(start_run, submit):
+    run = start_run(coupled(checkpoints=True, ranks=5), up=False)
+    (run.path / "hold-ocean-6").touch()
+    submit(run, "--redecompose", steer=losing("node1")).result()
+    assert "All components finished" in (run.path / "slurm-1.out").read_text()
+
+
 def test_a_job_that_outlives_a_node_leaves_the_rest_to_the_next(start_run, submit):
     run = start_run(coupled(checkpoints=True, ranks=5), up=False)
     (run.path / "hold-ocean-6").touch()

@@ -96,11 +96,21 @@ class Launcher(ABC):
 
     def closed_before_stop(self, tasks: Iterable[Task]) -> bool:
         """Whether all their ranks had closed when someone else began to stop the run."""
+        return self.open_at_stop(tasks) == []
+
+    def open_at_stop(self, tasks: Iterable[Task]) -> list[Task] | None:
+        """Those with a rank that had not closed by then, if that is known."""
         with suppress(ConfigError):
             ranks = admin.last_status(self.folder).ranks
             closed = {(rank.component, rank.rank) for rank in ranks if rank.state == "closed"}
-            return all((c, r) in closed for c, some in self.ranks(tasks).items() for r in some)
-        return False
+            return [
+                task
+                for task in tasks
+                if any(
+                    (task.component, r) not in closed for r in self.ranks([task])[task.component]
+                )
+            ]
+        return None
 
     def look_for_losses(self) -> None:  # noqa: B027
         """Find out whether a task that has just ended did so with its node. Raises if it cannot."""
@@ -196,7 +206,7 @@ class LocalLauncher(Launcher):
 
     def stop(self, failed: bool) -> None:
         try:
-            local.down(self.folder)
+            local.down_own_job(self.folder)
         finally:
             if self.folder.removed:  # They have nowhere to write, and no lock to be found by.
                 for broker in self._brokers.values():

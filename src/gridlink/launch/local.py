@@ -93,6 +93,15 @@ def down(folder: RunFolder) -> None:
         _down(folder)
 
 
+def down_own_job(folder: RunFolder) -> bool:
+    """As `down`, for a supervisor. False if its job is over, and the brokers are a later one's."""
+    folder.manifest()
+    with locks.turn(folder):
+        if is_own := not folder.resumed_file.exists():
+            _down(folder)
+    return is_own
+
+
 def _abandon_start(folder: RunFolder, sound: bool) -> None:
     """The coordinator may have opened the shards already, and only `down` closes them.
 

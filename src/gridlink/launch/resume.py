@@ -34,7 +34,8 @@ def begin_job(
     folder.create(manifest, token, apart)
     if is_upgraded and not apart:
         note_unknown(folder, manifest.run)
-    folder.stopped_file.unlink(missing_ok=True)
+    if folder.stopped_file.exists():
+        folder.stopped_file.replace(folder.resumed_file)
 
 
 def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:

@@ -137,6 +137,7 @@ class _Supervisor:
             return 128 + self._signal
         failed, kept, reported = True, {}, False
         try:
+            self._launcher.folder.resumed_file.unlink(missing_ok=True)
             self._supervise()
             failed = False
             return 0
@@ -161,7 +162,7 @@ class _Supervisor:
             raise
         finally:
             try:
-                if self._lives and not self._launcher.folder.stopped_file.exists():
+                if self._lives and not self._is_stopped():
                     with suppress(GridlinkError, OSError):
                         self._launcher.announce_relaunch(self._lives, _PARTING_PATIENCE)
                 self._end(list(self._lives))
@@ -208,6 +209,8 @@ class _Supervisor:
             self._sleep()
             if reason := launcher.folder.displacement():
                 raise RunStopped(reason)
+            if launcher.starts_all and self._is_stopped():
+                return self._see_off()
             crashes = self._collect()
             self._heed()
             if crashes and self._must_begin_again():
@@ -222,6 +225,30 @@ class _Supervisor:
     def _is_timeless(self, component: str) -> bool:
         view = self._ask(partial(admin.browse, self._launcher.folder, self._patience))
         return view.components[component].timeless
+
+    def _is_stopped(self) -> bool:
+        folder = self._launcher.folder
+        return folder.stopped_file.exists() or folder.resumed_file.exists()
+
+    def _see_off(self) -> None:
+        """After someone's `down`. It tells the run nothing, since that may be in its next job.
+
+        A task that had closed may take its time. Any other must not hang, or join the next job.
+        """
+        launcher, tasks = self._launcher, [*self._lives, *self._exited]
+        unclosed = launcher.open_at_stop(tasks)
+        unfinished = set(tasks if unclosed is None else unclosed)
+        deadline = time.monotonic() + launcher.run.lost
+        while True:
+            crashed = [crash.task for crash in self._collect()]
+            self._heed()
+            if failed := crashed + [task for task in self._exited if task in unfinished]:
+                raise self._stopped(failed[0])
+            if not self._lives:
+                return
+            if unclosed and (time.monotonic() > deadline or launcher.folder.resumed_file.exists()):
+                raise self._stopped(unclosed[0])
+            self._sleep()
 
     def _must_begin_again(self) -> bool:
         """Only if every component is one that could be restarted after a crash, or a stand-in."""
@@ -255,7 +282,7 @@ class _Supervisor:
     def _mind_the_run(self) -> None:
         self._heed()
         self._launcher.watch()
-        if self._launcher.folder.displacement() or self._launcher.folder.stopped_file.exists():
+        if self._launcher.folder.displacement() or self._is_stopped():
             raise STOPPED.error()
 
     def _relaunch(self, tasks: Collection[Task], job: bool = False) -> None:
@@ -339,9 +366,7 @@ class _Supervisor:
         for crash in sorted(crashes, key=lambda crash: bool(crash.complaint)):
             if crash.task in restarting:
                 continue
-            if self._launcher.folder.stopped_file.exists() or crash.complaint.startswith(
-                "RunStopped"
-            ):
+            if self._is_stopped() or crash.complaint.startswith("RunStopped"):
                 raise self._stopped(crash.task)
             if RESTARTING.text in crash.complaint:  # Another machine has called for it.
                 restarting |= dict.fromkeys(self._tasks_of(crash.task.component))

@@ -130,6 +130,8 @@ class RunFolder:
     store_file = _Entry("cluster.sqlite")
     stopped_file = _Entry("stopped")
     """Exists from `down` to the next `up`."""
+    resumed_file = _Entry("resumed")
+    """What that becomes. A supervisor removes it, and so learns when a later job has begun."""
     inheritance_dir = _Entry("inheritance")
     handover_dir = _Entry("handover")
     """Exists while a change of decomposition is decided, but not yet in place."""

@@ -189,11 +189,12 @@ class Allocation(Launcher):
 
     def stop(self, failed: bool) -> None:
         self._stopping.set()
+        is_own = True
         try:
             try:
-                local.down(self.folder)
+                is_own = local.down_own_job(self.folder)
             finally:
-                if not local.await_writers(self.folder, self._any_broker_runs):
+                if is_own and not local.await_writers(self.folder, self._any_broker_runs):
                     log.warning("Cancelling the brokers' step, which did not end by itself.")
             with locks.turn(self.folder):
                 drop_taken(self.folder)
@@ -321,7 +322,8 @@ class Allocation(Launcher):
     def _prepare_folder(self) -> list[str]:
         """Brokers are named by number, not by node, so the next job finds their data anywhere."""
         folder, nodes = self.folder, self._job.nodes
-        deadline = time.monotonic() + self.run.lost if "SLURM_RESTART_COUNT" in os.environ else -inf
+        is_requeued = "SLURM_RESTART_COUNT" in os.environ
+        deadline = time.monotonic() + self.run.lost if is_requeued else -inf
         while running := locks.running(folder):  # A dead node's locks may outlast it.
             if time.monotonic() > deadline:
                 raise ConfigError(
@@ -336,7 +338,13 @@ class Allocation(Launcher):
             network = networks.choose(networks.survey(self._job), self._network)
             log.info("The nodes talk over %s.", network.interface)
             outer, address = self._job.first_address(), network.address
-        carry_over(self.run, folder, self._redecompose)  # After the refusals: it cannot be undone.
+        try:  # After the refusals: it cannot be undone.
+            carry_over(self.run, folder, self._redecompose)
+        except ConfigError as error:
+            if not (is_requeued and self._redecompose):
+                raise
+            carry_over(self.run, folder, new_cells=False)  # Its first start has changed the cells.
+            log.warning("This requeued job goes on without --redecompose. %s", error)
         had = local.brokers_before(folder)
         self._orders = slurm_node.Orders(nodes=len(nodes))
         # Heartbeats share the fields' network, so that a node which loses it counts as lost.

@@ -1,0 +1,51 @@
+"""`down` may come while the ranks of a `gridlink run` make no call, and so hear nothing."""
+
+import pytest
+
+from tests.launch.runs import STEPS
+from tests.launch.test_run import supervise
+from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
+
+HASTY, PATIENT = (LAGGING.replace('"8s"', lost) for lost in ('"5s"', '"600s"'))
+
+
+def stopped(start_run, text, held=True):
+    run = start_run(text, up=False)
+    if held:
+        (run.path / "hold-viewer-6").touch()
+    supervisor = supervise(run)
+    only_the_viewer_is_left(run)
+    run.down()
+    return run, supervisor
+
+
+def test_a_rank_that_hangs_is_ended(start_run):
+    _, supervisor = stopped(start_run, HASTY)
+    assert supervisor.wait() == 1
+    assert "stopped from outside, before viewer" in supervisor.output
+
+
+@pytest.mark.parametrize("wakes", [False, True])
+def test_the_next_job_is_left_alone(start_run, wakes):
+    run, supervisor = stopped(start_run, PATIENT)
+    brokers = run.up().broker_processes()
+    if wakes:
+        (run.path / "hold-viewer-6").unlink()
+    assert supervisor.wait() == 1
+    assert run.broker_processes() == brokers
+
+
+def test_a_command_that_goes_on_after_its_close_may_finish_beside_the_next_job(start_run):
+    more = "&& touch viewer.done && until [ -e go ]; do sleep 0.1; done && sleep 6"
+    text = HASTY.replace(f"viewer {STEPS}", f"viewer {STEPS} {more}")
+    run, supervisor = stopped(start_run, text, held=False)
+    brokers = run.up().broker_processes()
+    (run.path / "go").touch()
+    assert "All components finished" in supervisor.result()
+    assert run.broker_processes() == brokers
+
+
+def test_a_job_that_resumes_stops_its_own_brokers(start_run):
+    (run := start_run(LAGGING)).down()
+    supervise(run).result()
+    assert not run.broker_processes()
