@@ -16,7 +16,7 @@ log that. One get always uses one plan. Edits still look at the old plan to lear
 **Which plan a job goes by.** Producers kept steps only for the old plan, and some ranks may have made a read that others have
 not. So each consumer shard makes today's plan, asks its producers what they keep, and reports. The coordinator then stores one
 verdict for the input and the job. It keeps the old weights if any read would lack cells, or if the plans differ and a read is
-half made. The shards then subscribe for both plans, so that a later job can replace them. That verdict is final.
+half made or must be replayed exactly. The shards then subscribe for both plans, so that a later job can replace them. That verdict is final.
 
 - Each shard choosing for itself was the first fix of `values2/01`. It mixed both in every read.
 - Changing over at a read, within the job, would shorten the time on wrong weights. But a shard's ranks are at different reads,

@@ -93,3 +93,32 @@ def test_but_not_after_a_rewind(edited):
     rewind(edited, "--to", 20)
     put_other_values(ocean := edited.up().link("ocean"), 20)
     assert ocean.next_time("out") == 30
+
+
+@pytest.mark.parametrize("again", [False, True])
+def test_an_edit_of_fields_holds_only_past_the_lost_steps(stopped, again):
+    if again:
+        resume(stopped, pair(CUTS, CUTS, max_behind=20), redecompose=True).down()
+    run = resume(stopped, pair(CUTS, CUTS, max_behind=20) + 'fields.x.expr = "2 * x"')
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 20, 30, 40), put(ocean, 50)
+    assert air.get("ocean", 50)["x"][0, 0] == 100
+
+
+def test_an_edit_of_all_an_inputs_values_waits_for_the_replay_or_a_rewind(story):
+    def text(**keys):
+        return pair(CUTS, CUTS | {"puts": True}, max_behind=20, **keys)
+
+    def links():
+        return run.link("ocean", broker="b1"), run.link("air", broker="b2")
+
+    run = story(text(), brokers=4)
+    ocean, air = links()
+    exchange(ocean, air, 0, 10), put(air, 0, 10)
+    ocean.checkpoint(20), air.checkpoint(20)
+    exchange(ocean, air, 20, 30), put(air, 20, 30)
+    cut_power(run, [ocean, air]), run.up(), links(), run.down()
+    with pytest.raises(gridlink.ConfigError, match="past its restart_time"):
+        resume(run, text(normalize="cell"))
+    rewind(run, "--to", 20)
+    assert resume(run, text(normalize="cell")).link("air").restart_time == 20

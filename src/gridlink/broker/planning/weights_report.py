@@ -44,6 +44,8 @@ def report(
         unput = max((read for _, read in kept.values()), default=0)
         found.whole_from = record.weights_of(coupling.name).whole_from or unput
     doubted = found.whole_from if found.differs and change == Change.CELLS else 0
+    spec = epoch.view.specs[coupling.consumer]
+    must_repeat = bool(spec.outputs) and spec.replay == "exact"
 
     def floor(producers: set[int]) -> int:
         return max((kept[rank][0] for rank in producers if rank in kept), default=0)
@@ -54,6 +56,8 @@ def report(
         cursor, oldest = member.cursors[coupling.name], floor(old.get(rank, set()))
         if coupling.checkpoint_every:
             wanted = coupling.first_after(record.checkpoint)
+            if must_repeat and rank in old and (cursor.unread > wanted or cursor.reach == m.ANY):
+                found.unread += [wanted, wanted + coupling.input.every]  # As if it were half made.
         else:
             wanted = max(cursor.kept, min(cursor.finished, cursor.unread))
             found.unread += [max(cursor.unread, oldest)] * (rank in old)

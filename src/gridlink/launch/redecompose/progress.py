@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from gridlink.broker.state.shard_state import output_name
 from gridlink.config.coupling import Coupling, couplings, inputs_of
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress, Reads
@@ -20,10 +21,12 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
     for name in run.components.keys() & view.spec.components.keys():
         spec, record, puts = view.specs[name], view.components[name], next_puts(stored_run, name)
         start = goes_on(stored_run, run, name)
+        lost = _last_lost_puts(stored_run, name) if run.components[name].replay == "exact" else {}
         timeless = record.timeless or own_program(spec) == "stand-in"
         for output, entry in run.components[name].outputs.items():
             new = [first_put(entry, start)]
             last = max(puts.get(output, new)) - entry.every
+            last = max(last, lost.get(output, last))
             unput[f"{name}.{output}"] = last + entry.every
             latest = latest if timeless else max(latest, last)
             if last >= max(record.checkpoint, run.begin) and not timeless:
@@ -33,6 +36,8 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
                 coupling = view.couplings.get(f"{name}.{input}")
                 if coupling and cursor.unread > coupling.first_after(record.checkpoint):
                     past.add(coupling.key)
+        if spec.checkpoint_every and max(lost.values(), default=-1) >= record.checkpoint:
+            past.update(f"{name}.{input}" for input in spec.inputs)  # Its cursors went back too.
     unput = {name: max(time, latest + 1) for name, time in unput.items()}
     period, cuts = cut_period(view.spec), range(0)
     if period:
@@ -42,6 +47,22 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
     refused = dict(_refused_fields(stored_run, run))
     former = frozenset(name for name, record in view.components.items() if record.archives)
     return Progress(unput, past, dict(_reads(stored_run)), cuts, archivers, refused, former)
+
+
+def _last_lost_puts(stored_run: StoredRun, component: str) -> dict[str, int]:
+    """By output, of those that a power cut took. They may have been read, and will be replayed."""
+    spec, found = stored_run.view.specs[component], {}
+    untaken = len(stored_run.members(component)) < spec.ranks
+    stands = untaken and not stored_run.unheeded_rewinds(component)
+    carried = stored_run.carryover(component) if stands else None
+    for output in spec.outputs:
+        names = {output_name(component, rank, output) for rank in range(spec.ranks)}
+        times = [*carried.streams[output].lost] if carried and output in carried.streams else []
+        for state in stored_run.states.values():
+            times += (time for name in names & state.lost.keys() for time in state.lost[name])
+        if times:
+            found[output] = max(times)
+    return found
 
 
 def is_archiver(stored_run: StoredRun, run: RunSpec, name: str) -> bool:

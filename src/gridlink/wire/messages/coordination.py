@@ -189,7 +189,7 @@ class ReportWeights(Message):
     """They need cells that were not kept, of a read that a rank may still ask for."""
     differs: bool = False
     unread: list[int] = []
-    """Where its ranks go on from, unless that is a checkpoint."""
+    """Where its ranks go on from. With checkpoints: two reads if any must be repeated exactly."""
     whole_from: int = 0
 
 

@@ -1,0 +1,17 @@
+# The upgrade changed reads that a model had to repeat
+
+`tools9/09`
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** The last job of 0.4.0 ended between checkpoints. The first after it had other last bits from `conservative2`, and an
+exact model was blamed with `ReplayMismatch`.
+
+**Cause.** The choice of weights looked for half-made reads only in consumers without checkpoints.
+
+**Fix.** It also keeps the old weights if they differ, and a model with outputs and `replay = "exact"` has or may have read past its
+checkpoint. The tester's other proposal, an upgrade step alone, would have left the failure to whoever missed it.
+
+**Cost.** A chain whose jobs never end at a checkpoint keeps the old weights, with a warning in each job, until it is rewound once.
+
+**Test.** `tests/runs/test_replay_across_the_upgrade.py`, on a folder that 0.4.0 wrote.

@@ -1,0 +1,65 @@
+"""A job of 0.4.0 has ended between checkpoints, and today's weights differ from its own.
+
+Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
+"""
+
+import sys
+import tempfile
+
+import numpy as np
+
+from gridlink import Grid
+from tests.harness import Run, cli
+from tests.runs import stored
+from tests.runs.stories import globe
+
+TEXT = """
+[components.land]
+ranks = 1
+checkpoint_every = 2
+outputs.out = { every = 1, fields.x = { units = "m3 s-1", extensive = true } }
+[components.sea]
+ranks = 1
+checkpoint_every = 2
+inputs.in = "land.out"
+outputs.out = { every = 1, fields = ["x"] }
+"""
+
+
+def job(run, end):
+    """The sea puts what it gets."""
+    overrun, got = Grid.rectilinear(np.arange(0, 365, 7), [-90, 90]), []
+    with run.up().join("land", grid=overrun) as land, run.join("sea", grid=globe(1, 2)) as sea:
+        for t in range(sea.restart_time, end):
+            land.put("out", t, {"x": np.ones(overrun.shape)})
+            sea.put("out", t, {"x": (x := sea.get("in", t)["x"])})
+            got.append(round(x[0, 0], 2))
+            if t % 2:
+                land.checkpoint(t + 1), sea.checkpoint(t + 1)
+    run.down()
+    return got
+
+
+def store(archive):
+    with tempfile.TemporaryDirectory() as scratch:
+        assert job(run := Run(scratch, TEXT), 3) == [25.71] * 3
+        stored.pack(run.dir, archive)
+
+
+def unpacked(start_run):
+    stored.unpack("between_checkpoints_0.4.0.tar.gz", (run := start_run(TEXT, up=False)).dir)
+    return run
+
+
+def test_the_replay_has_the_old_weights_and_the_job_after_a_checkpoint_todays(start_run):
+    assert job(run := unpacked(start_run), 4) == [25.71] * 2
+    assert job(run, 5) == [26]
+
+
+def test_after_a_rewind_the_first_job_has_todays(start_run):
+    assert cli("rewind", "--dir", (run := unpacked(start_run)).dir).returncode == 0
+    assert job(run, 4) == [26] * 2
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
