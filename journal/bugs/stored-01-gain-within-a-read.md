@@ -28,9 +28,10 @@ It was also tried by hand on five `--share` machines: after a job of 0.4.0, afte
 A run begun by 0.3.0 was exempt for good, since that release does not say which component is the archiver. Now only a consumer with no
 outputs is, and only until this release has planned the input.
 
-**What is left.** That consumer; an input of 0.3.0 that cannot be planned without the key; and, without a shared folder, one whose
-second-order map may have stopped a rank, or a gain that must be taken back for 0.4.0's weights. In all but the first, the ranks that
-are behind may be unable to catch up, so a refusal could lose their reads.
+**What is left.** That consumer; an input of 0.3.0 that cannot be planned without the key; and, without a shared folder, a gain
+that must be taken back for 0.4.0's weights. In all but the first, the ranks that
+are behind may be unable to catch up, so a refusal could lose their reads. The last was found by reading, and has no test.
+Without a shared folder, a rank that a second-order map has stopped is no exception: the edits that free it need a shared folder anyway.
 
 **Cost.** After a crash, such a gain may need one more job as it was. A refusal plans the input twice. Without a shared folder the
 plans are not compared, so a gain between like grids waits too, and the first job with a gain starts no shard until the consumer's can start.

@@ -54,12 +54,9 @@ def report(
         members, stuck = state.members.get(old.consumer, {}), False
         if not (blob := last_plan(state.schedules, old)):
             fields = old.input.fields
-            stuck = bool(
-                undeclared(old, fields) or lone_components(old, fields) or old.input.weights
-            )
+            stuck = bool(undeclared(old, fields) or lone_components(old, fields))
         elif plan := read(blob):
             members = {rank: each for rank, each in members.items() if plan.senders.get(rank)}
-            stuck = any(part.needs_all_sources for part in plan.parts.values())
         unread = sorted({member.cursors[old.name].unread for member in members.values()})
         taken_back = bool(_meanings(old) - _meanings(couplings[old.key]))
         found[old.key] = m.UntakenGain(unread, stuck, taken_back)

@@ -62,7 +62,7 @@ class UntakenGain(Struct):
     unread: list[int]
     """The next reads of those that have sources."""
     may_be_stuck: bool = False
-    """Without the gain the input cannot be planned there, or its map may refuse a read."""
+    """It has no plan there, and may need the gain to get one."""
     taken_back: bool = False
     """It is the disk that has more."""
 
