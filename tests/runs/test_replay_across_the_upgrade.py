@@ -42,7 +42,8 @@ def job(run, end):
 
 def store(archive):
     with tempfile.TemporaryDirectory() as scratch:
-        assert job(run := Run(scratch, TEXT), 3) == [25.71] * 3
+        run = Run(scratch, TEXT)
+        assert job(run, 3) == [25.71] * 3
         stored.pack(run.dir, archive)
 
 
