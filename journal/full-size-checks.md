@@ -29,3 +29,18 @@ A tester's own checker of clients' records ran twelve seeds at 217603e, and foun
 7010 it found calls up to 28 s late, and polls that overran their timeout. All fell in the same few minutes as that failure of 993455, at a load of
 about 100. In two etcd lost its quorum, and in 7001 a member exited with status 2 when no fault was on. The three seeds then ran clean. So load is
 the likely cause, but that was not shown.
+
+## Those leads, read again
+
+Their folders had been kept.
+
+- **993455 was slow, not stuck.** It had been rewound to 0, and was replaying over 200 steps. Its ranks were still noting puts and gets, at t=206, when the
+  wait of 60 s ended them. The seed has since held eight times of eight, though its story varies with timing.
+- **The late calls had a cause outside the runs.** 7006 and 7010 share only the host, yet both logged the loss of etcd's quorum at 04:36:19 to 21, and had it
+  back within 0.2 s of each other. No fault was then on in 7010. Whether the disk or the processors stalled is not known. The call that was 28 s late spanned
+  a power cut with an old disk and a partition, after which the seeds took 24 s to elect a coordinator.
+- **Such a stall leaves nothing behind.** All three etcd members were frozen six times, for 2 to 20 s. A write succeeded within 0.35 s of each thaw.
+- **The exit with status 2** was of a learner that was joining during network faults. It was replaced, and served 21 s later. Its reason
+  [was hidden](bugs/disks9-04-etcd-s-reason-was-hidden.md).
+
+Of 80 fresh combinations with `--uneven --archive`, 77 held. The others were `disks9/01`, `disks9/02` and `disks9/05`. A later one was `disks9/06`.

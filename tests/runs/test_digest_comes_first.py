@@ -214,6 +214,24 @@ def test_after_a_power_cut_inside_a_move_the_last_step_is_compared(
         put(ocean, *range(ocean.restart_time, 30, 10)), put_other_values(ocean, 30)
 
 
+@pytest.mark.parametrize("leaver", [0, 1], ids=["near leaves", "far leaves"])
+@pytest.mark.parametrize("lost", [0, 1], ids=["near lost", "far lost"])
+def test_so_it_is_if_the_next_holder_has_the_newest_copy_and_a_disk_is_lost(
+    begin, monkeypatch, leaver, lost
+):
+    """The move stays open, between the next holder's write of the shard and that of its digests."""
+    patient = "from gridlink.broker.storage import digest_log; digest_log.PATIENCE = 1000"
+    monkeypatch.setitem(globals(), "_FAULTS", _FAULTS + patient)
+    run, ocean, air = begin()
+    exchange(ocean, air, 30)
+    others = set(EVERY_BROKER) - set(holders := run.holders("ocean"))
+    spoil(run, "stuck", *others)
+    drain = run.start(gridlink_command("drain", holders[leaver], "--dir", run.dir))
+    wait_until(lambda: [f for name in others for f in run.dir.glob(f"data/{name}/b1.*.digests")])
+    drain.kill()
+    assert_compared(restart(run, [ocean, air], [holders[lost]]))
+
+
 def test_puts_go_on_when_every_disk_is_full(story, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(_FAULTS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))

@@ -64,7 +64,7 @@ class Placer:
         if not sources and (waiting := self.suspend(old)):
             return waiting
         # Only the last holders have the digests of the steps that are lost.
-        for pair in product(sources, self._returned(old)) if start == "rollback" else ():
+        for pair in product(sources, self._witnesses(old)) if start == "rollback" else ():
             if self._suit(*pair) and (not working or self._gains(old, *pair)):
                 return self._next(old, *pair, start)
         for source in sources:
@@ -352,6 +352,12 @@ class Placer:
         """The fit brokers that have the names of its complete holders."""
         named = (self._brokers.named(holder.name) for holder in old.complete)
         return [each.holder for each in named if each and self._brokers.fit(each.holder)]
+
+    def _witnesses(self, old: Placement) -> list[Holder]:
+        """Those, with the newest disk first. A source that is neither of them hears only one."""
+        disks = self._on_disk.get(old.shard, ())
+        stamps = {holder: state.stamp for holder, state in disks if self._usable(old, state)}
+        return sorted(self._returned(old), key=lambda h: stamps.get(h, (0, 0)), reverse=True)
 
     def _any_two(self, old: Placement) -> list[Holder]:
         """For a shard with no data. Ranking all brokers for each of a thousand takes seconds."""
