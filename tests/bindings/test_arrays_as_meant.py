@@ -401,6 +401,7 @@ def test_a_ranks_part_of_a_reversed_or_shifted_axis_is_refused(start_run, first)
                     a.put("out", 0, wrong)
             rows, columns = map(np.arange, grid.shape)
             sound = [(y, x), (y, x - 360), (rows, columns - 22), (rows + 1, columns + 1)]
+            sound.append((("y", rows + 0.5, {"units": "1"}), ("x", columns + 2.5, {"units": "1"})))
             for t, axes in enumerate([*sound, (y + 0.5, x + 0.5), (1e3 * rows, 1e3 * columns)]):
                 a.put("out", t, part(*axes))
 

@@ -64,3 +64,25 @@ def test_scalars_may_have_been_selected_by_place(start_run):
     with started(start_run, DEPTHS).join("sea") as link:
         link.put("out", 0, {"z": at_depths(5, 15, 30).expand_dims(lat=[26.0, 50.0]).sel(lat=50)})
         assert link.next_time("out") > 0
+
+
+def test_a_coordinate_that_is_marked_as_the_axis_is_held_to_the_levels(start_run):
+    def along_k(*depths):
+        labels = {"units": "m", "axis": "Z"}
+        return {"z": xarray.DataArray([1.0, 2, 3], {"depth": ("k", list(depths), labels)}, "k")}
+
+    with started(start_run, DEPTHS).join("sea") as link:
+        with pytest.raises(gridlink.UsageError, match="on the levels"):
+            link.put("out", 0, along_k(100, 500, 2000))
+        link.put("out", 0, along_k(5, 15, 30))
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs"),
+    [([0.99, 0.95, 0.9], [1, 2, 3]), ([1, 2, 3], [0.99, 0.95, 0.9]), ([1, 2, 3], [0, 1, 2])],
+)
+def test_numbers_of_levels_are_not_taken_for_their_values(start_run, ours, theirs):
+    z = xarray.DataArray([1.0, 2.0, 3.0], {"lev": ("lev", theirs, {"units": "1"})})
+    with started(start_run, f'values = {ours}, units = "1"').join("sea") as link:
+        link.put("out", 0, {"z": z})
+        assert link.next_time("out") > 0

@@ -9,6 +9,7 @@ from tests.bindings.test_dates_and_zeros import put_dated
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_labels import winds_on_a_turned_grid
 from tests.bindings.test_forcing_times import uniform
+from tests.bindings.test_level_order import DEPTHS, at_depths, started
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
@@ -42,3 +43,10 @@ def test_longitudes_with_no_units_that_could_be_column_numbers_are_checked(start
     with run_of(start_run, '["t"]').join("a", grid=grid) as a:
         got = outcome(a.put, "out", 0, {"t": field})
     promised(isinstance(got, UsageError), "it is put half a turn away")
+
+
+@open_bug("values10/05")
+def test_a_list_that_repeats_a_level_is_held_to_the_run_files(start_run):
+    with started(start_run, DEPTHS).join("sea") as link:
+        got = outcome(link.put, "out", 0, {"z": list(at_depths(100, 100, 100))})
+    promised(isinstance(got, UsageError), "100 m passes for 5, 15 and 30 m")

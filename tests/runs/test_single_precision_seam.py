@@ -39,3 +39,29 @@ def test_nothing_crosses_it(start_run, kind):
         with link:
             for name in "first", "second":
                 assert link.get(name, 0)["t"].tolist() == expected[tile].tolist()
+
+
+def read_of(start_run, mask, field="", read=""):
+    """Of a put of 1 in the last column."""
+    run = start_run(f"""
+        components.a = {{ ranks = 1, outputs.out = {{ every = 1, fields.t = {{ {field} }} }} }}
+        components.b = {{ ranks = 1, inputs.in = {{ {read} from = "a.out" }} }}
+    """)
+    areas = np.full((1, 450), 1e-4)
+    source, target = (Grid.rectilinear(RING, [60, 61], m, model_area=areas) for m in (mask, None))
+    with run.join("a", grid=source) as a, run.join("b", grid=target) as b:
+        a.put("out", 0, {"t": 1.0 * (source.index == 449)})
+        return b.get("in", 0)["t"][0]
+
+
+@pytest.mark.parametrize(
+    "keys", [{"field": "extensive = true"}, {"read": 'areas = "model", normalize = "cell",'}]
+)
+def test_a_total_in_the_last_column_is_kept(start_run, keys):
+    assert read_of(start_run, None, **keys).sum() == pytest.approx(1, abs=1e-12)
+
+
+@pytest.mark.parametrize("method", ["conservative", "conservative2", "bilinear", "nearest"])
+def test_a_last_column_that_the_producer_masks_is_missing(start_run, method):
+    sea = np.arange(450) < 400
+    assert read_of(start_run, sea, read=f'method = "{method}",').mask.tolist() == (~sea).tolist()

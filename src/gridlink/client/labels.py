@@ -16,6 +16,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.directions import on_earth, on_grid
 from gridlink.config.meaning import component_of, disagreement, put_vectors
 from gridlink.config.spec import SCALARS, FieldSpec, RunSpec
+from gridlink.config.units import same_units
 from gridlink.errors import UsageError
 from gridlink.grids.dimensions import role_of, tile_of
 from gridlink.grids.labelled import Arranger
@@ -128,9 +129,21 @@ def _check_levels(spec: FieldSpec, axis: "xarray.DataArray") -> None:
     units, positive = (str(axis.attrs.get(key, "")) for key in ("units", "positive"))
     if spec.coordinate and is_reordered(spec.coordinate, axis, units, positive):
         raise ValueError(REORDERED)
-    is_own = axis.dims == (axis.name,)  # Any other may be a thickness, or the layers' tops.
-    if spec.coordinate and is_own and (problem := other_levels(spec.coordinate, axis, units)):
+    if not (spec.coordinate and _is_own(axis)):
+        return
+    if problem := other_levels(spec.coordinate, axis, units):
+        is_whole = any(not np.mod(each, 1).any() for each in (axis.values, spec.coordinate.values))
+        if is_whole and same_units(units, "1"):
+            return  # Either may only number the levels.
         raise ValueError(f"{problem}. Interpolate it, or correct its coordinate or the run file.")
+
+
+def _is_own(axis: "xarray.DataArray") -> bool:
+    """Whether it is its dimension's coordinate. Any other may be a thickness, or a layer's top."""
+    along = {name: each.attrs for name, each in axis.coords.items() if each.ndim}
+    marked = [name for name, labels in along.items() if str(labels.get("axis")) == "Z"]
+    stands_in = marked == [axis.name] and "units" not in along.get(axis.dims[0], {})
+    return axis.dims == (axis.name,) or stands_in
 
 
 def _check_listed_levels(name: str, spec: FieldSpec, levels: list[Any]) -> None:

@@ -191,7 +191,8 @@ class Arranger:
                 ours = self._cells.centres()[role == "y"][self._places]
                 is_same_set = np.allclose(np.sort(values, None), np.sort(ours, None), 0, 1e-4)
                 is_wrong = is_same_set and not np.allclose(values, ours, 0, 1e-4)
-                if self._cells.rectilinear and not kind:
+                in_degrees = str(axis.attrs.get("units") or "deg").lower().startswith("deg")
+                if self._cells.rectilinear and in_degrees and not kind:
                     is_wrong |= is_elsewhere(self._cells, self._places, role, values)
                 if is_wrong:
                     raise ValueError(

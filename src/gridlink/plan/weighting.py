@@ -64,7 +64,8 @@ def weighting(
     if read.weights:
         rows, areas_file, needs_all_sources = _by_map(read, field_group, source, target, excused)
     else:
-        rows = weights(method, source, target)
+        by_source_area = field_group.extensive or (method in CONSERVING and read.areas == "model")
+        rows = weights(method, source, target, copies=not by_source_area)
         if method in CONSERVING:
             refuse_overlaps(source, rows.sources, f"{coupling.producer}'s grid")
     moves_strays = method in CONSERVING and read.strays == "nearest"

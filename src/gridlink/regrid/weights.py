@@ -13,17 +13,22 @@ _SLIVER = 1e-3
 """The share of a cell by which a grid may overlap itself."""
 
 
-def weights(method: Method, source: Cells, target: Cells) -> Rows:
+def weights(method: Method, source: Cells, target: Cells, copies: bool = False) -> Rows:
     """One row for each of `target`'s cells.
 
     Under every method, a row is empty exactly if its cell is masked or overlaps no unmasked source.
     A row has the same bits whichever other cells are given, as long as `source` holds every
     unmasked cell within `reach` of that target cell.
+
+    With `copies`, equal grids copy even where they overlap themselves by rounding. Such rows do not
+    conserve by `source_area`, which leaves that overlap out.
     """
     source, existing = source.counted(), target.unmasked()
     overlap = separable if source.rectilinear and existing.rectilinear else clipping
     rows: Rows = overlap.conservative(source, existing, moments=method == "conservative2")
-    rows, copied = _without_slivers(rows, source, existing)
+    copied = np.zeros(len(existing), bool)
+    if copies:
+        rows, copied = _without_slivers(rows, source, existing)
     if method == "conservative2":
         rows = second_order.with_slopes(rows, source, existing)
         assert rows.offsets is not None
@@ -55,7 +60,7 @@ def _without_slivers(rows: Rows, source: Cells, target: Cells) -> tuple[Rows, Bo
         alike = source.lon.shape[1:] == target.lon.shape[1:] and source.boxed == target.boxed
     if not alike or source.shape != target.shape:
         return rows, copied
-    row = rows.targets()
+    row, across = rows.targets(), np.zeros(len(rows.sources), bool)
     own = np.flatnonzero((rows.sums() < 1 + _SLIVER)[row] & (rows.weights > 1 - _SLIVER))
     if not source.rectilinear:
         own = own[np.diff(rows.starts)[row[own]] > 1]
@@ -63,10 +68,13 @@ def _without_slivers(rows: Rows, source: Cells, target: Cells) -> tuple[Rows, Bo
         same = (source.lon[theirs] == target.lon[ours]) & (source.lat[theirs] == target.lat[ours])
         own = own[same.all(axis=1)]
     else:
-        column = target.rows_and_columns()[1][row[own]]
-        own = own[rows.sources[own] % source.shape[1] == edges.originals(source.lon)[column]]
+        first, column = edges.originals(source.lon), target.rows_and_columns()[1][row]
+        across = first[rows.sources % source.shape[1]] != first[column]
+        own = own[~across[own]]
+        west, east = edges.source_columns(source.lon)
+        across &= (abs(np.diff(source.lon)) - (east - west) <= edges.SINGLE_PRECISION)[column]
     copied[row[own]] = True
-    kept = ~copied[row]
+    kept = ~(copied[row] | across)
     kept[own] = True
     starts = starts_of(np.bincount(row[kept], minlength=len(rows)))
     shares = np.where(copied[row], 1, rows.weights)[kept]
