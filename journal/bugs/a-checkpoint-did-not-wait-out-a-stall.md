@@ -1,6 +1,6 @@
 # A checkpoint did not wait out a stall of the disks
 
-`core9/02`
+`core9/02`, `core9/06`
 
 **Found by** an independent tester (a model) of the core.
 
@@ -15,6 +15,6 @@ put raised `NotSaved`, and blamed missing brokers. Nothing was lost, and the cal
 
 **Test.** `test_a_write_that_must_be_on_disk_waits_out_a_stall_too` in `tests/runs/test_shared_file_system.py`.
 
-**What failed.** It does not mend a run with `durability = "disk"`. There a stuck disk soon counts as failing, the shard is moved
-from one stuck disk to the next, and no holder is at work that could tell the ranks. Not to move it would delay recovery from one
-stuck disk. That case is expected to fail, and its error now names a stuck disk among the causes.
+**A second fix.** That did not mend a run with `durability = "disk"`, as the same tester showed. The shard was moved from one stuck disk to the
+next, and no holder was at work that could tell the ranks. Not to move it would delay recovery from one stuck disk. So the next holder
+[first writes one block](disks7-03-stall-of-every-disk.md), as it already did for a shard in memory. That costs such a move one small write.

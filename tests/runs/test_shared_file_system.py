@@ -63,10 +63,7 @@ def test_a_stall_of_several_times_lost_is_waited_out_and_named(begin, tmp_path, 
     read(air, 20, 30)
 
 
-_SYNCED = pytest.mark.xfail(raises=gridlink.NotSaved, reason="core9/02", strict=False)
-
-
-@pytest.mark.parametrize("durability", ["memory", pytest.param("disk", marks=_SYNCED)])
+@pytest.mark.parametrize("durability", ["memory", "disk"])
 def test_a_write_that_must_be_on_disk_waits_out_a_stall_too(begin, tmp_path, durability):
     _, ocean, air = begin("none", durability)
     exchange(ocean, air, 20, 30)

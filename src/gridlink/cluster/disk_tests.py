@@ -1,7 +1,7 @@
 """Holds back the move of a shard off a bad disk, until the next holder's disk has been tried.
 
 All brokers may share one file system, and an idle one does not notice that it is stalled or full.
-A shard in memory outlasts either where it is, but a move cannot end without a write.
+Calls wait out a stall where their shard is, but a move cannot end without a write.
 """
 
 from gridlink.cluster.membership import Broker, Membership, is_full
@@ -42,7 +42,7 @@ class DiskTests:
 
     def _only_leaves_a_disk(self, old: Placement, new: Placement) -> bool:
         works = old.active and old.generation == new.generation and self._brokers.serve(old.holders)
-        return works and not old.durable and any(map(self._is_suspect, old.holders))
+        return works and any(map(self._is_suspect, old.holders))
 
     def _is_suspect(self, holder: Holder) -> bool:
         health = self._brokers.by_name[holder.name].health
