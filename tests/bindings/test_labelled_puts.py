@@ -126,6 +126,8 @@ def test_only_integers_are_taken_for_packed(start_run, tmp_path, stored):
                 a.put("out", 0, {"t": unpacked})
         packed = [raw, raw.T] if stored == "i2" else []
         advised = xr.decode_cf(raw.astype(float).to_dataset(name="t")).t
-        for t, sound in enumerate([*packed, advised, FIELD.assign_attrs(scale_factor=1.0)]):
+        for t, sound in enumerate(
+            [*packed, advised, FIELD.assign_attrs(scale_factor=1.0, add_offset=None)]
+        ):
             a.put("out", t, {"t": sound})
             assert b.get("in", t)["t"].tolist() == VALUES

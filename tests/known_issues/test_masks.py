@@ -6,6 +6,7 @@ from gridlink import ConfigError, Grid
 from tests.bindings.test_arrays_as_meant import GRID, TRUTH, curvilinear, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.test_negative_weights import read_across_the_edit
+from tests.runs.test_single_precision_seam import GRIDS
 
 
 @open_bug("clients1/13")
@@ -77,3 +78,12 @@ def test_an_invalid_cell_is_missing_on_a_copy_of_its_grid_in_single_precision(st
     with run.join("a", grid=double) as a, run.join("b", grid=single) as b:
         a.put("out", 0, {"t": np.ma.masked_equal([[0.0, 1]], 0)})
         promised(b.get("in", 0)["t"].count() == 1, "it has its neighbour's value")
+
+
+@open_bug("values10/07")
+def test_a_total_is_kept_across_a_seam_that_overlaps_by_rounding(start_run):
+    run, grid = run_of(start_run, "{ t.extensive = true }"), GRIDS["ring"]
+    with run.join("a", grid=grid) as a, run.join("b", grid=grid) as b:
+        a.put("out", 0, {"t": 1.0 * (grid.index == 0)})
+        total = b.get("in", 0)["t"].sum()
+    promised(abs(total - 1) < 1e-12, total)

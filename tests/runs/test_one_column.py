@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid
+from gridlink.apps.archive.target import bare
+from gridlink.apps.viewer.regions import _around
 
 RUN = """
 [components.ocean]
@@ -43,3 +45,9 @@ def test_a_run_that_was_begun_on_them_goes_on(start_run, caplog):
 @pytest.mark.parametrize("edges", [[180, -180], [5, 355], [350, 150, 100]])
 def test_edges_with_one_reading_are_taken(edges):
     assert not Grid.rectilinear(edges, [-5, 5]).refusal
+
+
+@pytest.mark.parametrize("copied", [bare, lambda grid: _around([grid], None)])
+def test_a_tools_copy_of_a_column_that_its_centre_settles_may_join(start_run, copied):
+    westward = Grid.rectilinear([210, 160], [-5, 5], centres=([185], [0]))
+    assert read(start_run(RUN), 0, copied(westward)) == 1

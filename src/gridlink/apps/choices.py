@@ -8,6 +8,7 @@ import numpy as np
 
 from gridlink import Grid
 from gridlink.errors import ConfigError
+from gridlink.geometry import Bools, Floats
 from gridlink.spec import RunSpec
 from gridlink.util.wording import shown, suggestion
 
@@ -73,6 +74,13 @@ def chosen_grid(size_or_file: str, region: str = "") -> Grid | None:
         ) from None
     east += 360 if east < west else 0
     return regular_grid(columns, rows, (west, east, south, north))
+
+
+def same_edges(lon: Floats, lat: Floats, mask: Bools | None = None) -> Grid:
+    """For edges that a component has joined with. Which way they run was settled then."""
+    grid = Grid.rectilinear(lon, lat, mask)
+    grid.refusal = ""
+    return grid
 
 
 def regular_grid(columns: int, rows: int, box: tuple[float, ...] = _GLOBE) -> Grid:

@@ -185,8 +185,8 @@ def _decoded(array: "xarray.DataArray") -> "xarray.DataArray":
         return array
     import xarray
 
-    said = array.attrs
-    scales = np.any(said.get("scale_factor", 1) != 1) or np.any(said.get("add_offset", 0) != 0)
+    scale, offset = (set(np.ravel(array.attrs.get(k, []))) for k in ("scale_factor", "add_offset"))
+    scales = scale - {1, None} or offset - {0, None}
     if scales and array.dtype.kind == "f":
         raise ValueError(
             "has a scale_factor or an add_offset, but holds floats that may be unpacked already. "

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import structs
 
 from gridlink import Frame, Grid
+from gridlink.apps.choices import same_edges
 from gridlink.errors import ConfigError
 from gridlink.geometry import Bools, Cells, Floats
 from gridlink.spec import ON_EARTH, Coupling, component_of, on_earth
@@ -126,7 +127,7 @@ class Target:
 def bare(grid: Grid) -> Grid:
     """Only the cells and the mask, which is all that 0.3.0 took of a source's grid."""
     if grid.is_rectilinear:
-        return Grid.rectilinear(grid.lon, grid.lat, grid.mask)
+        return same_edges(grid.lon, grid.lat, grid.mask)
     lon, lat = (corners.reshape(*grid.shape, -1) for corners in (grid.lon, grid.lat))
     return Grid.polygons(lon, lat, grid.mask, parallels=False)
 

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from gridlink import Grid
-from gridlink.apps.choices import regular_grid
+from gridlink.apps.choices import regular_grid, same_edges
 from gridlink.apps.consumer import Consumer
 from gridlink.geometry import Bools
 from gridlink.spec import Coupling
@@ -42,7 +42,7 @@ class Regions:
         yield self._present_map((self._component, couplings[0].input.grid), sources)
         stored = self._handle.stored_cells(self._component).get(couplings[0].input.grid)
         if stored is not None and stored.rectilinear:
-            yield Grid.rectilinear(stored.lon, stored.lat)
+            yield same_edges(stored.lon, stored.lat)
 
     def _present_map(self, own: Source, sources: Sequence[Source]) -> Grid:
         handle = self._handle
@@ -79,7 +79,7 @@ def _around(grids: Sequence[Grid], cut: float | None) -> Grid:
     first, *others = grids
     small = first.size <= _MOST_OWN_CELLS
     if not others and small and first.is_rectilinear and np.ptp(first.lon) <= 360:
-        return Grid.rectilinear(first.lon, first.lat)
+        return same_edges(first.lon, first.lat)
     boxes = np.concatenate([grid.cells().unmasked().boxes() for grid in grids])
     west, east, south, north = 0.0, 360.0, boxes[:, 2].min(), boxes[:, 3].max()
     if cut is not None:
