@@ -12,6 +12,9 @@ exact model was blamed with `ReplayMismatch`.
 **Fix.** It also keeps the old weights if they differ, and a model with outputs and `replay = "exact"` has or may have read past its
 checkpoint. The tester's other proposal, an upgrade step alone, would have left the failure to whoever missed it.
 
-**Cost.** A chain whose jobs never end at a checkpoint keeps the old weights, with a warning in each job, until it is rewound once.
+The first form looked at the cursor itself. A second reader (a model) saw its test fail once in six under load: the replay's first get
+had set the cursor back before the shard reported. A shard now notes how far each cursor had come as it resumes, and the test forces that order.
+
+**Cost.** One more optional number in a stored cursor. A chain whose jobs never end at a checkpoint keeps the old weights, with a warning in each job, until it is rewound once.
 
 **Test.** `tests/runs/test_replay_across_the_upgrade.py`, on a folder that 0.4.0 wrote.

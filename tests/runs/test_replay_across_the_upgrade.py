@@ -3,10 +3,12 @@
 Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
 """
 
+import os
 import sys
 import tempfile
 
 import numpy as np
+import pytest
 
 from gridlink import Grid
 from tests.harness import Run, cli
@@ -24,6 +26,14 @@ checkpoint_every = 2
 inputs.in = "land.out"
 outputs.out = { every = 1, fields = ["x"] }
 """
+GET_COMES_FIRST = """
+from gridlink.broker.planning.plan_loader import PlanLoader
+
+review, asked = PlanLoader.review, []
+PlanLoader.retry = lambda loader: asked.append(loader)
+PlanLoader.review = lambda loader: review(loader) if loader in asked else None
+"""
+"""Asking for the last read again sets its cursor back, which may be before weights are chosen."""
 
 
 def job(run, end):
@@ -52,7 +62,12 @@ def unpacked(start_run):
     return run
 
 
-def test_the_replay_has_the_old_weights_and_the_job_after_a_checkpoint_todays(start_run):
+@pytest.mark.parametrize("order", ["", GET_COMES_FIRST], ids=["as it comes", "the get first"])
+def test_the_replay_has_the_old_weights_and_the_job_after_a_checkpoint_todays(
+    start_run, tmp_path, monkeypatch, order
+):
+    (tmp_path / "sitecustomize.py").write_text(order)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     assert job(run := unpacked(start_run), 4) == [25.71] * 2
     assert job(run, 5) == [26]
 

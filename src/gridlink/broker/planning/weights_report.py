@@ -56,7 +56,7 @@ def report(
         cursor, oldest = member.cursors[coupling.name], floor(old.get(rank, set()))
         if coupling.checkpoint_every:
             wanted = coupling.first_after(record.checkpoint)
-            if must_repeat and rank in old and (cursor.unread > wanted or cursor.reach == m.ANY):
+            if must_repeat and rank in old and cursor.reached > wanted:
                 found.unread += [wanted, wanted + coupling.input.every]  # As if it were half made.
         else:
             wanted = max(cursor.kept, min(cursor.finished, cursor.unread))

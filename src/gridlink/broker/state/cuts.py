@@ -118,6 +118,6 @@ def _set_back(cursor: Cursor, read: int) -> None:
     if cursor.unread >= read or cursor.reach != ANY:
         cursor.reach = min(cursor.reach, read)
     cursor.kept, cursor.unread = min(cursor.kept, read), min(cursor.unread, read)
-    cursor.finished = min(cursor.finished, read)
+    cursor.finished, cursor.reached = min(cursor.finished, read), min(cursor.reached, read)
     if cursor.advance >= read:
         cursor.advance = 0

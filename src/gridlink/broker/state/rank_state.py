@@ -84,6 +84,8 @@ class Cursor(Struct):
     """The read after the last that the `initial` file answered."""
     finished: int = 0
     """The first unread read of a rank that had closed, when its job ended."""
+    reached: int = 0
+    """Earlier generations have made, or may have made, the read before this."""
 
     def ask(self, time: int) -> None:
         """The last read, if it is asked for again, is unread again."""

@@ -297,6 +297,9 @@ class ShardState(Struct):
             if not has_reads:
                 for cursor in member.cursors.values():
                     cursor.reach = m.ANY
+            for cursor in member.cursors.values():
+                forgotten = cursor.every * (cursor.reach == m.ANY)
+                cursor.reached = max(cursor.reached, cursor.unread + forgotten)
             if member.generation < fence:
                 for cursor in member.cursors.values() if member.closed else ():
                     cursor.finished = cursor.unread
