@@ -10,10 +10,11 @@ import tempfile
 import numpy as np
 import pytest
 
-from gridlink import Grid
+from gridlink import ConfigError, Grid
 from tests.harness import Run, cli
 from tests.runs import stored
 from tests.runs.stories import globe
+from tests.runs.test_edits import edit
 
 TEXT = """
 [components.land]
@@ -75,6 +76,17 @@ def test_the_replay_has_the_old_weights_and_the_job_after_a_checkpoint_todays(
 def test_after_a_rewind_the_first_job_has_todays(start_run):
     assert cli("rewind", "--dir", (run := unpacked(start_run)).dir).returncode == 0
     assert job(run, 4) == [26] * 2
+
+
+@pytest.mark.parametrize("jobs", [0, 1])
+def test_an_edit_waits_for_a_checkpoint_or_a_rewind(start_run, jobs):
+    run = unpacked(start_run)
+    for _ in range(jobs):
+        job(run, 5)
+    with pytest.raises(ConfigError, match="any edit corrects the weights"):
+        edit(run, TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')).up()
+    assert cli("rewind", "--dir", run.dir).returncode == 0
+    assert {*job(run, 6)} == {26}
 
 
 if __name__ == "__main__":

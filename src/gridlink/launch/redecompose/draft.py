@@ -110,6 +110,7 @@ class _Change:
             refuse_within_a_read(stored_run, old, unedited[key])
             if earlier_plans.goes_by_one(stored_run, old):
                 refusals.refuse_half_made_read(stored_run, old, archived=False)
+                refusals.refuse_corrected_replay(stored_run, old, run, reached)
             if key in maps or changes_values(before, run, new):
                 archived = consumer in reached.archivers
                 replaces_map = key in maps or old.input.weights != new.input.weights

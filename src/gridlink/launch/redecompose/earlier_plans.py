@@ -21,7 +21,7 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.succession import needs_in, reads_other_cells
+from gridlink.plan.succession import change, needs_in, reads_other_cells
 from gridlink.plan.vectors_and_totals import plan_name
 
 
@@ -101,6 +101,42 @@ def planned_needs(
     """Consumer ranks, with the producer ranks that they need."""
     for schedule in planned(stored_run, coupling, sources, shards):
         yield from needs_in(schedule.tables.values()).items()
+
+
+def plan_like(
+    stored_run: StoredRun, coupling: Coupling, shard: str, old: ShardSchedule | None
+) -> ShardSchedule:
+    """As the shard's broker would, so that it can be compared with the `old` one."""
+    states, cells = stored_run.states, {}
+    targets = registrations(stored_run, states[shard].members[coupling.consumer])
+    producers = stored_run.view.producers_for(coupling, shard)
+    for name, query in planner.query(coupling, targets, producers).items():
+        sources = registrations(stored_run, states[name].members[coupling.producer])
+        cells[name] = CellIndex(coupling.output.grid, sources).answer(query)
+    coupling = coupling if old and old.direct else tiles.bundled(coupling)
+    return planner.build(coupling, targets, cells, excused=[])
+
+
+def changes_weights(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """Whether the input goes by weights of 0.4.0 that are not today's."""
+    if not goes_by_one(stored_run, coupling) or not all_have_joined(stored_run, coupling):
+        return False
+    for shard, blob in stored_run.plans(coupling).items():
+        if today := stored_run.states[shard].schedules.get(plan_name(coupling)):
+            if stored_run.schedule(today).change:
+                return True
+            continue
+        old = stored_run.schedule(blob)
+        with suppress(ConfigError):
+            if change(old, plan_like(stored_run, coupling, shard, old)):
+                return True
+    return False
+
+
+def all_have_joined(stored_run: StoredRun, coupling: Coupling) -> bool:
+    specs, ends = stored_run.view.specs, (coupling.producer, coupling.consumer)
+    whole = all(len(stored_run.members(name)) == specs[name].ranks for name in ends)
+    return whole and stored_run.view.sealed(coupling)
 
 
 def has_one(stored_run: StoredRun, coupling: Coupling) -> bool:

@@ -10,10 +10,8 @@ from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
-from gridlink.launch.redecompose.earlier_plans import lack_producers, registrations
+from gridlink.launch.redecompose.earlier_plans import all_have_joined, lack_producers, plan_like
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.plan import planner, tiles
-from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.succession import change, needs_in
 from gridlink.wire.folder import RunFolder
@@ -39,12 +37,11 @@ def refuse_half_planned(run: RunSpec, folder: RunFolder) -> None:
 
 
 def _would_mix(stored_run: StoredRun, coupling: Coupling) -> bool:
-    specs, ends = stored_run.view.specs, (coupling.producer, coupling.consumer)
-    if any(len(stored_run.members(name)) < specs[name].ranks for name in ends):
+    if not all_have_joined(stored_run, coupling):
         return False
     olds = {s: stored_run.schedule(blob) for s, blob in stored_run.plans(coupling).items()}
     shards = (s for s, state in stored_run.states.items() if coupling.consumer in state.members)
-    news = {shard: _plan(stored_run, coupling, shard, olds.get(shard)) for shard in shards}
+    news = {shard: plan_like(stored_run, coupling, shard, olds.get(shard)) for shard in shards}
     ranks = stored_run.members(coupling.consumer)
 
     def unread(plan: ShardSchedule) -> list[int]:
@@ -58,17 +55,3 @@ def _would_mix(stored_run: StoredRun, coupling: Coupling) -> bool:
     if is_half_made and not coupling.checkpoint_every:
         return True
     return lack_producers(stored_run, coupling, coupling, coupling)
-
-
-def _plan(
-    stored_run: StoredRun, coupling: Coupling, shard: str, old: ShardSchedule | None
-) -> ShardSchedule:
-    """As the shard's broker would, so that it can be compared with the `old` one."""
-    states, cells = stored_run.states, {}
-    targets = registrations(stored_run, states[shard].members[coupling.consumer])
-    producers = stored_run.view.producers_for(coupling, shard)
-    for name, query in planner.query(coupling, targets, producers).items():
-        sources = registrations(stored_run, states[name].members[coupling.producer])
-        cells[name] = CellIndex(coupling.output.grid, sources).answer(query)
-    coupling = coupling if old and old.direct else tiles.bundled(coupling)
-    return planner.build(coupling, targets, cells, excused=[])

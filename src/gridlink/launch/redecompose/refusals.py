@@ -13,6 +13,7 @@ from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
+from gridlink.launch.redecompose.earlier_plans import changes_weights
 from gridlink.launch.redecompose.outline import outline
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.progress import next_puts
@@ -110,6 +111,20 @@ def _has_invalid_cells(stored_run: StoredRun, coupling: Coupling, producer: int,
     if not (blob := feed.reads.get(read) if feed else None):
         return bool(feed and coupling.window(read)[1] in feed.unfolded)  # It may have.
     return any(plane.counts is not None for plane in columns(stored_run.read(blob)))
+
+
+def refuse_corrected_replay(
+    stored_run: StoredRun, old: Coupling, run: RunSpec, reached: Progress
+) -> None:
+    """Any edit replaces the weights of 0.4.0, by which an exact model may have to read again."""
+    spec, past = run.components[old.consumer], reached.past_restart
+    repeats = old.key in past and any(f"{old.consumer}.{name}" in past for name in spec.outputs)
+    if repeats and spec.replay == "exact" and changes_weights(stored_run, old):
+        raise ConfigError(
+            f"any edit corrects the weights that Gridlink 0.4.0 gave {old.key}, and {old.consumer} "
+            "must repeat reads past its restart_time that it made with those. First let it end a "
+            "job at a checkpoint, or go back to one with `gridlink rewind`."
+        )
 
 
 def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, gains: bool) -> None:
