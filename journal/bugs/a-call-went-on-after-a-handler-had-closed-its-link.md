@@ -1,6 +1,6 @@
 # A call went on after a signal's handler had closed its link
 
-`clients9/10`, `clients9/11`
+`clients9/10`, `clients9/11`, `core10/03`
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -14,10 +14,11 @@ return, and never be saved. A handler that only read `restart_time` could fail a
 any call that stumbles over the closed link. Inside another call, `restart_time` does not serve the sockets.
 
 The tester's lead of a put by a handler proved to lose an acknowledged put, with `DataLost`: the two commits took one place in
-the ring. A put or get inside another call is now refused, and so is a checkpoint there while a put is in flight.
+the ring. A put inside a put is now refused, as is a get inside a get, and either or a checkpoint inside a commit.
 
 **Cost.** Two tests of a flag in each call. A handler that made a last put, and mostly got away with it, must now set a flag.
 
 **Test.** `tests/runs/test_handlers_that_return.py` runs the handler at every point of a call in turn.
 
-**Rejected.** To refuse every call from a handler. A checkpoint on SIGTERM is ordinary use.
+**What failed.** The first fix refused a put or get inside any call. Another independent tester (a model) showed two programs
+that had worked (`core10/03`): a lazy array that gets while it is put, and a last put by a handler while the model waits in a get.

@@ -17,3 +17,6 @@ that never joined does not exit with 0.
 rank late.
 
 **Wrong guess.** That the test waited for the wrong rank.
+
+**Its kind.** All of tests/apps and tests/known_issues were then run with each rank 3 s late. That showed one more, in
+`tests/apps/test_archive_histories.py`, which now waits for both joins.

@@ -54,7 +54,7 @@ def steps(link):
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
 stay_while(f"slow-{component}")
 link = gridlink.join(component, grid=grid, cells=cells)
-print(f"{component} {rank} begins at {link.restart_time}")
+sys.stdout.write(f"{component} {rank} begins at {link.restart_time}\n")
 try:
     with suppress(gridlink.EndOfStream):
         steps(link)

@@ -28,7 +28,8 @@ index = np.arange(grid.size)
 cells = index[rank::ranks] if component == "ocean" else np.array_split(index, ranks)[rank]
 
 with gridlink.join(component, grid=grid, cells=cells) as link:
-    print(f"{component} {rank} begins at {link.restart_time} on {socket.gethostname()}")
+    line = f"{component} {rank} begins at {link.restart_time} on {socket.gethostname()}\n"
+    sys.stdout.write(line)  # In one write, since ranks may share a log.
     for t in range(link.restart_time, steps):
         if link.spec.checkpoint_every and t > 0 and t % link.spec.checkpoint_every == 0:
             link.checkpoint(t)

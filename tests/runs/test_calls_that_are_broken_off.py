@@ -443,3 +443,17 @@ def test_calls_that_a_short_watchdog_always_breaks_off_still_follow_a_failover(s
     with air._lock:  # Calls that follow each other closely keep the progress thread out.
         session.placement, session.torn = replace(session.placement, active=False), True
         wait_until(get, 20)
+
+
+def test_a_watchdogs_timeout_does_not_end_the_put_that_is_in_flight(linked):
+    run, ocean, air = linked
+    for name in (holders := run.holders("ocean")):
+        run.pause_broker(name)
+    ocean.put("out", 20, {"x": values(20)}, wait=False)
+    striking(lambda name, event, _: name == "Poller.wait", raising(gridlink.Timeout))
+    with pytest.raises(gridlink.Timeout, match="the watchdog"):
+        put(ocean, 30)
+    for name in holders:
+        run.resume_broker(name)
+    put(ocean, 30)
+    read(air, 20, 30)

@@ -1,13 +1,13 @@
 """A signal's handler uses the link in the middle of a call, and then lets that call go on."""
 
 import sys
-from functools import partial
+from functools import cache, partial
 from itertools import count
 
 import pytest
 
 import gridlink
-from tests.runs.stories import check, exchange, pair, put, read, table, values
+from tests.runs.stories import check, exchange, model, pair, put, read, table, values
 from tests.runs.test_calls_that_are_broken_off import striking
 
 
@@ -102,3 +102,30 @@ def test_a_put_by_a_handler_is_refused_inside_a_call_and_no_step_is_lost(story):
         if not ran:
             break
     assert len(refusals) > 20 and all("inside another call" in text for text in refusals)
+
+
+def test_a_lazy_array_may_get_while_it_is_put(story):
+    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {}}))
+    put(run.link("ocean"), 0)
+    air = run.link("air")
+
+    class Lazy:
+        @cache  # noqa: B019
+        def __array__(self, dtype=None, copy=None):
+            return air.get("ocean", 0)["x"].filled()
+
+    air.put("out", 0, {"x": Lazy()})
+    read(run.link("plot"), 0, input="air")
+
+
+def test_a_handler_may_put_at_any_point_of_a_get(story):
+    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {}}))
+    ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
+    for point in count():
+        put(ocean, t := 10 * point)
+        frame, ran = struck(point, partial(put, air, t), air.get, "ocean", t)
+        check(frame, t)
+        if not ran:
+            break
+        read(plot, t, input="air")
+    assert point > 20

@@ -172,8 +172,7 @@ class Link:
         With `wait=False` it returns before the acknowledgement. The output's next put, a
         checkpoint and close all wait for that, and raise its error if it has one.
         """
-        if self._in_call and self._enclosing_calls():
-            raise UsageError(_NESTED)
+        nested = self._in_call and self._check_nesting("put")
         if output in self._gated:
             self._pass_gates("put", output, t, inf)
         flow, expected = self._outputs.get(output), None
@@ -201,7 +200,7 @@ class Link:
                 except GridlinkError as error:
                     raise self._placed(error, "put", output, t) from None
                 self._account(began, time)
-                self._in_call = False
+                self._in_call = nested
             if not wait or self._poller.backlogs or self._progress.minding:
                 self._progress.mind()
             receipt = None if wait else Receipt(lambda: self._redeem(output, call))
@@ -231,8 +230,7 @@ class Link:
 
         The read counts as made only once `keep` has been given the frame, and has given it back.
         """
-        if self._in_call and self._enclosing_calls():
-            raise UsageError(_NESTED)
+        nested = self._in_call and self._check_nesting("get")
         if input in self._gated:
             left = self._pass_gates("get", input, t, inf if timeout is None else timeout)
             timeout = timeout and left
@@ -281,7 +279,7 @@ class Link:
                 except GridlinkError as error:
                     raise self._placed(error, "get", input, t) from None
                 self._account(began, time, flow)
-                self._in_call = False
+                self._in_call = nested
                 words, at, unread = flow.cursor.receipt
             if type(flow) is Input and flow.wants_building:
                 self._progress.rouse()
@@ -370,8 +368,7 @@ class Link:
 
     def checkpoint(self, t: Any) -> None:
         """Say that this rank can restart at `t`. It returns when that is on two disks."""
-        if self._in_call and self._enclosing_calls() and self._session.unanswered_slots():
-            raise UsageError(_NESTED)
+        self._check_nesting("")
         try:
             self._checkpoint(t)
         except GridlinkError as error:
@@ -514,6 +511,19 @@ class Link:
                     self.abort(error)
                 raise
             self._end()
+
+    def _check_nesting(self, kind: str) -> bool:
+        """Whether the caller is inside a call. One of its own kind, or a commit, forbids that."""
+        frames = (frame for frame, _ in walk_stack(sys._getframe(2)))
+        names = {
+            frame.f_code.co_name
+            for frame in frames
+            if frame.f_globals is globals() or frame.f_code.co_name == "_commit"
+            if frame.f_locals.get("self") in (self, self._session)
+        }
+        if names & {kind, "_commit"}:
+            raise UsageError(_NESTED)
+        return bool(names)
 
     def _enclosing_calls(self) -> list[dict[str, Any]]:
         """The variables of each call that the caller, as a signal's handler, has interrupted."""

@@ -18,7 +18,7 @@ from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.schedule import SendTable
 from gridlink.regrid.blocks import padded
 from gridlink.regrid.sparse_operator import Program
-from gridlink.util.signals import warn
+from gridlink.util.signals import is_foreign, warn
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.report import Failure
@@ -142,6 +142,8 @@ class Output:
         try:
             outcome = self._session.wait(call).outcome
         except GridlinkError as error:
+            if is_foreign(error):
+                raise
             kind = type(error).__name__
             call.raised = Failure(kind, str(error), error.component, error.rank, error.time)
             self.pending, put, segment = None, call.message, self._session.segment

@@ -16,7 +16,7 @@ from gridlink.client.net.poll import Poll
 from gridlink.client.net.poller import Connection, Poller
 from gridlink.config.fingerprint import fingerprint
 from gridlink.errors import GridlinkError, Timeout
-from gridlink.util.signals import warn
+from gridlink.util.signals import is_foreign, warn
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import local_address
@@ -206,6 +206,8 @@ class Session:
                         where = self.placement, folder, poller.at_file_limit
                         raise call.unserved(seconds, who, *where, self._why_stalled()).error()
         except GridlinkError as error:
+            if is_foreign(error):
+                raise
             if poll and type(error) is Timeout:
                 poll.tick_at, poll.ticks, poll.unserved = tick_at, ticks, unserved
                 poll.heard, poll.why = poll.heard or call.taken, call.why
