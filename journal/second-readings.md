@@ -48,9 +48,24 @@ form was also run on the new source. "Old form passes" says that the change was 
 | That of `stored/01` | Sound. Its old form still fails, since it patched the local launcher into a state that no user has. The new test has four machines with their own folders |
 | That of `stored/03` | Other behaviour: a refusal that changes nothing, where it asked for the old weights. Of the two ways forward, the test tries the renaming; the other was tried once |
 | `test_only_integers_are_taken_for_packed`, `test_edges_with_one_reading_are_taken` | Narrower than their first forms. Packed floats, and one column that runs west, are now refused. Both are ambiguous and have upgrade steps, but they are breaks with 0.4.0 |
+| `test_a_write_that_must_be_on_disk_waits_out_a_stall_too` | Stricter: its synced case is no longer expected to fail |
+| The expected failure of `storage/05` | Twice the pieces. With the old number it passed on a fast core, and so showed nothing |
+| The launch tests' models write their first line at one stroke | As strict: the same text |
 
 ### The disputed `edits8/04`
 
 It is no bug. The script wants `fill = "nearest"` to reach cells that are invalid in a step, and docs/methods.md says that those are not filled.
 What is promised is that after a mask widens, every read is that of a run which had all the files from its start. With the script's own files and
 model, such a run has the same holes in hours 24 to 26, and in all before. Its values and fractions from hour 24 to 47 equal the chain's, bit for bit.
+
+### The disputed `tools9/04`
+
+Its script allows 30 s from `down` until the ranks are gone, and no page gives that time. But promise 8 read as if they went at once. That they may
+stay for `timeouts.lost` is a limit, which the promise has to state.
+
+### Races in the new tests
+
+Each plain test that was added since `c43abd6` was run several times, most of them also with four workers on two to eight cores of a loaded machine.
+One failed, once in six: `test_the_replay_has_the_old_weights_and_the_job_after_a_checkpoint_todays`. The fault was the fix's. It told a read that must be
+repeated by the cursor, which a new life's first get sets back, and that get could come before the weights were chosen. The fix's author now notes
+the cursor as the job begins, and the test forces that order. It then passed twelve times in each order.
