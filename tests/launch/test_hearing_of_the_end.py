@@ -16,12 +16,21 @@ from tests.harness import PATIENCE, cli, results, wait_until
 from tests.launch.runs import coupled, free_seeds, start_machine
 
 _SLOW_START = """
-import os, sys, time
+import atexit, os, sys, time
 
 while "gridlink.launch.broker_config" in sys.orig_argv and (
     os.path.exists({!r}) or os.path.exists(sys.orig_argv[-2] + ".slow-start")
 ):
     time.sleep(0.1)
+
+@atexit.register
+def outlast_the_seeds():
+    "As a thread that is stuck in a write does, until the supervisor has made up its mind."
+    if "gridlink.launch.broker_config" in sys.orig_argv:
+        if os.path.exists(sys.orig_argv[-2] + ".slow-exit"):
+            import signal
+            signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+            time.sleep(1000)
 """
 
 
@@ -147,3 +156,10 @@ def test_so_does_a_machine_whose_broker_missed_the_end(held, end):
     (run.path / "slow-start").unlink()
     assert [*statuses, machines[3].wait()] == [end == "down"] * 3, machines[3].output
     assert ("The run was stopped" in machines[3].output) == (end == "down")
+
+
+def test_a_machine_whose_broker_has_heard_of_the_end_but_cannot_exit(held):
+    run, _, machines = held
+    (run.path / "disk3.slow-exit").touch()
+    (run.path / "hold-ocean-6").unlink()
+    results(machines)

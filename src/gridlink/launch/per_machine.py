@@ -296,7 +296,7 @@ class PerMachineLauncher(Launcher):
         if knocks and self._end.finished is False:
             self._broker_process.stop()  # Or `await_stop` would wait for it to be told.
             raise RunStopped(_UNFINISHED)
-        if knocks and self._end.finished:
+        if knocks and self.has_finished():
             return True
         if len(knocks) >= _LEAST_KNOCKS and knocks[-1] - knocks[0] >= self.run.lost:
             raise PeerLost(f"The ranks here have finished, but {_UNTOLD}")
