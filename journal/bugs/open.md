@@ -5,4 +5,4 @@ The README's known issues list every open bug. What a fix has left is in that bu
 
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
-| `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known | Neither showed on one host, with up to 350 and 200 brokers. No test |
+| `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known | Neither showed on one host, with up to 350 and 200 brokers. `tests/runs/test_sigterm_to_every_broker.py` passes with 16 brokers. No test shows either bug |
