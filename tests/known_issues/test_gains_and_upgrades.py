@@ -1,13 +1,14 @@
 """What a gain in the run file, or an upgrade, still does to reads that had begun."""
 
-from gridlink import ConfigError, StepReleased
+from gridlink import ConfigError, Grid, StepReleased
 from gridlink.launch import local
 from tests.apps import test_stored_archive as archived
+from tests.harness import cli
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
 from tests.runs import test_gain_needs_other_producer_ranks as gain
-from tests.runs.stories import globe, model, pair, put, read
+from tests.runs.stories import NORTH, SOUTH, globe, model, pair, put, read
 from tests.runs.test_half_planned_by_0_4_0 import unpacked
 from tests.runs.test_redecompose import resume
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
@@ -64,3 +65,20 @@ def test_a_new_input_has_its_initial_records_though_its_producer_is_a_put_ahead(
     run.down(), resume(run, model("ocean", puts=True, **cuts) + model("air", reads=reads, **cuts))
     got = outcome(run.link("air", grid=globe(2, 2)).get, "new", 20)
     promised(not isinstance(got, ConfigError), str(got))
+
+
+@open_bug("core10/01")
+def test_an_edit_keeps_a_cut_that_only_an_unread_rank_lacks(story):
+    def text(delivery):
+        cuts = {"checkpoint_every": 20}
+        return pair(cuts | {"ranks": 2}, cuts, lag=10, delivery=delivery)
+
+    run = story(text("direct"))
+    air = run.link("air", grid=Grid.rectilinear([0, 10, 20], [50, 60]))
+    south, north = run.link("ocean", 0, cells=SOUTH), run.link("ocean", 1, cells=NORTH)
+    put(north, 0, 10, cells=NORTH), put(south, 0, 10, cells=SOUTH), air.get("ocean", 10)
+    south.checkpoint(20), put(south, *range(20, 300, 10), cells=SOUTH)
+    north.checkpoint(20), air.checkpoint(20)
+    gain.await_release(run, "ocean 0 out 200"), run.down(), resume(run, text("bundled")).down()
+    done = cli("rewind", "--dir", run.dir, "--to", "20")
+    promised(done.returncode == 0, done.stderr)
