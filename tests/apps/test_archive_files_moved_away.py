@@ -4,9 +4,19 @@ import shutil
 
 import pytest
 
+from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restore
-from tests.apps.test_archive_histories import DAILY, daily_job, means, rewind
+from tests.apps.test_archive_histories import (
+    DAILY,
+    NO_LAND,
+    NORTHERN,
+    daily_job,
+    means,
+    put_daily,
+    rewind,
+)
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
+from tests.harness import results
 from tests.runs.test_edits import edit
 
 MEAN = 'inputs.sea = { from = "ocean.surface", reduce = "mean", lag = "1d", max_behind = 40 }'
@@ -61,3 +71,50 @@ def test_after_a_rewind_just_the_days_from_the_cut_come_again(start_run, tmp_pat
     rewind(run, "2d")
     assert job(run, [2, 3], out, value=100) == [0, 0]
     assert means(out) == [102, 103]
+
+
+def test_reads_that_outlive_a_rewind_are_not_written_again(start_run, tmp_path):
+    text = TWO_RANKS.replace("max_behind", 'lag = "2d", max_behind') + 'checkpoint_every = "2d"'
+    run = even_job(start_run(text), range(6), out := tmp_path / "a")
+    to_tape(out)
+    rewind(run, "4d")
+    assert job(run, [4, 5], out, value=100) == [0, 0]
+    assert means(out) == [104, 105]
+
+
+def test_a_day_that_is_made_again_gets_the_cells_of_a_rank_over_land(start_run, tmp_path):
+    def in_turn(days):
+        ranks = [start_archiver(run.up(), "--out", out, rank=0)]
+        ranks.append(start_archiver(run, "--out", out, rank=1))
+        with run.join("ocean", grid=NORTHERN) as ocean:
+            put_daily(ocean, days)
+        results(ranks)
+        run.down()
+
+    run, out = start_run(TWO_RANKS, up=False), tmp_path / "a"
+    in_turn(range(2))
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    in_turn([2])
+    shutil.copytree(run.dir / "lives", tmp_path / "backup/lives", dirs_exist_ok=True)
+    to_tape(out)
+    restore(run, tmp_path)  # As after a power cut.
+    in_turn([2, 3])
+    assert means(out) == [2, 3]
+
+
+def test_what_a_rewind_abandoned_is_not_compared_with_later_reads(start_run):
+    def monthly_job(count, ranks, days, value):
+        edit(run, MEANS.replace("r]\nranks = 1", f"r]\nranks = {count}")).up()
+        started = [start_archiver(run, "--monthly", rank=rank) for rank in ranks]
+        with run.join("ocean", grid=NO_LAND) as ocean:
+            put_daily(ocean, days, value)
+        results(started)
+        run.down()
+
+    run = start_run(MEANS, up=False)
+    monthly_job(1, [0], range(6), 0)
+    rewind(run, "2d")
+    monthly_job(2, [0, 1], [2], 100)
+    monthly_job(2, [0], [3, 4], 100)
+    monthly_job(1, [0], [5], 100)
+    assert means(run.dir / "archive") == [0, 1, 102, 103, 104, 105]

@@ -10,6 +10,7 @@ from tests.apps.test_archive_gains import DAY, GRID, OPTIONS
 from tests.runs.test_edits import edit
 
 TOTAL, PAIR = "{ extensive = true }", 'vectors = [["u", "v"]]'
+RENAMED = 'vectors = [["u", "w"]]\nfields = { a = {}, u = {}, w.from = "v" }'
 
 
 def text(b=None, read=PAIR):
@@ -59,8 +60,16 @@ def with_a_mean(run):
         ((text(TOTAL), text(TOTAL), text()), "auv"),
         ((text(), text(), text(read="")), "a"),
         ((text(), text(TOTAL), text(TOTAL)), "abuv"),
+        ((text(), text(), text(read=RENAMED)), "au"),
     ],
-    ids=["an added field gains", "a field gains", "a total goes", "a vector goes", "no edit"],
+    ids=[
+        "an added field gains",
+        "a field gains",
+        "a total goes",
+        "a vector goes",
+        "no edit",
+        "a partner is renamed",
+    ],
 )
 def test_only_the_changed_fields_have_no_mean(start_run, texts, wanted):
     texts = [each.replace("02-01", "01-31") for each in texts]

@@ -188,9 +188,10 @@ def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run
         return run.start(gridlink_command("stand-in", "files", *files))
 
     def counts(*days_by_rank):
-        south, north = (run.join("model", rank=r, grid=grid, cells=grid.index[r]) for r in (0, 1))
-        with south, north:
-            reads = zip((south, north), days_by_rank, strict=True)
+        halves = enumerate(np.hsplit(grid.index, 2))  # Both have sources.
+        west, east = (run.join("model", rank=r, grid=grid, cells=half) for r, half in halves)
+        with west, east:
+            reads = zip((west, east), days_by_rank, strict=True)
             return [r.get("in", d * DAY, timeout=60)["x"].count() for r, ds in reads for d in ds]
 
     reader = ", ".join(filter(None, [read, "max_behind = 9"]))
@@ -209,7 +210,7 @@ def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run
     counts([0], [])
     up_anew(run)
     stand_in(old, new).result()
-    assert counts(range(1, 5), [])[-1] == (4 if read else 3)
+    assert counts(range(1, 5), [])[-1] == (4 if read else 2)
 
 
 def test_a_mask_widens_though_the_reader_took_its_carryover_a_job_earlier(start_run, tmp_path):
@@ -362,3 +363,21 @@ def test_without_a_start_files_that_begin_later_do_not_shift_the_series(start_ru
     with run.join("model", grid=grid_of(4)) as link:
         found = [link.get("in", d * DAY, timeout=60)["x"].mean() for d in range(6)]
     assert found == pytest.approx([0, 0, 2, 2, 4, 4])
+
+
+def test_a_rank_that_has_no_cells_and_makes_no_gets_does_not_keep_the_mask(start_run, tmp_path):
+    def counts(days):
+        with (
+            run.join("model", rank=0, grid=grid, cells=grid.index) as link,
+            run.join("model", rank=1, grid=grid, cells=np.arange(0)),
+        ):
+            return [link.get("in", d * DAY, timeout=60)["x"].count() for d in days]
+
+    text = run_file('["x"]', read="max_behind = 9")
+    run, grid = start_run("ranks = 2".join(text.rsplit("ranks = 1", 1))), grid_of(4)
+    old, new = spreading_ice(tmp_path)
+    run.start(gridlink_command("stand-in", "files", old)).result()
+    assert counts([0]) == [3]
+    up_anew(run)
+    run.start(gridlink_command("stand-in", "files", old, new)).result()
+    assert counts(range(1, 5)) == [3, 3, 3, 6]

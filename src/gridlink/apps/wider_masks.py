@@ -64,10 +64,11 @@ def _obstacle(
                     f"{part.input.weights}, the map of {part.key}, masks some of them too. Make "
                     "it again, without the source's mask."
                 )
-            if why := _read_in_the_way(handle, part):
-                return why
             merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
-            if added and (merge_fills or _fills(part.input)):
+            fills = merge_fills or _fills(part.input)
+            if why := _read_in_the_way(handle, part, fills):
+                return why
+            if added and fills:
                 return (
                     f"{whole.key} fills those cells, and would no longer. Put the new field "
                     f'"{added[0]}" in an output with a `grid` name of its own.'
@@ -75,8 +76,11 @@ def _obstacle(
     return ""
 
 
-def _read_in_the_way(handle: RunHandle, read: Coupling) -> str:
-    """New weights change at least the last bits of any read, and may need cells that nobody did."""
+def _read_in_the_way(handle: RunHandle, read: Coupling, fills: bool) -> str:
+    """New weights change at least the last bits of any read, and may need cells that nobody did.
+
+    A rank that had no sources may be behind: unless it `fills`, its saved steps stay missing.
+    """
 
     def rewound(t: int, cut: int | None) -> int:
         return t if cut is None else min(t, read.first_after(cut))
@@ -104,7 +108,8 @@ def _read_in_the_way(handle: RunHandle, read: Coupling) -> str:
             f"{read.key} would then repeat its reads from t={resumed} with other values. Go back "
             "to a checkpoint with `gridlink rewind`."
         )
-    if wanted < unread:
+    slowest = max(wanted, places[0]) if carried and not fills else wanted
+    if slowest < unread:
         return (
             f"only some ranks have made the read of {read.key} at t={wanted}. First let a job with "
             "only the earlier files bring all of them to one read."

@@ -87,7 +87,7 @@ class CarriedSteps(NamedTuple):
     unput: dict[str, int]
     """By output, the next put."""
     unread: dict[str, list[int]]
-    """By input, the next reads of its ranks."""
+    """By input, the next reads of its ranks. The first is that of the slowest with sources."""
     whole_from: dict[str, int]
     """By the key of each input that it feeds, the first read that is kept for all its cells."""
     cut: int | None = None

@@ -10,6 +10,7 @@ from pathlib import Path
 import xxhash
 
 from gridlink.apps.archive.series import Extents
+from gridlink.util.durable import write_whole
 
 _SIZE = 8
 
@@ -35,6 +36,12 @@ class Digests:
         with suppress(FileNotFoundError), self._file.open("rb") as file:
             return os.pread(file.fileno(), _SIZE, number * _SIZE)
         return b""
+
+
+def forget_from(folder: Path, number: int) -> None:
+    """For every band, since a later job may have other ranks."""
+    for path in folder.glob("*.digests"):
+        write_whole(path, path.read_bytes()[: max(number, 0) * _SIZE], 0o666)
 
 
 def _digest(extents: Extents) -> bytes:

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridlink import Frame, Grid, Link, RunHandle
-from gridlink.apps.archive.digests import Digests
+from gridlink.apps.archive.digests import Digests, forget_from
 from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.lives import Lives
@@ -234,6 +234,7 @@ class InputWriter:
         series = self._month_series(self.cells)
         moved += series.take_back(self._pattern, before, month, to / "monthly")
         take_back(self._own, begin)
+        forget_from(self._own, self._number(first))
         self._writers.go_back(run, last)
         if moved:
             log.warning(
@@ -324,7 +325,7 @@ class InputWriter:
             return layout.extents(begin, end, part, band)
 
         is_finished, digests = (self.out / name).exists(), Digests(self._own, self.cells)
-        number = (read.time - self._run.begin) // self._coupling.input.every
+        number = self._number(read.time)
         is_other = not (is_finished or self.sourceless) and digests.has_other(number, extents)
         is_counted = any(month.has_passed(end) for month, _ in self._months)
         is_old = read.repeated or self._outlived_a_rewind(read)
@@ -347,10 +348,12 @@ class InputWriter:
         if is_finished:
             self._steps.agree(name, extents, layout.form, layout.length, read.repeated)
             self._steps.write(name, extents, layout.form)
-        elif (last := self._steps.last_finished()) != name or not is_old:
+        elif not self._is_done(read):
+            last = self._steps.last_finished()
+            if is_other and order(name) < order(last):  # Those files are not of these values.
+                self._steps.note_finished(last := previous)
             digests.note(number, extents)
-            was_moved = bool(last) and order(name) <= order(last)
-            self._steps.write(name, extents, layout.form, again=was_moved and not is_other)
+            self._steps.write(name, extents, layout.form, again=order(name) <= order(last))
         for month, series in self._months:
             series.finish()
             if whole := month.add(begin, end, frame):
@@ -363,6 +366,16 @@ class InputWriter:
             if period and put % period + self._coupling.input.every >= period:
                 with suppress(Timeout):
                     month.copy_for_cut(end, self._ends_at_cuts)
+
+    def _number(self, t: int) -> int:
+        return (t - self._run.begin) // self._coupling.input.every
+
+    def _is_done(self, read: Read) -> bool:
+        """Whether it was made before, its file has been moved away, and no rank is redoing that."""
+        name, last = self.file_of(read.time), self._steps.last_finished()
+        if order(name) > order(last) or self._steps.is_begun(name):
+            return False
+        return self._outlived_a_rewind(read) or (read.repeated and name == last)
 
     def _outlived_a_rewind(self, read: Read) -> bool:
         """Its file stays, as its puts are before the cut. But with checkpoints it is made again."""

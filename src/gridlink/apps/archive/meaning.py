@@ -98,7 +98,10 @@ def _kinds(part: Coupling, begin: int) -> dict[str, _Kind]:
     read, version = part.beginning_at(begin), version_at(part.input, begin)
     todays = {name for name in read.fields if not version or version.served.get(name, name) == name}
     vectors = sorted({*read.vectors, *filter(todays.issuperset, part.vectors)})
-    return {
-        name: _Kind(bool(spec.extensive), tuple(pair for pair in vectors if name in pair))
-        for name, spec in read.fields.items()
-    }
+    source = {name: field.source for name, field in read.input.fields.items()}
+
+    def vectors_with(name: str) -> tuple[tuple[str, str], ...]:
+        """By the producer's names, which an edit of the reader's leaves alone."""
+        return tuple(sorted({(source[x], source[y]) for x, y in vectors if name in (x, y)}))
+
+    return {n: _Kind(bool(spec.extensive), vectors_with(n)) for n, spec in read.fields.items()}

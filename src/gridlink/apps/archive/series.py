@@ -181,13 +181,13 @@ class Series:
         return [note.name for note in self._drafts.glob(f"{name}.compared/*")]
 
     def last_finished(self) -> str:
-        """The file that last came into sight in this history, wherever it is now, or empty."""
+        """The latest file to have come into sight in this history, wherever it is now, or empty."""
         with suppress(FileNotFoundError):
             name, _, life = self._last.read_text(errors="replace").partition("/")
             return "" if life and self._is_abandoned(life) else name
         return ""
 
-    def _note_finished(self, name: str) -> None:
+    def note_finished(self, name: str) -> None:
         write_whole(self._last, f"{name}/{self._life()}".encode(), 0o666)
 
     def is_marked(self, name: str) -> bool:
@@ -268,7 +268,7 @@ class Series:
     def take_back(self, pattern: re.Pattern[str], before: str, first: str, to: Path) -> int:
         """Drop the drafts from the name `first` on, and move such files. Gives how many moved."""
         if order(self.last_finished()) >= order(first):
-            self._note_finished(before)
+            self.note_finished(before)
         for draft in self._drafts.glob("*.draft"):
             if order(draft.stem) >= order(first):
                 _drop(draft)
@@ -408,7 +408,8 @@ class Series:
                     self._give_up(earlier)
                 _drop(earlier)
             with suppress(FileNotFoundError):  # It has gone with the archive.
-                self._note_finished(draft.stem)
+                if order(draft.stem) > order(self.last_finished()):
+                    self.note_finished(draft.stem)
             _drop(draft)  # Until now, it has told a later life of the earlier ones.
             unfinished.clear()
 
