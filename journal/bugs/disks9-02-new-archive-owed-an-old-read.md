@@ -1,8 +1,8 @@
 # A branch's archiver raised `DataLost` for a read that it was never owed
 
-`disks9/02`
+`disks9/02`, `tools9/07`
 
-**Found by** a developer (a model), with `python -m tests.chaos.combinations --first 410101 --uneven --archive`.
+**Found by** a developer (a model), with `python -m tests.chaos.combinations --first 410101 --uneven --archive`, and by an independent tester (a model) of the operator's tools.
 
 **How it showed.** A run was rewound, went on, and was branched one read past that cut. The branch's archiver failed: a file "was never
 written". It advised another `--out`, but the cause applies to every empty folder.
