@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 import xarray
 
-from gridlink import Grid
+from gridlink import Grid, RunHandle
+from gridlink.apps.archive.archiver import archive
+from gridlink.apps.consumer import Consumer
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_gains import DAY, GRID, OPTIONS
 from tests.runs.test_edits import edit
@@ -104,3 +106,22 @@ def test_a_day_or_month_that_was_moved_away_does_not_come_back_with_another_mean
         file.unlink()
     job(edit(run, text(TOTAL)), [28])
     assert [file.name for file in run.dir.glob("archive/**/*.nc")] == ["sea_2030-03-01.nc"]
+
+
+def test_components_in_unlike_units_are_turned_as_one_vector(start_run):
+    run = start_run("""
+        [components.ocean]
+        ranks = 1
+        outputs.surface.every = "1d"
+        outputs.surface.fields = { u = "m s-1", v = "m s-1" }
+        outputs.surface.vectors = [["u", "v"]]
+        [components.archiver]
+        ranks = 1
+        inputs.sea = { from = "ocean.surface", fields = { u = {}, v.units = "cm s-1" } }
+    """)
+    with run.join("ocean", grid=GRID) as link:
+        link.put("surface", 0, {"u": [[1.0]], "v": [[2.0]]})
+    own = Grid.rectilinear(GRID.lon, GRID.lat, angle=[[30]])
+    archive(Consumer(RunHandle(run.dir), "archiver", grid=own), out := run.dir / "archive")
+    day = xarray.load_dataset(out / "sea_1970-01-01.nc")
+    assert (day.u.item(), day.v.item()) == pytest.approx((1, 200))

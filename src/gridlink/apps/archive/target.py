@@ -97,6 +97,8 @@ class Target:
     def fitter(self, joined: Grid, band: range, keep_axes: bool) -> Callable[[Frame], Frame]:
         """From the reads of a rank that joined with these cells, to what it writes."""
         copies, pairs, turn = self.copies[band.start : band.stop], self.coupling.vectors, None
+        reads = self.coupling.each_part()[0].input.fields.items()
+        factors = {name: read.conversion.factor if read.conversion else 1 for name, read in reads}
         if pairs:
             index = np.arange(band.start, band.stop)
             given = wanted = joined.cells(index)
@@ -113,7 +115,9 @@ class Target:
             fields = dict(frame)
             for x, y in pairs if turn is not None else ():
                 assert turn is not None
-                fields[x], fields[y] = (row[0] * frame[x] + row[1] * frame[y] for row in turn)
+                ratio = factors[x] / factors[y]  # They may have been converted to unlike units.
+                fields[x] = turn[0, 0] * frame[x] + turn[0, 1] * ratio * frame[y]
+                fields[y] = turn[1, 0] / ratio * frame[x] + turn[1, 1] * frame[y]
             if copies.any():
                 for name, field in fields.items():
                     fields[name] = np.ma.masked_array(
