@@ -126,6 +126,37 @@ def test_after_0_4_0_readers_wait_for_a_stand_in_that_passes_for_a_model(tmp_pat
     assert reads_in(first.stdout + later.stdout) == reads_in(whole.stdout)
 
 
+READ_ONLY = """
+import errno, os
+def refuse(*_, **__):
+    raise OSError(errno.EROFS, "Read-only file system")
+os.unlink = refuse
+"""
+
+
+def test_after_0_4_0_a_model_need_not_write_to_the_runs_folder(tmp_path):
+    archiver = """
+        checkpoint_every = "1d"
+        [components.archiver]
+        ranks = 1
+        command = "gridlink archive"
+        inputs.air = "model.air"
+        [timeouts]
+        stalled = "60s"
+    """
+    (first, _), reader = spreading_ice(tmp_path), model(tmp_path, archiver)
+    assert not job(tmp_path, "chain", [first], reader).returncode
+    as_left_by_0_4(tmp_path / "chain")
+    (tmp_path / "model.py").write_text(READ_ONLY + MODEL)
+    done = job(
+        tmp_path,
+        "chain",
+        [first, "--cycle 4d"],
+        reader.replace('"model.air"', '{ from = "model.air", max_behind = 1 }'),
+    )
+    assert (done.returncode, done.stdout.count("] read ")) == (0, 8), done.stderr
+
+
 def test_nobody_waits_for_a_stand_in_whose_command_ends_without_joining(tmp_path):
     paths, rest = spreading_ice(tmp_path), model(tmp_path, '[timeouts]\nstalled = "30s"')
     (tmp_path / "model.py").write_text(MODEL.replace('link.get("in", t)["x"].tolist()', "0"))

@@ -62,8 +62,27 @@ def open_gate(folder: RunFolder, component: str) -> None:
 
 
 def open_own_gate(folder: RunFolder, component: str) -> None:
+    if _unknown(folder, component).exists():
+        with suppress(OSError):  # If the folder is read-only here, the supervisor does it.
+            know(folder, component)
+    else:
+        open_gate(folder, component)
+    _remove(_note(folder, component))
+
+
+def awaited_unknowns(folder: RunFolder, run: RunSpec) -> set[str]:
+    return {
+        name
+        for name in run.components
+        if _unknown(folder, name).exists()
+        and (_gate(folder, name).exists() or _readers_gate(folder, name).exists())
+    }
+
+
+def know(folder: RunFolder, component: str) -> None:
+    """It has joined for the first time since 0.4.0."""
     open_gate(folder, component)
-    _remove(_note(folder, component), _unknown(folder, component))
+    _remove(_unknown(folder, component))
 
 
 def await_gates(

@@ -12,7 +12,7 @@ from threading import current_thread, main_thread
 from typing import TypeVar
 
 from gridlink.client import admin
-from gridlink.client.mask_gate import open_gate, set_gates
+from gridlink.client.mask_gate import awaited_unknowns, know, open_gate, set_gates
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, RunStopped
@@ -205,6 +205,7 @@ class _Supervisor:
             set_gates(launcher.folder, launcher.run, launcher.starts_all, self._is_timeless)
             self._relaunch(self._tasks, job=True)
             self._start(self._tasks)
+        is_gated = launcher.starts_all
         while self._lives or not launcher.is_over():
             self._sleep()
             if reason := launcher.folder.displacement():
@@ -219,8 +220,20 @@ class _Supervisor:
             self._recover(crashes)
             self._confirm_exits()
             launcher.watch()
+            is_gated = is_gated and self._open_for_joined()
         if reason := launcher.folder.displacement():
             raise RunStopped(reason)
+
+    def _open_for_joined(self) -> bool:
+        """For producers that may not write to the run's folder. False once none is awaited."""
+        folder = self._launcher.folder
+        if awaited := awaited_unknowns(folder, self._launcher.run):
+            with suppress(GridlinkError):
+                ranks = admin.status(folder, CAUSE_PATIENCE).ranks
+                live = (r for r in ranks if not r.rank and r.state in ("running", "waiting"))
+                for component in awaited.intersection(rank.component for rank in live):
+                    know(folder, component)
+        return bool(awaited)
 
     def _is_timeless(self, component: str) -> bool:
         view = self._ask(partial(admin.browse, self._launcher.folder, self._patience))
