@@ -51,6 +51,7 @@ form was also run on the new source. "Old form passes" says that the change was 
 | `test_a_write_that_must_be_on_disk_waits_out_a_stall_too` | Stricter: its synced case is no longer expected to fail |
 | The expected failure of `storage/05` | Twice the pieces. With the old number it passed on a fast core, and so showed nothing |
 | The launch tests' models write their first line at one stroke | As strict: the same text |
+| `test_no_mask_widens_until_all_ranks_are_at_one_read`, again | Narrower, and rightly. With no `fill`, a rank without sources may now be behind, so that case's old form fails. Tried once, both its ranks then read what an unbroken run's do |
 
 ### The disputed `edits8/04`
 
