@@ -100,6 +100,29 @@ def test_the_next_job_may_have_other_rank_counts(start_run, submit):
     assert not run.folder.inheritance_dir.exists()
 
 
+_SIGNALLED_AT_ITS_START = """
+import runpy, signal
+from gridlink.launch import local
+
+def await_brokers(*arguments, real=local.await_brokers):
+    real(*arguments)
+    signal.raise_signal(signal.SIGTERM)
+
+local.await_brokers = await_brokers
+runpy.run_module("gridlink", run_name="__main__")
+"""
+
+
+def test_a_later_job_that_is_cancelled_as_its_brokers_start_ends_with_down(start_run, submit):
+    run = start_run(coupled())
+    run.down()
+    (run.path / "signalled.py").write_text(_SIGNALLED_AT_ITS_START)
+    job = f"{sys.executable} signalled.py run run.toml --dir run"
+    sbatch = ["sbatch", "--wait", "--nodes=3", "--ntasks-per-node=4", "--wrap", job]
+    assert run.start([CLUSTER, run.path / "slurm", *sbatch]).wait() == 143
+    assert run.folder.stopped_file.exists()
+
+
 def test_a_task_of_an_array_runs_whatever_defaults_the_user_has_set(start_run, submit, monkeypatch):
     run = start_run(coupled(), up=False)
     monkeypatch.setenv("SBATCH_ARRAY_INX", "3")

@@ -352,6 +352,7 @@ class Allocation(Launcher):
         begin_job(
             folder, RunManifest(run=resumed(self.run, folder), seeds=[seed], outer_seed=outer)
         )
+        folder.resumed_file.unlink(missing_ok=True)  # Even a start that is broken off is this job.
         return local.broker_names(max(len(nodes), had, 3))
 
     def _start_brokers(self, nodes: Sequence[str], count: int, orders: slurm_node.Orders) -> None:
