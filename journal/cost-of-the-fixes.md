@@ -27,3 +27,7 @@ The same at 7a6b932, with `python -m benchmarks.whole_job` too. The host was bus
 | A step of the whole job, 977 ranks | 57 (52–69) | 109 (108–137) |
 
 So the second disk and the confirmation in every get cost nothing that shows. The whole job takes 1.9 times as long as under 0.4.0.
+
+## The last fixes
+
+At 0238769, by the same method, a step of the whole job took 112 ms (110 to 126), and 54 ms (54 to 69) under 0.4.0. That is within the ranges above.
