@@ -5,9 +5,8 @@
 #SBATCH --time=04:00:00
 #SBATCH --no-kill --requeue --open-mode=append
 
-again=() # only the first start changes the cells
+again=() # only the first job changes the cells
 for word; do [ "$word" = --redecompose ] || again+=("$word"); done
-[ "${SLURM_RESTART_COUNT:-0}" = 0 ] || set -- "${again[@]}"
 
 gridlink run "$1" --dir "$2" --spares 1 "${@:3}"
 status=$?

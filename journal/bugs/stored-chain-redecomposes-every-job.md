@@ -9,9 +9,8 @@ send a consumer's ranks back to the slowest.
 
 **Cause.** The script submitted itself with all its arguments.
 
-**Fix.** It leaves that one out of later jobs, and of a requeued one. If the first is requeued before it has made the change, the ranks' joins
-are refused, and name the option.
+**Fix.** It leaves that one out of later jobs. A requeued job keeps it (`edits10/02`), and `gridlink run` goes on without it if it must.
 
-**Cost.** Three lines.
+**Cost.** Two lines.
 
 **Test.** `tests/launch/test_slurm_chain_script.py`.
