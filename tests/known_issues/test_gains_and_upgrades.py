@@ -1,14 +1,19 @@
 """What a gain in the run file, or an upgrade, still does to reads that had begun."""
 
-from gridlink import ConfigError, Grid, StepReleased
+import pytest
+
+from gridlink import ConfigError, Grid, ReplayMismatch, StepReleased
 from gridlink.launch import local
 from tests.apps import test_stored_archive as archived
 from tests.harness import cli
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
+from tests.runs import test_gain_before_a_replay as replay
 from tests.runs import test_gain_needs_other_producer_ranks as gain
+from tests.runs import test_replay_across_the_upgrade as upgrade
 from tests.runs.stories import NORTH, SOUTH, globe, model, pair, put, read
+from tests.runs.test_edits import edit
 from tests.runs.test_half_planned_by_0_4_0 import unpacked
 from tests.runs.test_redecompose import resume
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
@@ -82,3 +87,17 @@ def test_an_edit_keeps_a_cut_that_only_an_unread_rank_lacks(story):
     gain.await_release(run, "ocean 0 out 200"), run.down(), resume(run, text("bundled")).down()
     done = cli("rewind", "--dir", run.dir, "--to", "20")
     promised(done.returncode == 0, done.stderr)
+
+
+@open_bug("edits10/04")
+def test_the_old_weights_end_though_no_job_ends_at_a_checkpoint(start_run):
+    upgrade.job(run := upgrade.unpacked(start_run), 5)
+    promised((got := upgrade.job(run, 7))[-1] == 26, got)
+
+
+@open_bug("edits10/05")
+@pytest.mark.parametrize("key", replay.EDITS)
+def test_an_edit_that_is_taken_does_not_break_an_exact_replay(start_run, key):
+    replay.job(run := start_run(replay.TEXT, up=False), 3)
+    got = outcome(replay.job, edit(run, replay.EDITS[key]), 5)
+    promised(not isinstance(got, ReplayMismatch), got)

@@ -89,5 +89,14 @@ def test_an_edit_waits_for_a_checkpoint_or_a_rewind(start_run, jobs):
     assert {*job(run, 6)} == {26}
 
 
+@pytest.mark.parametrize("read", ['"land.out"', '{ from = "land.out", delivery = "bundled" }'])
+def test_keep_first_is_the_way_for_jobs_that_never_end_at_a_checkpoint(start_run, read):
+    assert {*job(run := unpacked(start_run), 5)} == {25.71}
+    assert any('replay = "keep-first"' in log.read_text() for log in run.dir.rglob("logs/*.log"))
+    text = TEXT.replace('"land.out"', read)
+    assert job(edit(run, text + 'replay = "keep-first"'), 7) == [26] * 3
+    assert job(edit(run, text), 9) == [26] * 3
+
+
 if __name__ == "__main__":
     store(sys.argv[1])

@@ -29,7 +29,9 @@ _KEPT = (
     "keeps the weights of Gridlink 0.4.0 for this job, and they may be wrong in some cells. Its "
     "saved steps lack cells that today's need, or only some ranks have made a read, or a replay "
     "must repeat one. The first job that begins past those reads has today's weights, so end this "
-    "one early: at a checkpoint if it takes any, or else go back to one with `gridlink rewind`."
+    "one early: at a checkpoint if it takes any, or else go back to one with `gridlink rewind`. "
+    'If you can do neither, give its component replay = "keep-first" until that has a checkpoint '
+    "past those reads."
 )
 _GAINED_TOO_SOON = (
     "has gained `vectors` or `extensive`, and so today's weights, which need cells that Gridlink "

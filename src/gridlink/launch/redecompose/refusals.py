@@ -123,7 +123,8 @@ def refuse_corrected_replay(
         raise ConfigError(
             f"any edit corrects the weights that Gridlink 0.4.0 gave {old.key}, and {old.consumer} "
             "must repeat reads past its restart_time that it made with those. First let it end a "
-            "job at a checkpoint, or go back to one with `gridlink rewind`."
+            "job at a checkpoint, or go back to one with `gridlink rewind`. If you can do neither, "
+            'give it replay = "keep-first" until it has a checkpoint past those reads.'
         )
 
 
