@@ -1,6 +1,6 @@
 # A call went on after a signal's handler had closed its link
 
-`clients9/10`, `clients9/11`, `core10/03`
+`clients9/10`, `clients9/11`, `core10/03`, `last11/01`, `last11/02`
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -22,3 +22,7 @@ the ring. A put inside a put is now refused, as is a get inside a get, and eithe
 
 **What failed.** The first fix refused a put or get inside any call. Another independent tester (a model) showed two programs
 that had worked (`core10/03`): a lazy array that gets while it is put, and a last put by a handler while the model waits in a get.
+
+A third found that the look at the stack needed a caller in Python, so `atexit.register(link.close)` raised `ValueError`, and so did a
+checkpoint there (`last11/01`). And a refusal that left its handler was taken for the outer call's own error, so a get that never returned
+counted as read (`last11/02`). It is now marked as an interrupt. Their tests are the last two in the same file.

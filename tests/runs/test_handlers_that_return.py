@@ -1,5 +1,6 @@
 """A signal's handler uses the link in the middle of a call, and then lets that call go on."""
 
+import atexit
 import sys
 from functools import cache, partial
 from itertools import count
@@ -7,7 +8,7 @@ from itertools import count
 import pytest
 
 import gridlink
-from tests.runs.stories import check, exchange, model, pair, put, read, table, values
+from tests.runs.stories import GRID, check, exchange, model, pair, put, read, table, values
 from tests.runs.test_calls_that_are_broken_off import striking
 
 
@@ -129,3 +130,37 @@ def test_a_handler_may_put_at_any_point_of_a_get(story):
             break
         read(plot, t, input="air")
     assert point > 20
+
+
+def test_a_refusal_that_leaves_its_handler_is_an_interrupt_of_the_outer_get(story):
+    run = story(pair())
+    ocean, air, refused = run.link("ocean"), run.link("air"), 0
+    for point in count():
+        put(ocean, t := 10 * point)
+
+        def get_inside():
+            try:
+                air.get("no such input", 0)
+            except gridlink.UsageError as error:
+                if "inside another call" in str(error):
+                    raise
+
+        outcome, ran = struck(point, get_inside, air.get, "ocean", t)
+        if isinstance(outcome, gridlink.UsageError):
+            refused += 1
+            read(air, t)
+        elif not ran:
+            break
+    assert refused > 20
+
+
+def test_a_checkpoint_and_a_close_may_be_called_with_no_python_around_them(story):
+    def leave():
+        link = gridlink.join("ocean", rank=0, grid=GRID)
+        put(link, 0)
+        atexit.register(link.close), atexit.register(link.checkpoint, 10)
+
+    run = story(pair({"checkpoint_every": 10}))
+    run.spawn(leave).result()
+    status = run.status()
+    assert (status.ranks[0].state, status.components[0].restart_time) == ("closed", 10)

@@ -6,8 +6,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from math import inf
-from traceback import walk_stack
-from types import TracebackType
+from types import FrameType, TracebackType
 from typing import Any, Literal, Self, overload
 from weakref import WeakSet
 
@@ -45,7 +44,7 @@ from gridlink.errors import (
 )
 from gridlink.grids.arrays import Floats
 from gridlink.plan.registration import Registration
-from gridlink.util.signals import is_foreign
+from gridlink.util.signals import as_foreign, is_foreign
 from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.report import Failure
@@ -514,20 +513,19 @@ class Link:
 
     def _check_nesting(self, kind: str) -> bool:
         """Whether the caller is inside a call. One of its own kind, or a commit, forbids that."""
-        frames = (frame for frame, _ in walk_stack(sys._getframe(2)))
         names = {
             frame.f_code.co_name
-            for frame in frames
+            for frame in _around(sys._getframe(1))
             if frame.f_globals is globals() or frame.f_code.co_name == "_commit"
             if frame.f_locals.get("self") in (self, self._session)
         }
         if names & {kind, "_commit"}:
-            raise UsageError(_NESTED)
+            raise as_foreign(UsageError(_NESTED))
         return bool(names)
 
     def _enclosing_calls(self) -> list[dict[str, Any]]:
         """The variables of each call that the caller, as a signal's handler, has interrupted."""
-        frames = (f for f, _ in walk_stack(sys._getframe(2)) if f.f_globals is globals())
+        frames = (f for f in _around(sys._getframe(1)) if f.f_globals is globals())
         waiting = (frame.f_locals for frame in frames if frame.f_code.co_name in _WAITING_CALLS)
         return [call for call in waiting if call.get("self") is self]
 
@@ -632,6 +630,12 @@ class Link:
         elif isinstance(error, StepReleased) and error.rank is None:  # It has been detached.
             self._aside = frozenset(self._inputs)
         return error
+
+
+def _around(frame: FrameType) -> Iterator[FrameType]:
+    """There are none around a call that C makes, as `atexit` does."""
+    while frame.f_back:
+        yield (frame := frame.f_back)
 
 
 def _seconds(timeout: float) -> float:

@@ -18,8 +18,16 @@ def without_signals(action: Callable[[], object]) -> None:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
+def as_foreign(error: Exception) -> Exception:
+    """For an error of a handler's own call, which is an interrupt to the call around it."""
+    error.__dict__["_foreign"] = True
+    return error
+
+
 def is_foreign(error: BaseException) -> bool:
     """Whether the model's code has raised it, as a signal handler may at any point of a call."""
+    if "_foreign" in error.__dict__:
+        return True
     frames = [frame for frame, _ in walk_tb(error.__traceback__)]
     module = frames[-1].f_globals.get("__name__", "") if frames else "gridlink"
     return module.partition(".")[0] not in ("gridlink", "socket", "pathlib", "glob", "numpy")
