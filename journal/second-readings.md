@@ -70,3 +70,5 @@ Each plain test that was added since `c43abd6` was run several times, most of th
 One failed, once in six: `test_the_replay_has_the_old_weights_and_the_job_after_a_checkpoint_todays`. The fault was the fix's. It told a read that must be
 repeated by the cursor, which a new life's first get sets back, and that get could come before the weights were chosen. The fix's author now notes
 the cursor as the job begins, and the test forces that order. It then passed twelve times in each order.
+
+The requeued case of `test_slurm_chain_script.py` had asserted the bug `edits10/02`. It still demands the exact arguments of both jobs.

@@ -19,7 +19,7 @@ def struck(point, handler, call, *arguments):
     def when(name, event, _):
         return event in ("call", "c_return") and name != "striking" and next(points) == point
 
-    striking(when, lambda: ran.append(handler()))
+    striking(when, lambda: (ran.append(True), handler()))
     try:
         return call(*arguments), ran
     except gridlink.UsageError as error:
