@@ -14,7 +14,7 @@
 
 The script of 03 still fails, as it did before those fixes: its idle rank is so far behind that the refusal of `parts8/07` meets it.
 That has an expected failure in tests/known_issues/test_idle_ranks.py, which also tries the advice.
-05, 06 and 08 are what the fixes of `parts9/01`, `parts9/05` and `parts9/03` had left. They stay open, as those files say.
+05, 06 and 08 are what the fixes of `parts9/01`, `parts9/05` and `parts9/03` had left. They stay open, as those files say, but for 06 in a branch.
 
 **Cost.** None.
 

@@ -13,6 +13,7 @@ rejected: other files with other dates may be meant to count from their own begi
 
 **Cost.** That step, for such a change of files.
 
-**Left.** 0.4.0 wrote no note, and `gridlink branch` does not copy it, so the first job after either is not checked. Nor are files with `--cycle`.
+**Left.** 0.4.0 wrote no note, so the first job after it is not checked. Nor are files with `--cycle`. At first `gridlink branch` did not copy the note
+either, as another tester found (`parts10/06`). It now does, which `test_nor_do_they_in_a_branch` shows.
 
 **Tests.** `test_without_a_start_files_that_begin_later_do_not_shift_the_series`, and tests/known_issues/test_files_and_settings.py.

@@ -8,6 +8,8 @@ import pytest
 from gridlink import Timeout
 from gridlink.client.mask_gate import set_gates
 from gridlink.client.net.discovery import STARTED_BY
+from gridlink.launch.rewind import branch
+from gridlink.wire.folder import RunFolder
 from tests.bindings.forced import DAY, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.harness import gridlink_command
@@ -363,6 +365,22 @@ def test_without_a_start_files_that_begin_later_do_not_shift_the_series(start_ru
     with run.join("model", grid=grid_of(4)) as link:
         found = [link.get("in", d * DAY, timeout=60)["x"].mean() for d in range(6)]
     assert found == pytest.approx([0, 0, 2, 2, 4, 4])
+
+
+def test_nor_do_they_in_a_branch(start_run, tmp_path):
+    days = [dataset(np.ones((2, 2, 4)), days=[d, d + 1]) for d in (0, 2, 4)]
+    text = run_file(start="", read="max_behind = 9")
+    text = text.replace("[components.model]", '[components.model]\ncheckpoint_every = "1d"')
+    paths, run = saved(days, tmp_path), start_run(text)
+    run.start(gridlink_command("stand-in", "files", paths[0])).result()
+    with run.join("model", grid=grid_of(4)) as link:
+        link.get("in", 0), link.checkpoint(DAY)
+    run.down()
+    child = RunFolder(tmp_path / "child")
+    assert branch(run.folder, child, None)[0] == DAY
+    run.dir, run.folder = child.path, child
+    later = run.up().start(gridlink_command("stand-in", "files", *paths[1:]))
+    assert "no `start`" in refusal(later)
 
 
 def test_a_rank_that_has_no_cells_and_makes_no_gets_does_not_keep_the_mask(start_run, tmp_path):

@@ -48,6 +48,6 @@ def test_later_files_do_not_shift_the_series_in_the_first_job_after_0_4_0(start_
     paths = saved([dataset(np.ones((3, 2, 4)), days=range(d, d + 3)) for d in (0, 3, 6)], tmp_path)
     run = start_run(run_file(start="", read="max_behind = 9"))
     run.start(gridlink_command("stand-in", "files", paths[0])).result()
-    (run.dir / "files.origin").unlink()  # That release wrote none, and a branch has none.
+    (run.dir / "files.origin").unlink()  # That release wrote none.
     later = run.start(gridlink_command("stand-in", "files", *paths[1:]))
     promised(later.wait(), "the seventh day is put as the fourth")

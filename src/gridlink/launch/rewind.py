@@ -17,7 +17,7 @@ from gridlink.launch.ownership import require_own
 from gridlink.launch.redecompose.draft import prepare
 from gridlink.launch.redecompose.export import complete
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.util.durable import sync_folder
+from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire.folder import FORMAT, RunFolder
 
 _WITHOUT_PROCESS = ("absent", "closed", "lost")
@@ -71,6 +71,8 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
             run = prepare(run, stored_run, draft, new_cells=False)
             draft.create(replace(manifest, run=run, seeds=[]))
             map_digests.copy(parent, draft)
+            for note in parent.path.glob("*.origin"):  # A stand-in's time 0.
+                write_whole(draft.path / note.name, note.read_bytes(), 0o666)
             draft.stopped_file.touch()
             draft.path.rename(place)
             sync_folder(place.parent)
