@@ -276,7 +276,8 @@ class InputWriter:
                 self._blank_to = last
             while first > last and (first - every == last or self.is_begun(first - every)):
                 first -= every
-            is_ours = band == self.cells and last >= read.time - every
+            is_taken_over = self.sourceless and not was_blank  # Its last read was only begun.
+            is_ours = band == self.cells and last >= read.time - every and not is_taken_over
             if first >= read.time or is_ours:
                 continue
             if self.sourceless or has_gained or (last > -inf and has_no_source(read, places)):

@@ -1,0 +1,36 @@
+"""The rank that takes over the cells of a rank over land finishes what that one had begun."""
+
+import numpy as np
+
+from tests.apps.test_archive import dataset, start_archiver
+from tests.harness import cli, results
+from tests.runs import stored
+from tests.runs.stories import globe
+
+HALF_LAND = """
+run = { start = "2030-01-01", end = "33d" }
+storage.keep_checkpoints = 4
+[components.ocean]
+ranks = 1
+checkpoint_every = "4d"
+outputs.s = { every = "12h", fields.a = "1" }
+[components.archiver]
+ranks = 2
+inputs.sea = { from = "ocean.s", every = "1d", reduce = "mean" }
+"""
+
+
+def test_a_month_outlives_a_land_rank_of_0_4_0_that_died_before_its_totals(start_run):
+    """That release ran this file to 12d. Its first archiver rank was frozen as day 7 appeared."""
+    run = start_run(HALF_LAND, up=False)
+    stored.unpack("land_rank_0.4.0.tar.gz", run.dir)
+    assert not cli("rewind", "--dir", run.dir, "--to", "8d").returncode
+    ranks = [start_archiver(run.up(), "--monthly", rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=globe(8, 4, np.arange(32).reshape(4, 8) >= 16)) as link:
+        for t in link.times("12h"):
+            t % 345600 or link.checkpoint(t)
+            link.put("s", t, {"a": np.ones((4, 8))})
+    results(ranks)
+    assert len(list(run.dir.glob("archive/sea_2030-01-*.nc"))) == 31
+    month = dataset(run.dir / "archive/monthly").a[0]
+    assert month[:2].isnull().all() and (month[2:] == 1).all()
