@@ -19,7 +19,7 @@ def struck(point, handler, call, *arguments):
     def when(name, event, _):
         return event in ("call", "c_return") and name != "striking" and next(points) == point
 
-    striking(when, lambda: (ran.append(True), handler()))
+    striking(when, lambda: ran.append(handler()))
     try:
         return call(*arguments), ran
     except gridlink.UsageError as error:
@@ -135,21 +135,23 @@ def test_a_handler_may_put_at_any_point_of_a_get(story):
 def test_a_refusal_that_leaves_its_handler_is_an_interrupt_of_the_outer_get(story):
     run = story(pair())
     ocean, air, refused = run.link("ocean"), run.link("air"), 0
+    strikes = []  # Python drops an error that is raised as a generator is closed.
     for point in count():
         put(ocean, t := 10 * point)
 
         def get_inside():
+            strikes.append(True)
             try:
                 air.get("no such input", 0)
             except gridlink.UsageError as error:
                 if "inside another call" in str(error):
                     raise
 
-        outcome, ran = struck(point, get_inside, air.get, "ocean", t)
+        outcome, _ = struck(point, get_inside, air.get, "ocean", t)
         if isinstance(outcome, gridlink.UsageError):
             refused += 1
             read(air, t)
-        elif not ran:
+        elif len(strikes) == point:
             break
     assert refused > 20
 
