@@ -14,3 +14,7 @@ two or more reads back.
 **Cost.** One share of one read, once.
 
 **Test.** `tests/apps/test_archive_of_a_land_rank_of_0_4_0.py`, on a folder that 0.4.0 left in that state.
+
+**What failed.** Another tester (a model) moved that day's file away first. The repeat then began a draft that nobody would finish, and the job failed
+with a false `DataLost` (`last12/01`). So it already had, if the rank was further back (`last12/02`): we had taken that path for proven. The repeat now
+adds to the totals and to drafts that exist, and begins no file. The test's second case shows it.

@@ -1,6 +1,9 @@
 """The rank that takes over the cells of a rank over land finishes what that one had begun."""
 
+import shutil
+
 import numpy as np
+import pytest
 
 from tests.apps.test_archive import dataset, start_archiver
 from tests.harness import cli, results
@@ -20,10 +23,15 @@ inputs.sea = { from = "ocean.s", every = "1d", reduce = "mean" }
 """
 
 
-def test_a_month_outlives_a_land_rank_of_0_4_0_that_died_before_its_totals(start_run):
+@pytest.mark.parametrize("moved", [(), range(2, 8)], ids=["files stay", "files are moved"])
+def test_a_month_outlives_a_land_rank_of_0_4_0_that_died_before_its_totals(start_run, moved):
     """That release ran this file to 12d. Its first archiver rank was frozen as day 7 appeared."""
     run = start_run(HALF_LAND, up=False)
     stored.unpack("land_rank_0.4.0.tar.gz", run.dir)
+    if moved:  # As if that rank had lived a moment longer.
+        shutil.rmtree(*run.dir.glob("archive/.gridlink/*/steps/sea_2030-01-07.nc.draft"))
+    for day in moved:
+        (run.dir / f"archive/sea_2030-01-0{day}.nc").unlink()
     assert not cli("rewind", "--dir", run.dir, "--to", "8d").returncode
     ranks = [start_archiver(run.up(), "--monthly", rank=rank) for rank in range(2)]
     with run.join("ocean", grid=globe(8, 4, np.arange(32).reshape(4, 8) >= 16)) as link:
@@ -31,6 +39,6 @@ def test_a_month_outlives_a_land_rank_of_0_4_0_that_died_before_its_totals(start
             t % 345600 or link.checkpoint(t)
             link.put("s", t, {"a": np.ones((4, 8))})
     results(ranks)
-    assert len(list(run.dir.glob("archive/sea_2030-01-*.nc"))) == 31
+    assert len(list(run.dir.glob("archive/sea_2030-01-*.nc"))) == 31 - len(moved)
     month = dataset(run.dir / "archive/monthly").a[0]
     assert month[:2].isnull().all() and (month[2:] == 1).all()

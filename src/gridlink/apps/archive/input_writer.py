@@ -294,11 +294,12 @@ class InputWriter:
                 old.follow(read.link, self._is_left)
                 for t in range(first, read.time, every):
                     with alongside(self._own / "lock"):
-                        old._store(without_sources(read, band, t))
+                        old._store(without_sources(read, band, t), t == last and not was_blank)
                 self._resume()
         self._caught_up = True
 
-    def _store(self, read: Read) -> None:
+    def _store(self, read: Read, only_drafts: bool = False) -> None:
+        """With `only_drafts` it begins no file: one that has no draft was finished, and moved."""
         begin, end = self.bounds(read.time)
         name, previous = self._step_name(begin), self._step_name(begin - self._coupling.input.every)
         if self.sourceless:
@@ -349,7 +350,7 @@ class InputWriter:
         if is_finished:
             self._steps.agree(name, extents, layout.form, layout.length, read.repeated)
             self._steps.write(name, extents, layout.form)
-        elif not self._is_done(read):
+        elif self._steps.is_begun(name) if only_drafts else not self._is_done(read):
             last = self._steps.last_finished()
             if is_other and order(name) < order(last):  # Those files are not of these values.
                 self._steps.note_finished(last := previous)
@@ -358,7 +359,8 @@ class InputWriter:
         for month, series in self._months:
             series.finish()
             if whole := month.add(begin, end, frame):
-                if series.last_finished() != self._month_of(read.time) or not is_old:
+                is_due = series.last_finished() != self._month_of(read.time) or not is_old
+                if is_due and (not only_drafts or series.is_begun(self._month_of(read.time))):
                     means = layout.extents(*whole, month.means(), month.cells)
                     series.write(self._month_of(read.time), means, layout.form)
             elif end == month_around(self._run, begin)[1]:  # Its totals may be of the next month.
