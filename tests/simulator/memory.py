@@ -2,6 +2,7 @@
 
 import errno
 import mmap
+from types import FunctionType
 
 from gridlink.wire.shared_memory import SharedMemory, Words
 
@@ -27,6 +28,9 @@ class Memory(SharedMemory):
         """One by one, since a rank can be stopped between any two of these words."""
         real = super().views
         return [view for place in places for view in real(words, line, [place])]
+
+    # The real one is in C. From a frame of this module, its error would pass for an interrupt.
+    views = FunctionType(views.__code__, {"__name__": "gridlink"}, closure=views.__closure__)
 
     def words(self, offset, count):
         words = _Words(self.view(offset, 8 * count))
