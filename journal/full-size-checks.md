@@ -44,3 +44,23 @@ Their folders had been kept.
   [was hidden](bugs/disks9-04-etcd-s-reason-was-hidden.md).
 
 Of 80 fresh combinations with `--uneven --archive`, 77 held. The others were `disks9/01`, `disks9/02` and `disks9/05`. A later one was `disks9/06`.
+
+## The finished code
+
+The source last changed at 62e142a.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `gridlink demo --full`, dense, at its default length | d8722ea | 2,845,368,000 values, none wrong |
+| In blocks, with 50 short steps | d8722ea | 1,492,732,800 values, none wrong |
+| `tests.chaos --halvard`, seed 41: eight faults; seed 42: three machines killed | d8722ea | Every promise held |
+| `make promises` | 62e142a | 15 of 15 |
+| An independent tester's checker of clients' records | 62e142a | Five runs, no breach. It omits storage bounds, Slurm, spares, field edits and upgrades |
+| The 216 scripts of 0.4.0's bugs | 62e142a | All but `experiments/21` hold. So did all their controls, at e34f8fd |
+| `make demo` in a fresh clone; the wheel; 0.4.0's documented programs; runs, recordings and archives of 0.3.0 and 0.4.0 | 4ac009e | All held |
+| `make model` | 6915c42 | 119 of 119 |
+| 20,000 harsh seeds from 500000 | 3e11407 | Two failed. Only the archiver and `branch` changed after it |
+
+- **519813** was the simulator's fault. Its memory raised in Python what the real one raises in C, so a handled error passed for an interrupt. It is mended.
+- **517376** still fails, as it did at c43abd6. Both holders' disks rot within 3 ms, during a move, and a get raises `DataLost`. That is two losses at once,
+  for which that error is promised. The referee demands success, seemingly because `audit.readable` passes a holder that has no state yet.
