@@ -3,11 +3,17 @@ import signal
 from contextlib import ExitStack
 
 import pytest
+from hypothesis import settings
+from hypothesis.internal.conjecture import providers
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # A script that starts pytest with & has it ignore SIGINT, and the tests' children would too.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 pytest.register_assert_rewrite("tests.harness", "tests.runs.mishaps", "tests.runs.stories")
+# Every run tries the same examples, unless `--hypothesis-profile default` asks for new ones.
+# Hypothesis would otherwise also draw on the constants of whichever modules a worker has imported.
+settings.load_profile("ci")
+providers._get_local_constants = providers.Constants
 
 
 @pytest.fixture(autouse=True)

@@ -82,6 +82,23 @@ def test_random_grids_conserve_even_where_their_edges_touch(source, target):
     assert_conserves(source, target, 1e-10)
 
 
+@pytest.mark.parametrize(
+    ("rotated", "lon", "lat"),
+    [
+        ((4, (0.2, 0)), [90, 100, 450], 89.80000000000001),
+        ((4, (-360.2, 135)), [225, 584.5, 585], 89.80000000000001),
+        ((8, (0.2, 90)), [-315, -314.6, 45], -89.8),
+    ],
+)
+def test_a_tiny_polar_cell_whose_parallel_is_grazed_loses_only_round_off(rotated, lon, lat):
+    """That is over 1e-10 of such a cell, so the bound is in steradians."""
+    target = Grid.rectilinear(lon, [-90, lat, 90])
+    rows = conservative(shapes.rotated(*rotated), target)
+    tiniest = target.area.argmin()
+    assert abs(rows.sums()[tiniest] - 1) * target.area.min() < 1e-15
+    np.testing.assert_allclose(np.delete(rows.sums(), tiniest), 1, rtol=1e-10)
+
+
 def test_circles_of_latitude_are_not_taken_for_great_circles():
     octant = Grid.polygons([[0, 90, 0]], [[0, 0, 90]])
     rows = conservative(Grid.rectilinear([0, 90], [0, 30, 90]), octant)
