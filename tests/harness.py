@@ -114,6 +114,12 @@ class Process:
         self.signal(signal.SIGKILL)
         self.wait()
 
+    def destroy(self):
+        """Kill all its descendants too. Some die with their parents, and may be gone first."""
+        for process in [root := psutil.Process(self.pid), *root.children(recursive=True)]:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+
     def pause(self):
         self.signal(signal.SIGSTOP)
 

@@ -4,7 +4,6 @@ import re
 import shlex
 from pathlib import Path
 
-import psutil
 import pytest
 
 from tests.harness import results, wait_until
@@ -53,8 +52,7 @@ def has_read_all(run):
 
 
 def cut_power(run, supervisor):
-    for process in [parent := psutil.Process(supervisor.pid), *parent.children(recursive=True)]:
-        process.kill()
+    supervisor.destroy()
     supervisor.wait()
     run.kill_broker(*run.broker_processes())
     for file in [*run.path.glob("linger-*"), *run.path.glob("*.held")]:

@@ -1,6 +1,5 @@
 """A machine whose broker was drained still runs ranks, unless it is then switched off."""
 
-import psutil
 import pytest
 
 from gridlink.client import admin
@@ -31,9 +30,7 @@ def status(run):
 
 def test_the_run_fails_if_it_is_switched_off(drained):
     run, (*others, doomed) = drained(coupled(checkpoints=True))
-    supervisor = psutil.Process(doomed.pid)
-    for process in [supervisor, *supervisor.children(recursive=True)]:
-        process.kill()
+    doomed.destroy()
     (run.path / "crash-atmosphere-0-7").touch()
     (run.path / "hold-atmosphere-6").unlink()
     assert [machine.wait() for machine in others] == [1, 1, 1]

@@ -2,7 +2,6 @@
 
 import os
 import signal
-from contextlib import suppress
 from functools import partial
 
 import psutil
@@ -59,10 +58,8 @@ def test_a_spare_that_was_not_needed(held, end):
     elif end == "down":
         cli("down", "--dir", run.path / "disk0")
     else:
-        for supervisor in (psutil.Process(machine.pid) for machine in machines[:3]):
-            for process in [supervisor, *supervisor.children(recursive=True)]:
-                with suppress(psutil.NoSuchProcess):
-                    process.kill()
+        for machine in machines[:3]:
+            machine.destroy()
     assert spare.wait() == (end != "finish"), spare.output
 
 
@@ -82,8 +79,7 @@ def test_a_spare_that_comes_second_to_a_restarted_broker_stands_by_again(held):
     (run.path / "disk4.slow-start").unlink()
     wait_until(lambda: spare.output.count("Standing by") == 2 or not spare.alive)
     assert spare.alive, spare.output
-    for process in [lost := psutil.Process(machines[3].pid), *lost.children(recursive=True)]:
-        process.kill()
+    machines[3].destroy()
     wait_until(lambda: has("disk4"))
     (run.path / "hold-ocean-6").unlink()
     assert [each.wait() for each in (*machines[:3], spare)] == [0] * 4, spare.output

@@ -45,7 +45,7 @@ class Seeded:
         family = [each for broker in brokers for each in (broker, *broker.children(True))]
         for process in family:
             process.suspend()
-        for process in family:
+        for process in reversed(family):  # A child may be gone once its parent is.
             process.kill()
         wait_until(lambda: not any(map(is_alive, family)))
         for index in indices if emptied else ():

@@ -200,9 +200,7 @@ def test_a_spare_takes_over_a_lost_machine_and_its_component_restarts(start_run)
     *machines, doomed = start_machines(run, seeds=seeds)
     spare = start_machine(run, seeds, 4, "spare")
     wait_until(lambda: len(list(run.path.glob("*.held"))) == 4)
-    supervisor = psutil.Process(doomed.pid)
-    for process in [supervisor, *supervisor.children(recursive=True)]:
-        process.kill()
+    doomed.destroy()
     wait_until(lambda: "atmosphere 0 begins at 4" in machines[2].output)
     for hold in holds:
         hold.unlink()

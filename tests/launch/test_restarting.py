@@ -1,7 +1,5 @@
 """What the ranks of a run meet while some of them are being started again."""
 
-import psutil
-
 from tests.harness import gridlink_command, results, wait_until
 from tests.launch.runs import EVERY_STEP, MODEL, coupled, free_seeds, reads, start_machine
 
@@ -48,7 +46,7 @@ def test_a_spare_replaces_only_machines_whose_ranks_can_start_again(start_run):
     *machines, _, doomed = (start_machine(run, seeds, *each) for each in enumerate(shares))
     spare = start_machine(run, seeds, 5, "spare")
     wait_until(lambda: len(list(run.path.glob("*.held"))) == 2)
-    destroy(doomed)
+    doomed.destroy()
     wait_until(lambda: "atmosphere 1 begins" in spare.output)
     hold.unlink()
     results([*machines, spare])
@@ -63,12 +61,6 @@ def test_a_spare_leaves_a_machine_whose_producer_has_no_checkpoints(start_run):
     *machines, doomed = (start_machine(run, seeds, *each) for each in enumerate(shares))
     spare = start_machine(run, seeds, 4, "spare")
     wait_until(lambda: len(list(run.path.glob("*.held"))) == 2)
-    destroy(doomed)
+    doomed.destroy()
     wait_until(lambda: "PeerLost" in machines[1].output + machines[2].output)
     assert "Taking over" not in spare.output
-
-
-def destroy(machine):
-    supervisor = psutil.Process(machine.pid)
-    for process in [supervisor, *supervisor.children(recursive=True)]:
-        process.kill()

@@ -67,8 +67,7 @@ def test_no_machine_exits_with_0_if_the_last_rank_never_finishes(start_run, endi
         assert cli("down", "--dir", first).returncode == 0
         hold.unlink()
     else:
-        for process in [parent := psutil.Process(last.pid), *parent.children(recursive=True)]:
-            process.kill()
+        last.destroy()
     if ending == "given up":
         wait_until(
             lambda: (
