@@ -130,10 +130,14 @@ def test_a_handler_s_timeout_error_is_not_taken_for_the_network_s(linked, place,
     exchange(ocean, air, 20)
 
 
-def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(story):
+def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(story, monkeypatch):
+    """But for a finalizer, where Python itself drops an error, and says so."""
     large = globe(1440, 720)
     ocean = story(model("ocean", puts=True)).link("ocean", grid=large)
     fields, struck, swallowed = {"x": np.ones((720, 1440))}, set(), []
+    monkeypatch.setattr(
+        sys, "unraisablehook", lambda lost: lost.exc_type is TimeoutError and swallowed.pop()
+    )
 
     def at_a_new_place(frame, event, argument):
         place = (frame.f_code.co_qualname, frame.f_lineno)

@@ -8,7 +8,8 @@ from itertools import count
 import pytest
 
 import gridlink
-from tests.runs.stories import GRID, check, exchange, model, pair, put, read, table, values
+from tests.harness import wait_until
+from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read, table, values
 from tests.runs.test_calls_that_are_broken_off import striking
 
 
@@ -46,8 +47,8 @@ def test_after_a_close_in_a_get_the_read_is_unread_unless_the_get_has_returned(s
     assert point > 20
 
 
-@pytest.mark.parametrize("wait", [True, False])
-def test_after_a_close_in_a_put_the_step_is_saved_if_the_put_has_returned(story, wait):
+@pytest.mark.parametrize(("end", "wait"), [("close", True), ("close", False), ("abort", True)])
+def test_after_a_close_in_a_put_the_step_is_saved_if_the_put_has_returned(story, end, wait):
     run, saved = story(pair(max_behind=2000)), 0
     for point in count():
         ocean = run.link("ocean")
@@ -55,7 +56,7 @@ def test_after_a_close_in_a_put_the_step_is_saved_if_the_put_has_returned(story,
         assert t >= saved, point
         put(ocean, t)
         fields = {"x": values(t + 10)}
-        outcome, ran = struck(point, ocean.close, ocean.put, "out", t + 10, fields, wait)
+        outcome, ran = struck(point, getattr(ocean, end), ocean.put, "out", t + 10, fields, wait)
         if not ran:
             break
         saved = t + (10 if isinstance(outcome, gridlink.UsageError) else 20)
@@ -130,6 +131,29 @@ def test_a_handler_may_put_at_any_point_of_a_get(story):
             break
         read(plot, t, input="air")
     assert point > 20
+
+
+def with_a_handler_in_its_wait(handler, call, *arguments):
+    """The handler runs once the call has waited for a tick. This returns when the handler has."""
+    ran = []
+
+    def model():
+        striking(lambda name, *_: name == "Session.tend", lambda: ran.append(handler()))
+        call(*arguments)
+
+    pending = Pending(model)
+    wait_until(lambda: ran or pending.done())
+    return pending
+
+
+def test_a_held_put_goes_on_after_a_handlers_get(story):
+    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {"max_behind": 1}}))
+    ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
+    put(ocean, 0), put(air, 0)
+    held = with_a_handler_in_its_wait(lambda: read(air, 0), put, air, 10)
+    read(plot, 0, input="air")
+    held.result()
+    read(plot, 10, input="air")
 
 
 def test_a_refusal_that_leaves_its_handler_is_an_interrupt_of_the_outer_get(story):

@@ -1,5 +1,6 @@
 """A signal handler may raise at any point of a put or a get. The call is then tried again."""
 
+import gc
 import signal
 import sys
 from contextlib import contextmanager, suppress
@@ -32,11 +33,13 @@ def interrupted_at(line):
         return trace
 
     with suppress(KeyboardInterrupt):
+        gc.disable()  # Python drops an error in the finalizer of another test's garbage.
         sys.settrace(trace)
         try:
             yield struck
         finally:
             sys.settrace(None)
+            gc.enable()
 
 
 @pytest.mark.parametrize("wait", [True, False])

@@ -188,9 +188,8 @@ class Link:
                     if flow is None or self._closed:
                         flow = self._find(output, self._outputs, "output")
                     time = t if type(t) is int else model_time(self.run, t)
-                    expected = (
-                        time if flow.expected in (None, time) or time == flow.interrupted else None
-                    )
+                    if flow.expected in (None, time) or time in (flow.interrupted, flow.unsaved):
+                        expected = time
                     if (arrays := self._labels.plain(output, fields, time)) is not fields:
                         began = self._now()  # A lazy array's model was still computing.
                     call = flow.begin(time, arrays)
@@ -542,6 +541,7 @@ class Link:
         """Leave as a crash does, at once. Ranks that wait for this one are told of the error."""
         with self._sole_turn():
             if not self._ended:
+                self._closed_in_call |= bool(self._enclosing_calls())
                 for input in () if self._closed else self._inputs:
                     self._tell_early(input)
                 if error is not None:

@@ -33,7 +33,7 @@ def is_foreign(error: BaseException) -> bool:
     return module.partition(".")[0] not in ("gridlink", "socket", "pathlib", "glob", "numpy")
 
 
-def pass_on_interrupt(error: Exception) -> None:
+def pass_on_interrupt(error: BaseException) -> None:
     """A watchdog's error may be of any kind, and then says nothing of the system or the data."""
     of_system = isinstance(error, ConnectionError) or getattr(error, "errno", 0) == errno.ENOMEM
     if not of_system and is_foreign(error):

@@ -3,20 +3,20 @@
 import hmac
 import os
 import socket
-from contextlib import suppress
 from functools import partial
 from math import inf
 from typing import Any
 
 import msgspec
 
+from gridlink.util.signals import pass_on_interrupt, suppress_os_errors
 from gridlink.wire._frames import Frames
 from gridlink.wire._frames import Refused as Refused
 from gridlink.wire.body import Body, SharedFile
 from gridlink.wire.messages import PROTOCOL, AnyMessage, Hello, Message
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(AnyMessage).decode
+_decoder = msgspec.msgpack.Decoder(AnyMessage)
 
 Received = tuple[Any, Body | None]
 
@@ -52,7 +52,7 @@ class Channel(Frames):
     def give_up_sending(self) -> None:
         """Nothing may follow half a frame. Reading finds the end, after the other's last words."""
         self.unsent.clear()
-        with suppress(OSError):
+        with suppress_os_errors():
             self.sock.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
@@ -68,6 +68,15 @@ class Channel(Frames):
             self.file = self.file or file
         view[: len(data)] = data
         return len(data)
+
+
+def _decode(text: memoryview) -> Any:
+    """Decoding a run's settings runs Python, and so may run a signal's handler."""
+    try:
+        return _decoder.decode(text)
+    except Exception as error:
+        pass_on_interrupt(error.__cause__ or error)  # msgspec wraps some kinds.
+        raise Refused(f"a malformed message: {error}") from None
 
 
 def _authenticate(expect: Hello, hello: Message) -> None:

@@ -14,6 +14,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
@@ -75,7 +76,8 @@ class CallerChannel(Channel):
         if not self._handshake.said:
             try:
                 callee = self.sock.getpeername()
-            except OSError:
+            except OSError as error:
+                pass_on_interrupt(error)
                 return False  # It is connecting, or has failed to, which reading finds.
             self._handshake.say(_MAGIC + _packed(callee) + os.urandom(_NONCE))
         return True

@@ -136,12 +136,7 @@ static bool read_body(Frames *self, PyObject *read, PyObject *found) {
 }
 
 static bool decode(Frames *self, const char *text, size_t length) {
-    if ((self->message = call_on(self->decode, text, length, PyBUF_READ))) return true;
-    PyObject *kind, *error, *traceback;
-    PyErr_Fetch(&kind, &error, &traceback);
-    PyErr_Format(Refused, "a malformed message: %S", error ? error : kind);
-    Py_XDECREF(kind), Py_XDECREF(error), Py_XDECREF(traceback);
-    return false;
+    return (self->message = call_on(self->decode, text, length, PyBUF_READ)) != NULL;
 }
 
 static bool admit(Frames *self) {

@@ -16,7 +16,7 @@ R = TypeVar("R", bound=m.Reply)
 class PendingCall(Generic[R]):
     __slots__ = (
         *("answered", "attachment", "body", "connection", "expects", "failure", "message"),
-        *("reply", "raised", "sent", "taken", "why"),
+        *("displaced", "reply", "raised", "sent", "taken", "why"),
     )
 
     def __init__(self, message: m.Call | m.Request, expects: type[R], body: Body | None) -> None:
@@ -32,6 +32,8 @@ class PendingCall(Generic[R]):
         """What a put's wait ended in, for its receipt. An interrupt may have hidden that."""
         self.taken = False
         """A broker has said that it is in hand."""
+        self.displaced = False
+        """A call from a signal's handler has taken its place with the near holder."""
         self.why = ""
         self.answered: Callable[[], None] | None = None
 

@@ -11,7 +11,7 @@ from typing import Any
 from gridlink.client.net.congestion import Congestion
 from gridlink.client.net.waker import Waker
 from gridlink.config.spec import RunSpec
-from gridlink.util.signals import pass_on_interrupt
+from gridlink.util.signals import pass_on_interrupt, suppress_os_errors
 from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body, SharedFile
 from gridlink.wire.channel import Channel
@@ -213,7 +213,7 @@ class Poller:
     def hang_up(self) -> None:
         """Close every connection, as the network might. Any may have been left half made."""
         for descriptor, connection in list(self._connections.items()):
-            with suppress(OSError):
+            with suppress_os_errors():
                 self._epoll.unregister(descriptor)
             connection.disown()
             connection.handler(connection, None, None)

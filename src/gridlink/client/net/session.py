@@ -39,6 +39,8 @@ _QUIET_STALL = 5.0
 """A longer one is logged."""
 _COMMITTED = m.PutAck(0, "same", 0)
 _FOR_NEAR = (m.RequestCredit, m.GetOldestRead, m.GetCoverage)
+_WAITS = (*_FOR_NEAR, m.Get)
+"""The near holder minds only the last of these that a rank has sent."""
 
 
 class Session:
@@ -101,6 +103,9 @@ class Session:
     def submit(
         self, message: m.Call | m.Request, expects: type[R], body: Body | None = None
     ) -> PendingCall[R]:
+        if self.calls and type(message) in _WAITS:
+            for earlier in list(self.calls.values()):
+                earlier.displaced = type(earlier.message) in _WAITS
         message.ticket = self._ticket = self._ticket + 1
         call = self.calls[message.ticket] = PendingCall(message, expects, body)
         if self.fatal is None:
@@ -113,11 +118,12 @@ class Session:
         return self.polls[input]
 
     def unanswered_slots(self) -> list[int]:
-        return [call.message.slot for call in self.calls.values() if type(call.message) is m.Put]
+        calls = list(self.calls.values())  # A signal's handler may make a call meanwhile.
+        return [call.message.slot for call in calls if type(call.message) is m.Put]
 
     def await_puts(self) -> None:
         """Until none is in flight. Their answers and errors stay for their receipts."""
-        for put in [call for call in self.calls.values() if type(call.message) is m.Put]:
+        for put in [call for call in list(self.calls.values()) if type(call.message) is m.Put]:
             self.wait_until(put, put.has_failed, keeps=True)
 
     def ring(self) -> bool:
@@ -195,6 +201,9 @@ class Session:
                 poller.wait((tick_at if tick_at < deadline else deadline) - now)
                 if call.reply is None and (now := poller.now()) >= tick_at:
                     tick_at, ticks = now + TICK, ticks + 1
+                    if call.displaced and not self.fatal:
+                        call.displaced = False
+                        self._attach()  # That sends every call again.
                     self.tend(ticks % _PING_TICKS == 0, waited=_LATE)
                     taken = call.taken or self._waits_for_disks(call)
                     if poll:
