@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from gridlink.apps.archive import series
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restore
 from tests.apps.test_archive_histories import (
@@ -63,6 +64,25 @@ def test_nor_does_one_whose_reads_the_run_has_forgotten(start_run, tmp_path):
     to_tape(out)
     assert job(restore(run, tmp_path), [5], out) == [0, 0]  # As after a power cut.
     assert means(out) == [5]
+
+
+def test_nor_is_a_day_lost_whose_draft_was_half_removed(tmp_path, monkeypatch):
+    def write(rank, name):
+        own = series.Series(out, drafts, range(rank, rank + 1), 2, may_lack=lambda _: False)
+        own.write(name, [(rank, b"x")])
+
+    def die_after_one_mark(draft):
+        (draft / "0-1.written").unlink()
+        raise SystemExit
+
+    out, drafts = tmp_path / "out", tmp_path / "drafts"
+    write(0, "day1.nc")
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(series, "_drop", die_after_one_mark)
+        write(1, "day1.nc")
+    to_tape(out)
+    write(0, "day2.nc"), write(1, "day2.nc")
+    assert [*out.iterdir(), *drafts.iterdir()] == [out / "day2.nc"]
 
 
 def test_after_a_rewind_just_the_days_from_the_cut_come_again(start_run, tmp_path):

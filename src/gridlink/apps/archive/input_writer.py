@@ -21,7 +21,7 @@ from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.lives import Lives
 from gridlink.apps.archive.meaning import Meaning
-from gridlink.apps.archive.months import Month, months, take_back
+from gridlink.apps.archive.months import Month, months, stored_bands, take_back
 from gridlink.apps.archive.peers import Peers
 from gridlink.apps.archive.series import Extents, Series, order
 from gridlink.apps.archive.sourceless import has_no_source, without_sources
@@ -233,6 +233,8 @@ class InputWriter:
         before = self._name(month_around(self._run, begin)[0] - 1, "%Y-%m")
         series = self._month_series(self.cells)
         moved += series.take_back(self._pattern, before, month, to / "monthly")
+        for band in stored_bands(self._own):
+            self._recount(band, first)
         take_back(self._own, begin)
         forget_from(self._own, self._number(first))
         self._writers.go_back(run, last)
@@ -240,6 +242,19 @@ class InputWriter:
             log.warning(
                 "%s: the run was rewound. Files moved to %s: %d", self._coupling.key, to, moved
             )
+
+    def _recount(self, band: range, first: int) -> None:
+        """The month up to the read at `first`, from files that still have what was written."""
+        cut, digests = self.bounds(first)[0], Digests(self._own, band)
+
+        def archived(begin: int) -> Frame | None:
+            t = first + begin - cut
+            if (frame := self._layout.frame_in(self.out / self.file_of(t), t, band)) is None:
+                return None
+            extents = self._layout.extents(*self.bounds(t), frame, band)
+            return frame if digests.has(self._number(t), extents) else None
+
+        Month(self._run, self._coupling, self._own, band, band.start).recount(cut, archived)
 
     def _another_runs(self) -> ConfigError:
         return ConfigError(

@@ -31,8 +31,7 @@ def months(
     run: RunSpec, coupling: Coupling, folder: Path, cells: range, meaning: Meaning | None = None
 ) -> list["Month"]:
     """For each band of a rank's cells, the totals in `folder` that reach furthest."""
-    names = (re.fullmatch(r"(\d+)-(\d+)\.totals", file.name) for file in folder.iterdir())
-    stored = [range(int(name[1]), int(name[2])) for name in names if name]
+    stored = stored_bands(folder)
     cuts = {end for band in stored for end in (band.start, band.stop) if end in cells}
     found = []
     for start, stop in pairwise(sorted(cuts | {cells.start, cells.stop})):
@@ -41,6 +40,11 @@ def months(
             if start in band:
                 found[-1].restore(band)
     return found
+
+
+def stored_bands(folder: Path) -> list[range]:
+    names = (re.fullmatch(r"(\d+)-(\d+)\.totals", file.name) for file in folder.iterdir())
+    return [range(int(name[1]), int(name[2])) for name in names if name]
 
 
 def take_back(folder: Path, end: int) -> None:
@@ -88,6 +92,8 @@ class Month:
         """For each field: the weighted sum, the sum of weights and that of fractions, stacked."""
         self._quantities: dict[str, str] = {}
         """What each total is a total of."""
+        self._since = 0
+        """From this model time on, all reads had that meaning and those quantities."""
         self._read = coupling
         """With the fields of the latest frame, which may be from before an edit."""
 
@@ -103,7 +109,7 @@ class Month:
                     month = date_of(self._run, first).strftime("%Y-%m")
                     log.warning("%s: no mean for %s, read only in part", self._coupling.key, month)
                 return None
-            self._count(first, end, frame, {} if begin == first else self._same_meaning())
+            self._count(first, begin, end, frame, {} if begin == first else self._same_meaning())
         return (first, last) if end == last else None
 
     def has_passed(self, end: int) -> bool:
@@ -144,6 +150,7 @@ class Month:
                         name: all_[[0, 1, -1], ..., own] for name, all_ in totals.items()
                     }
                     self._reach, self._meant = reach, str(saved.get("meaning", ""))
+                    self._since = int(saved.get("since", reach[1]))
                     self._quantities = quantities(replace(self._coupling, input=read))
                     if "quantities" in saved:
                         self._quantities = dict(saved["quantities"].tolist())
@@ -153,17 +160,15 @@ class Month:
     def keep(self) -> None:
         """Write the totals again, if they have been moved away with the archive."""
         if self._reach and not self._file(self.cells).exists():
-            self._save(self._reach, self._totals, self._meant, self._quantities)
+            self._save(self._reach, self._totals, self._meant, self._quantities, self._since)
 
     def copy_for_cut(self, end: int, wanted: Callable[[], Collection[int]]) -> None:
         """Keep the totals that reach to this time. Of older copies only those `wanted` stay.
 
         A rank may be some reads ahead of the models, whose cuts will yet need those copies.
         """
-        band = self._file(self.cells).stem
         if self._reach and self._reach[1] == end:
-            copy = self._folder / f"{band}.{end}.cut"
-            self._save(self._reach, self._totals, self._meant, self._quantities, copy)
+            self._save_copy(self._reach, self._totals)
         copies = sorted((int(f.name.split(".")[1]), f) for f in self._folder.glob("*.cut"))
         old = sorted({reach for reach, _ in copies})[:-PENDING]
         if len(old) > self._run.keep_checkpoints + PENDING:
@@ -177,6 +182,31 @@ class Month:
             for reach, file in copies:
                 if reach in stale:
                     file.unlink(missing_ok=True)
+
+    def recount(self, end: int, archived: Callable[[int], Frame | None]) -> None:
+        """Make the copy for a time that became a cut only after the totals had passed it.
+
+        `archived` gives these cells of the read that begins at a time, or None if it is in doubt.
+        """
+        first, totals = month_around(self._run, end)[0], dict[str, Floats]()
+        if end == first or self._copy(end).exists():
+            return
+        self.restore(self.cells)
+        if not self._reach or self._reach[1] <= end:
+            return
+        if self._since > first or self._quantities != quantities(self._read):
+            return  # Files do not say all that an edit changes.
+        for begin in range(first, end, self._coupling.input.every):
+            if (frame := archived(begin)) is None:
+                return
+            totals = {n: self._share(frame, n) + totals.get(n, 0) for n in self._read.fields}
+        self._save_copy((first, end), totals)
+
+    def _copy(self, end: int) -> Path:
+        return self._file(self.cells).with_suffix(f".{end}.cut")
+
+    def _save_copy(self, reach: tuple[int, int], totals: Mapping[str, Floats]) -> None:
+        self._save(reach, totals, self._meant, self._quantities, self._since, self._copy(reach[1]))
 
     def _same_meaning(self) -> dict[str, Floats]:
         """The totals, with NaN for fields that have become something else since."""
@@ -202,25 +232,28 @@ class Month:
     def _by_cover(self) -> bool:
         return self._coupling.input.normalize == "covered"
 
-    def _count(self, first: int, end: int, frame: Frame, before: Mapping[str, Floats]) -> None:
+    def _share(self, frame: Frame, name: str) -> Floats:
+        field, fraction = frame[name][..., self._places], frame.fraction(name)[..., self._places]
+        values = field.filled(0).astype(np.float64)
+        # A cell that is filled from its nearest neighbour has a value, but no fraction.
+        weight = np.where(fraction > 0, fraction, ~np.ma.getmaskarray(field))
+        return np.stack([values * weight if self._by_cover else values, weight, fraction])
+
+    def _count(
+        self, first: int, begin: int, end: int, frame: Frame, before: Mapping[str, Floats]
+    ) -> None:
         totals, unedited = {}, self._unedited(before)
         for name, spec in sorted(self._read.fields.items()):
             if before and name not in unedited:
                 totals[name] = _unknown(spec.levels, len(self.cells))
                 continue
-            field, fraction = (
-                frame[name][..., self._places],
-                frame.fraction(name)[..., self._places],
-            )
-            values = field.filled(0).astype(np.float64)
-            # A cell that is filled from its nearest neighbour has a value, but no fraction.
-            weight = np.where(fraction > 0, fraction, ~np.ma.getmaskarray(field))
-            share = np.stack([values * weight if self._by_cover else values, weight, fraction])
-            totals[name] = share + before.get(name, 0)
+            totals[name] = self._share(frame, name) + before.get(name, 0)
         meant = self._meaning.name if self._meaning else ""
         counted = quantities(self._read)
-        self._save((first, end), totals, meant, counted)
-        self._reach, self._totals = (first, end), totals
+        is_same = self.has_passed(begin) and (meant, counted) == (self._meant, self._quantities)
+        since = self._since if is_same else begin
+        self._save((first, end), totals, meant, counted, since)
+        self._reach, self._totals, self._since = (first, end), totals, since
         self._meant, self._quantities = meant, counted
 
     def _save(
@@ -229,6 +262,7 @@ class Month:
         totals: Mapping[str, Floats],
         meant: str,
         counted: Mapping[str, str],
+        since: int,
         file: Path | None = None,
     ) -> None:
         file, content = file or self._file(self.cells), io.BytesIO()
@@ -237,6 +271,7 @@ class Month:
             *totals.values(),
             reach=np.array(reach),
             meaning=np.array(meant),
+            since=np.array(since),
             names=np.array(list(totals)),
             quantities=np.array(list(counted.items())),
         )

@@ -235,9 +235,9 @@ class Series:
         return False
 
     def is_begun(self, name: str) -> bool:
-        """In this history."""
+        """In this history. A draft with no mark holds nothing, and may have been half removed."""
         with suppress(FileNotFoundError), _opened(self._draft(name)) as place:
-            return not self._abandoned(place) or bool(self._bands(place))
+            return bool(self._bands(place))
         return False
 
     def adopt(self, name: str) -> None:
@@ -414,6 +414,8 @@ class Series:
             unfinished.clear()
 
     def _give_up(self, draft: Path) -> None:
+        if draft.stem == self.last_finished():  # A rank was killed as it removed the marks.
+            return
         if not self._may_lack(draft.stem):
             raise DataLost(
                 f"{self._folder / draft.stem} cannot be finished: some ranks have not written it, "

@@ -1,0 +1,79 @@
+"""A rewind goes to a time that became a cut only after the archiver had read past it."""
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray
+
+from tests.apps.ocean import DAY
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_histories import rewind
+from tests.harness import results
+from tests.runs.stories import globe
+from tests.runs.test_edits import edit
+
+TEXT = """
+run.start = "2030-02-01"
+[components.ocean]
+ranks = 1
+checkpoint_every = "{interval}d"
+outputs.s = {{ every = "1d", fields.a = {a}, fields.b = {{ levels = 2, dtype = "float32" }} }}
+[components.archiver]
+ranks = 3
+inputs.sea = {{ from = "ocean.s", reduce = "mean", lag = "1d", max_behind = 40 }}
+"""
+COAST = globe(8, 6, np.arange(48).reshape(6, 8) >= 21)
+SECOND, MONTH = "archive/sea_2030-02-02.nc", "archive/monthly/sea_2030-02.nc"
+
+
+def job(run, days, later=0):
+    """Valid cells differ from day to day. From the fourth day on, values are higher by `later`."""
+    options = "--monthly", "--grid", "4x3"
+    run.up()
+    ranks = [start_archiver(run, *options, rank=rank) for rank in range(3)]
+    with run.join("ocean", grid=COAST) as link:
+        for day in days:
+            if day * DAY % link.spec.checkpoint_every == 0:
+                link.checkpoint(day * DAY)
+            values, chance = np.random.default_rng(day).uniform(1, 2, (2, 3, 6, 8))
+            values = np.ma.array(values + later * (day >= 3), mask=chance < 1.5)
+            link.put("s", day * DAY, {"a": values[0], "b": values[1:].astype("f4")})
+    results(ranks)
+    run.down()
+    return "".join(rank.output for rank in ranks)
+
+
+def rewound_to_a_new_cut(start_run, days=5, a="{}"):
+    job(run := start_run(TEXT.format(interval=40, a="{}"), up=False), range(days))
+    job(edit(run, TEXT.format(interval=3, a=a)), range(6))
+    rewind(run, "3d")
+    return run
+
+
+@pytest.mark.parametrize("days", [5, 30], ids=["within the month", "from the next month"])
+def test_the_month_is_that_of_a_run_which_never_went_back(start_run, days):
+    run = rewound_to_a_new_cut(start_run, days)
+    job(run, range(3, 28), later=100)
+    job(straight := start_run(TEXT.format(interval=3, a="{}"), up=False), range(28), later=100)
+    found, right = (xarray.load_dataset(each.dir / MONTH) for each in (run, straight))
+    assert right.a.isnull().any() and right.a.mean() > 50
+    xarray.testing.assert_allclose(found, right, rtol=2 * np.finfo("f4").eps, atol=0)
+
+
+@pytest.mark.parametrize("harm", ["rounded", "cut short", "of another day"])
+def test_a_file_that_has_changed_is_not_counted(start_run, harm):
+    second = (run := rewound_to_a_new_cut(start_run)).dir / SECOND
+    if harm == "rounded":
+        with netCDF4.Dataset(second, "a") as file:
+            file["a"][:] = file["a"][:].round(3)
+    else:
+        first = second.with_stem("sea_2030-02-01")
+        second.write_bytes(second.read_bytes()[:99] if harm == "cut short" else first.read_bytes())
+    assert "no mean for 2030-02" in job(run, range(3, 28))
+    assert not (run.dir / MONTH).exists()
+
+
+def test_nor_are_days_from_before_a_field_changed_its_meaning(start_run):
+    run = rewound_to_a_new_cut(start_run, a="{ extensive = true }")
+    assert "no mean for 2030-02" in job(run, range(3, 28))
+    assert not (run.dir / MONTH).exists()
