@@ -1,17 +1,28 @@
-# An archiver loses days if a model's ranks end their job far apart
+# An archiver lost days if a model's ranks ended their job far apart
 
-`disks9/05`, open
+`disks9/05`
 
 **Found by** a developer (a model), with `python -m tests.chaos.combinations --first 410318 --uneven --archive`. It depends on timing.
 
 **How it showed.** One rank of a model closed, and another put on for more than the archiver's `max_behind` reads. In the next job those reads
-were gone, though the model replayed them, and their files were never written.
+were gone, though the model replayed them, and their files were never written. Under `gridlink run` both jobs exited with 0.
 
-**Cause.** The archiver closes at the first rank's `EndOfStream`. By the documented rule, a put that would wait for a closed consumer ends its
+**Cause.** The archiver closed at the first rank's `EndOfStream`. By the documented rule, a put that would wait for a closed consumer ends its
 subscription.
 
-**Why it stays.** No fix was built. That put must be held, refused, kept without bound or dropped, since no read can free it in this job. The first
-two stop a run that the manual allows, in which those days would never be whole because no job follows. The third breaks the bound on memory.
-Nothing says at that moment whether a job will follow.
+**Fix.** A refusal. The archiver stays until the model's live ranks have closed too. If the run's status shows that one of them waits for it, it fails
+without closing, so its reads are kept. A job whose ranks end together, or one with a larger `max_behind`, goes on; we tried both.
 
-**Test.** `tests/known_issues/test_uneven_ends.py`. Its second case shows that a larger `max_behind` avoids it.
+| Other choice for that put | Why not |
+| --- | --- |
+| Hold it | No read can free it in this job |
+| Keep it without bound | Breaks the bound on memory |
+| Have the broker refuse it | Changes the protocol, and the rule for a model that goes on after its archiver has ended |
+
+**Cost.** Such a job now fails even if no job would have followed. Where no `run.end` ends the streams, each archiver rank asks for the status at least
+once, and may exit a second later, or a second for each 100 ranks of the run.
+
+**Left.** The archiver still closes if the other ranks are dead or have yet to join just then, or no coordinator answers: waiting for those could be
+for ever. One with `checkpoint_every` closes at once, since more is kept for it closed than open, and the model is warned when that ends.
+
+**Tests.** `tests/apps/test_archive_uneven_ends.py`, and `tests/known_issues/test_uneven_ends.py` for what is left.
