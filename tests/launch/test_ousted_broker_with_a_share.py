@@ -1,5 +1,7 @@
 """A machine's broker is frozen while its ranks go on, and has been ousted when it wakes."""
 
+from functools import partial
+
 import psutil
 import pytest
 
@@ -11,11 +13,31 @@ from tests.harness import PATIENCE, cli, wait_until
 from tests.launch.runs import EVERY_STEP, free_seeds, reads, start_machine
 from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
 
+_LATE = """
+import sys, time
 
-@pytest.mark.parametrize("fate", ["given up", "replaced"])
-def test_its_ranks_go_on_unless_another_machine_has_their_share(start_run, fate):
+if "3/4" in sys.orig_argv:
+    from gridlink.launch.per_machine import PerMachineLauncher as Launcher
+
+    def late(self, *arguments, real=Launcher.{word}):
+        "The seeds look every second."
+        time.sleep(0 if self._broker_process.running else 6)
+        real(self, *arguments)
+
+    Launcher.{word} = late
+"""
+
+
+@pytest.mark.parametrize(
+    ("fate", "late"),
+    [("replaced", ""), *(("given up", word) for word in ("", "announce_exits", "_tell_finished"))],
+)
+def test_its_ranks_go_on_unless_another_machine_has_their_share(start_run, tmp_path, fate, late):
     etcd_or_skip()
     run, seeds = start_run(LAGGING.replace('"8s"', '"60s"'), up=False), free_seeds()
+    if late:
+        (tmp_path / "sitecustomize.py").write_text(_LATE.format(word=late))
+        run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
     (hold := run.path / "hold-viewer-6").touch()
     machines = [start_machine(run, seeds, index, f"{index}/4") for index in range(4)]
     only_the_viewer_is_left(run)

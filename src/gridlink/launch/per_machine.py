@@ -204,7 +204,8 @@ class PerMachineLauncher(Launcher):
             return self._is_left_behind()
         if self.has_finished():
             return True
-        if not self.folder.stopped_file.exists() and self._told:
+        # If it has ranks, their exits have been heard, and the seeds may have left on that alone.
+        if not self.folder.stopped_file.exists() and (self._told or self._components):
             log.warning("Leaving: the ranks here have finished, and the broker has left the run.")
             return True
         how = "" if stop_note.read(self.folder).failed else " from outside"
@@ -318,7 +319,8 @@ class PerMachineLauncher(Launcher):
             self._idle_since = inf
             return
         self._idle_since = min(self._idle_since, now := time.monotonic())
-        if "lost" not in states or now - self._idle_since > self.run.lost:
+        # A machine whose broker was given up may still be there to report its ranks' exits.
+        if not (lost or "lost" in states) or now - self._idle_since > self.run.lost:
             self._stop_run(keep_status=False, failed=lost, finished=not lost)
 
     def _stop_run(self, keep_status: bool, failed: str, finished: bool = False) -> None:
