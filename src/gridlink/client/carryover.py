@@ -24,6 +24,7 @@ from gridlink.wire.carryover import (
     ComponentCarryover,
     KeptFeed,
     KeptStream,
+    OwnCursors,
     RankCarryover,
     RankPosition,
     buffer,
@@ -114,7 +115,10 @@ def inherit(
         for name, output in spec.outputs.items()
     }
     encoded = codec.encode(registration)
-    standing = _standing(carried, rank, Body.of(encoded).digest)
+    own = carried.own.get(rank)
+    if own and own.registration != Body.of(encoded).digest:
+        own = own if _keeps_its_cells(old_rank(rank).grids, registration.grids) else None
+    standing = _standing(carried, own)
     cursors = {name: at for name, at in standing.cursors.items() if f"{component}.{name}" in wired}
     standing = msgspec.structs.replace(standing, cursors=cursors)
     return Body.of(msgspec.msgpack.encode(RankCarryover(memoryview(encoded), standing, streams)))
@@ -139,9 +143,17 @@ def _own_outline(own: KeptStream, common: KeptStream, wired: Mapping[str, Coupli
     return KeptStream(own.next, b"", feeds)
 
 
-def _standing(carried: ComponentCarryover, rank: int, registration: bytes) -> RankPosition:
-    own, common = carried.own.get(rank), carried.standing
-    if own and own.registration == registration:
+def _keeps_its_cells(old: Mapping[str, LocalCells], new: Mapping[str, LocalCells]) -> bool:
+    """An edit may have added or removed grids, or have asked for more about one."""
+    return all(
+        codec.encode(old[grid].as_given()) == codec.encode(new[grid].as_given())
+        for grid in old.keys() & new.keys()
+    )
+
+
+def _standing(carried: ComponentCarryover, own: OwnCursors | None) -> RankPosition:
+    common = carried.standing
+    if own:
         return msgspec.structs.replace(common, cursors=common.cursors | own.cursors)
     if carried.uneven:
         raise ConfigError(

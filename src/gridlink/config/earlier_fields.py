@@ -54,7 +54,7 @@ class Progress:
     """The outputs that have steps, and the inputs that have reads, which a restart would repeat."""
     reads: Mapping[str, Reads]
     """By `component.input`, if it has begun."""
-    cuts: range
+    cuts: Sequence[int]
     """The times up to now that are, or may become, cuts."""
     archivers: set[str]
     refused: Mapping[str, set[str]]

@@ -33,7 +33,7 @@ def cut_piece(output: OutputSpec, rows: int, parts: Parts, old: OutputSpec) -> B
 
     Rows that no part has are invalid, and so are fields that the `old` output lacked.
     """
-    places = _places(_planes(output), _planes(old))
+    places = _places(piece_planes(output), piece_planes(old))
     planes = [
         Column(values, None if counts is None or counts.all() else counts.astype(np.uint8))
         for values, counts in _gather(plane_widths(output), places, rows, 1, parts)
@@ -62,7 +62,7 @@ def _with_partners(planes: Totals) -> list[Hashable]:
     return [(name, partner.get(place)) for place, name in enumerate(planes.names)]
 
 
-def _planes(output: OutputSpec) -> list[tuple[str, int]]:
+def piece_planes(output: OutputSpec) -> list[tuple[str, int]]:
     return [(n, level) for n in piece_order(output) for level in range(planes_of(output.fields[n]))]
 
 

@@ -79,6 +79,12 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
         """For each row of a piece, its global index."""
         return self.cells.index[self.piece_places]
 
+    def as_given(self) -> "LocalCells":
+        """Without what `register` adds for the run file's outputs, strays and budgets."""
+        return structs.replace(
+            self, first=None, expected=None, mask_bits=b"", polygons=None, repeats=None
+        )
+
     def all_unmasked(self) -> Ints:
         most = math.prod(self.cells.shape) // 8 + 1
         bits = inflate(self.mask_bits, most)

@@ -217,18 +217,20 @@ def _nexts(members: dict[int, RankState], output: str) -> list[int]:
 
 
 def _commit_watermark(stored_run: StoredRun, component: str, output: str, nexts: list[int]) -> int:
-    is_read = any(coupling.input.output == output for coupling in _fed(stored_run, component))
-    if (
-        min(nexts) < max(nexts)
-        and is_read
-        and not stored_run.view.specs[component].checkpoint_every
-    ):
+    if any(coupling.input.output == output for coupling in _fed(stored_run, component)):
+        refuse_uneven_puts(stored_run, component, output, nexts)
+    return min(nexts)
+
+
+def refuse_uneven_puts(
+    stored_run: StoredRun, component: str, output: str, nexts: list[int]
+) -> None:
+    if min(nexts) < max(nexts) and not stored_run.view.specs[component].checkpoint_every:
         raise ConfigError(
             f'some ranks of {component} stopped before their put of "{output}" at t={min(nexts)}, '
             f"and others before t={max(nexts)}. It takes no checkpoints, so first run it as it "
             "was until all its ranks are at one step."
         )
-    return min(nexts)
 
 
 def _keep(

@@ -10,15 +10,23 @@ from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import couplings
+from gridlink.config.cuts import own_program
 from gridlink.config.edits import changes_values, edited, needs_more, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
 from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_edit, refusals
-from gridlink.launch.redecompose.carryover import bequeath
+from gridlink.launch.redecompose.carryover import bequeath, refuse_uneven_puts
 from gridlink.launch.redecompose.gained_sources import keep_their_reads
 from gridlink.launch.redecompose.gains import refuse_within_a_read
 from gridlink.launch.redecompose.positions import Reading, reading
-from gridlink.launch.redecompose.progress import goes_on, is_archiver, progress, restart_time
+from gridlink.launch.redecompose.progress import (
+    goes_on,
+    goes_on_together,
+    is_archiver,
+    next_puts,
+    progress,
+    restart_time,
+)
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.util.durable import sync_folder
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
@@ -91,7 +99,7 @@ class _Change:
             n for n in self._known if run.components[n].ranks == view.specs[n].ranks
         }
         same_cells = self._same_ranks & reached.archivers if new_cells else self._same_ranks
-        in_place = not new_cells and len(same_cells) == len(self._known)
+        self._in_place = in_place = not new_cells and len(same_cells) == len(self._known)
         self._wired = {key: staying[key] for key in view.couplings}
         self._needing_more: list[str] = []
         unedited = couplings(before.components)
@@ -128,9 +136,15 @@ class _Change:
             inexact = self.run.components[name].replay == "rewind" and name not in self._gained
             place = draft.inheritance_dir / name if draft else None
             if found := bequeath(stored_run, name, self._readings, inexact, place):
-                refusals.refuse_uneven(name, found, name in self._same_ranks, name in self._gained)
+                gains, together = name in self._gained, goes_on_together(stored_run, self.run, name)
+                refusals.refuse_uneven(name, found, name in self._same_ranks, gains or together)
+                if together:  # A rank that read on from its own place could not put.
+                    if self._in_place and not gains:
+                        refusals.refuse_repeated_reads(stored_run, name, found)
+                    found = replace(found, own={})
                 refusals.refuse_uncompared(name, found, self.run, view.run.history)
                 carried[name] = replace(found, goes_on=self._goes_on[name])
+            self._refuse_setback(name)
         for old in view.couplings.values():
             if producer := carried.get(old.producer):
                 earlier_carryovers.note_lacking(stored_run, old, producer)
@@ -145,6 +159,14 @@ class _Change:
                 restart = self._restart(new.consumer)
                 keep_their_reads(stored_run, view.couplings[key], new, carried, restart)
         return carried
+
+    def _refuse_setback(self, name: str) -> None:
+        """Of an output that stays, even if nobody reads it. A stand-in can go on from any step."""
+        spec = self.run.components[name]
+        if not (own_program(spec) or self._view.components[name].timeless):
+            for output, nexts in next_puts(self._stored_run, name).items():
+                if output in spec.outputs:
+                    refuse_uneven_puts(self._stored_run, name, output, nexts)
 
     def _restart(self, name: str) -> int:
         return self._gained.get(name, self._view.components[name].checkpoint)

@@ -9,7 +9,7 @@ from gridlink.config.earlier_fields import Progress, Reads
 from gridlink.config.edits import is_same_input
 from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
-from gridlink.launch.redecompose.positions import unfinished
+from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan.vectors_and_totals import last_plan, lone_components, undeclared
 from gridlink.wire.carryover import first_put
@@ -39,10 +39,11 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
         if spec.checkpoint_every and max(lost.values(), default=-1) >= record.checkpoint:
             past.update(f"{name}.{input}" for input in spec.inputs)  # Its cursors went back too.
     unput = {name: max(time, latest + 1) for name, time in unput.items()}
-    period, cuts = cut_period(view.spec), range(0)
+    period, cuts = cut_period(view.spec), list[int]()
     if period:
         oldest = min(view.cuts(), default=run.begin - run.begin % period + period)
-        cuts = range(oldest, max(unput.values(), default=0) + period, period)
+        due = range(oldest + -oldest % period, max(unput.values(), default=0) + period, period)
+        cuts = sorted({*view.cuts(), *due})  # Some may be of an earlier `checkpoint_every`.
     archivers = {name for name in run.components if is_archiver(stored_run, run, name)}
     refused = dict(_refused_fields(stored_run, run))
     former = frozenset(name for name, record in view.components.items() if record.archives)
@@ -134,10 +135,18 @@ def goes_on(stored_run: StoredRun, run: RunSpec, component: str) -> int:
         )
     inputs = [c for c in couplings(view.spec.components).values() if c.consumer == component]
     staying = [each for each in inputs if each.name in run.components[component].inputs]
-    unread = [time for each in staying or inputs for time in _unread(stored_run, each)]
+    unread = [time for each in staying or inputs for time in _unread(stored_run, each, not gains)]
     # A rank with no sources need not read at all.
     times = [m.time for m in stored_run.members(component).values() if m.time and not gains]
     return max(min(unread, default=0), min(times, default=0))
+
+
+def goes_on_together(stored_run: StoredRun, run: RunSpec, component: str) -> bool:
+    """Whether a new output begins at one step for ranks that may have stopped at several."""
+    new, puts = run.components[component].outputs, next_puts(stored_run, component)
+    if stored_run.view.specs[component].checkpoint_every or new.keys() <= puts.keys():
+        return False
+    return not puts or any(min(times) < max(times) for times in puts.values())
 
 
 def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
@@ -160,8 +169,11 @@ def restart_time(stored_run: StoredRun, run: RunSpec, component: str) -> int:
     return min([min(times) for times in puts.values()] + [t for t in unread if t > last_put])
 
 
-def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
-    """The ranks' first unread reads, and the carryover's, if some have yet to take it."""
+def _unread(stored_run: StoredRun, coupling: Coupling, sourced: bool = False) -> list[int]:
+    """The ranks' first unread reads, and the carryover's, if some have yet to take it.
+
+    `sourced` leaves out the ranks with no sources, unless all have none.
+    """
     view, members = stored_run.view, stored_run.members(coupling.consumer)
     name = coupling.name
     whole = inputs_of(view.spec.components, coupling.consumer)[name.partition(".")[0]]
@@ -177,7 +189,9 @@ def _unread(stored_run: StoredRun, coupling: Coupling) -> list[int]:
             return next((t for t in whole.initial_reads if t >= early), unread)
         return unread
 
-    cursors = (member.cursors[name] for member in members.values() if name in member.cursors)
+    needs = needs_of(stored_run, coupling) if sourced else {}
+    readers = [member for rank, member in members.items() if needs.get(rank, True)]
+    cursors = (each.cursors[name] for each in readers or members.values() if name in each.cursors)
     times = [place(cursor.unread, cursor.early) for cursor in cursors]
     untaken = len(members) < view.specs[coupling.consumer].ranks
     if untaken and (carried := stored_run.carryover(coupling.consumer)):

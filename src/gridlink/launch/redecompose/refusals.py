@@ -8,12 +8,14 @@ import logging
 from collections.abc import Collection
 
 from gridlink.broker.state import cuts
+from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.earlier_plans import changes_weights
+from gridlink.launch.redecompose.later_fields import reads_without
 from gridlink.launch.redecompose.outline import outline
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.progress import next_puts
@@ -66,11 +68,7 @@ def refuse_half_made_read(
     stored_run: StoredRun, old: Coupling, archived: bool, replaces_map: bool = False
 ) -> None:
     """For an edit of an input's values. The archiver may not have written its last read yet."""
-    needs, ranks = needs_of(stored_run, old), stored_run.members(old.consumer)
-    readers = [member for rank, member in ranks.items() if needs.get(rank, True)]
-    if len(ranks) < stored_run.view.specs[old.consumer].ranks:
-        readers = stored_run.ranks_of(old.consumer)
-    readers = [member for member in readers if old.name in member.cursors]
+    readers = _readers(stored_run, old)
     if old.checkpoint_every or len(readers) < 2:
         return
     unread = [member.cursors[old.name].unread for member in readers]
@@ -83,6 +81,15 @@ def refuse_half_made_read(
             f"this edit changes the values of {old.key}, and only some ranks of {old.consumer} "
             f"are known to be done with the read at t={first}. {_CATCH_UP}"
         )
+
+
+def _readers(stored_run: StoredRun, old: Coupling) -> list[RankState]:
+    """The consumer's ranks, but for those that are known to have no sources."""
+    needs, ranks = needs_of(stored_run, old), stored_run.members(old.consumer)
+    readers = [member for rank, member in ranks.items() if needs.get(rank, True)]
+    if len(ranks) < stored_run.view.specs[old.consumer].ranks:
+        readers = stored_run.ranks_of(old.consumer)
+    return [member for member in readers if old.name in member.cursors]
 
 
 def _may_refuse_reads(stored_run: StoredRun, coupling: Coupling, end: int) -> bool:
@@ -128,13 +135,24 @@ def refuse_corrected_replay(
         )
 
 
-def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, gains: bool) -> None:
+def refuse_uneven(name: str, carried: ComponentCarryover, same_cells: bool, together: bool) -> None:
     """An earlier edit may have left the ranks at different reads, and no job has run since."""
-    if carried.uneven and (gains or not same_cells):
+    if carried.uneven and (together or not same_cells):
         raise ConfigError(
             f'the ranks of {name} stopped at different reads of "{carried.uneven[0]}", which are '
             f"kept only for their own cells. {_CATCH_UP}"
         )
+
+
+def refuse_repeated_reads(stored_run: StoredRun, name: str, carried: ComponentCarryover) -> None:
+    """For a component whose ranks keep their cells, but must all go on from its slowest."""
+    for input, (_, unread, _) in carried.standing.cursors.items():
+        old = stored_run.view.couplings.get(f"{name}.{input}")
+        if old and any(each.cursors[input].unread > unread for each in _readers(stored_run, old)):
+            raise ConfigError(
+                f'the ranks of {name} stopped at different reads of "{input}", and after this '
+                f"edit their puts must go on from one step. {_CATCH_UP}"
+            )
 
 
 def refuse_untraced(stored_run: StoredRun, run: RunSpec) -> None:
@@ -194,6 +212,11 @@ def keep_whole_reads(
         whole_from, kept.cuts = max(whole_from, new.first_from(max(nexts))), {}
     elif min(nexts) < max(nexts):  # A rank that is ahead does not put its released steps again.
         whole_from = max(whole_from, new.first_from(max(nexts)))
+    if (over := _new_fraction(old, new)) and not _needs_new_planes(old, new):
+        unput = new.first_from(max(nexts))  # A carryover still has what a rewind forgets.
+        lacking = {read for read in reads_without(stored_run, old, carried, over) if read < unput}
+        whole_from = max([whole_from, *(read + new.input.every for read in lacking)])
+        kept.cuts = {put: copy for put, copy in kept.cuts.items() if lacking.isdisjoint(copy.reads)}
     wanted = _first_wanted(stored_run, new, restart)
     if wanted < whole_from:
         way = "Add the edited input under a new name"
@@ -212,10 +235,13 @@ def keep_whole_reads(
 
 def _needs_new_planes(old: Coupling, new: Coupling) -> bool:
     """A budget over a fraction is of the product with it, which a window adds up put by put."""
+    over = _new_fraction(old, new)
+    return bool(over) and (new.reduced or over not in old.output.fields)
+
+
+def _new_fraction(old: Coupling, new: Coupling) -> str:
     over = new.input.budget
-    if not isinstance(over, str) or over == old.input.budget:
-        return False
-    return new.reduced or over not in old.output.fields
+    return over if isinstance(over, str) and over != old.input.budget else ""
 
 
 def _first_wanted(stored_run: StoredRun, new: Coupling, restart: int | None) -> int:

@@ -1,0 +1,127 @@
+"""An edit on the same cells, after the ranks of a reader have closed at different reads."""
+
+import pytest
+
+from tests.runs.stories import GRID, NORTH, SOUTH, model, put, read, table
+from tests.runs.test_redecompose import refused, resume
+from tests.runs.test_redecompose_readers import SEA, halves, put_halves
+
+OUTPUT = table("components.air.outputs.out", every=10, fields=["x"])
+SCALARS = table("components.air.inputs.gases", **{"from": "ocean.gases"})
+OTHER_GRID = table("components.air.inputs.ice", **{"from": "ocean.ice", "grid": "ice"})
+
+
+def wiring(ocean_ranks=1, air=None, **input):
+    return (
+        model("ocean", ocean_ranks, puts=True)
+        + table("components.ocean.outputs.gases", every=1000, fields=["co2"], scalars=True)
+        + table("components.ocean.outputs.ice", every=1000, fields=["y"])
+        + model("air", 2, reads={"ocean": {"max_behind": 20, **input}}, **air or {})
+    )
+
+
+def readers(run, cells=(SOUTH, NORTH)):
+    grids = ["", "ice"] if "ice" in run.spec.components["air"].inputs else [""]
+    return [
+        run.link("air", rank, grid=dict.fromkeys(grids, GRID), cells=dict.fromkeys(grids, own))
+        for rank, own in enumerate(cells)
+    ]
+
+
+def oceans(run):
+    if run.spec.components["ocean"].ranks == 1:
+        return [run.link("ocean")]
+    return halves(run, "ocean")
+
+
+def step(link, end, cells):
+    for t in range(link.next_time("ocean"), end, 10):
+        read(link, t, cells=cells)
+        if link.spec.outputs:
+            put(link, t, cells=cells)
+    link.close()
+
+
+def closed_apart(story, text):
+    """With two ranks, the ocean may then keep t=10 to 30 only for the south."""
+    run = story(text)
+    links, (south, north) = oceans(run), readers(run)
+    if len(links) == 1:
+        put(links[0], *range(0, 60, 10))
+    else:
+        put_halves(links, *range(0, 60, 10))
+    step(south, 10, SOUTH), step(north, 40, NORTH)
+    run.down()
+    return run
+
+
+def go_on(run, places, end=60):
+    oceans(run)
+    south, north = readers(run)
+    assert [south.next_time("ocean"), north.next_time("ocean")] == places
+    step(south, end, SOUTH), step(north, end, NORTH)
+
+
+@pytest.mark.parametrize(
+    "before, after",
+    [
+        pytest.param(wiring(), wiring(budget=True), id="a budget"),
+        pytest.param(wiring(budget=True), wiring(), id="no budget"),
+        pytest.param(wiring(), wiring() + SCALARS, id="scalars"),
+        pytest.param(wiring(2), wiring(2) + OTHER_GRID, id="one more grid"),
+        pytest.param(wiring(2) + OTHER_GRID, wiring(2), id="one grid less"),
+    ],
+)
+def test_each_rank_goes_on_from_its_own_read(story, before, after):
+    go_on(resume(closed_apart(story, before), after), [10, 40])
+
+
+def test_other_cells_are_still_told_from_such_an_edit(story):
+    run = resume(closed_apart(story, wiring()), wiring() + SCALARS)
+    oceans(run)
+    assert [link.next_time("ocean") for link in readers(run, (NORTH, SOUTH))] == [10, 10]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("first", ["at once", "after another edit"])
+def test_a_first_output_waits_until_the_ranks_are_at_one_read(story, ranks, first):
+    run = closed_apart(story, text := wiring(ranks))
+    if first != "at once":
+        resume(run, text := wiring(ranks, delivery="bundled")).down()
+    refused(run, text + OUTPUT, "stopped at different reads.*First run it as it was")
+    go_on(resume(run, text), [10, 40], end=40)
+    run.down()
+    go_on(resume(run, text + OUTPUT), [40, 40])
+
+
+def test_so_does_any_edit_if_they_are_at_different_puts_that_nobody_reads(story):
+    run = closed_apart(story, wiring() + OUTPUT)
+    refused(run, wiring(budget=True) + OUTPUT, 'put of "out" at t=10, and others before t=40')
+    refused(run, wiring() + OUTPUT.replace(".out]", ".new]"), "stopped at different reads")
+    go_on(resume(run, wiring() + OUTPUT), [10, 40], end=40)
+    run.down()
+    go_on(resume(run, wiring(budget=True) + OUTPUT), [40, 40])
+
+
+def test_but_not_one_that_removes_that_output(story):
+    go_on(resume(closed_apart(story, wiring() + OUTPUT), wiring()), [10, 40])
+
+
+def test_with_gained_checkpoints_all_go_back_to_the_restart_time(story):
+    run = closed_apart(story, wiring())
+    go_on(resume(run, wiring(air={"checkpoint_every": 100}) + OUTPUT), [10, 10])
+
+
+@pytest.mark.parametrize("land_end", [0, 40])
+def test_a_rank_over_land_goes_on_where_the_first_output_begins(story, land_end):
+    run = story(wiring())
+    put(run.link("ocean", grid=SEA), *range(0, 60, 10))
+    for link, end in zip(readers(run), (20, land_end), strict=True):
+        for t in range(0, end, 10):
+            link.get("ocean", t)
+        link.close()
+    run.down()
+    resume(run, wiring() + OUTPUT).link("ocean", grid=SEA)
+    for link, cells in zip(readers(run), (SOUTH, NORTH), strict=True):
+        assert link.next_time("ocean") == link.next_time("out") == 20
+        link.get("ocean", 20), put(link, 20, cells=cells)
