@@ -116,7 +116,8 @@ def test_with_gained_checkpoints_all_go_back_to_the_restart_time(story):
 def test_a_rank_over_land_goes_on_where_the_first_output_begins(story, land_end):
     run = story(wiring())
     put(run.link("ocean", grid=SEA), *range(0, 60, 10))
-    for link, end in zip(readers(run), (20, land_end), strict=True):
+    links = halves(run, "air", broker="b0")  # The first get then waits for the plan of both.
+    for link, end in zip(links, (20, land_end), strict=True):
         for t in range(0, end, 10):
             link.get("ocean", t)
         link.close()
