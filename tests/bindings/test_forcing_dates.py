@@ -9,6 +9,7 @@ from gridlink.config.runfile import parse
 from gridlink.forcing import Forcing, ForcingData, Years
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.bindings.forced import DAY, refused, run_file, saved
+from tests.bindings.netcdf_files import dataset
 from tests.bindings.test_forcing_times import MONTHS, uniform
 
 MEAN = "time: mean"
@@ -199,3 +200,38 @@ def test_a_file_that_says_it_is_a_forecast_may_halve_its_frequency(tmp_path):
     labels = {"standard_name": "forecast_reference_time", "units": "days since 2030-01-01"}
     data = uniform(hours, hours / 24).assign_coords(reftime=((), 0, labels))
     assert put(opened([data], tmp_path), [0.625]) == [15]
+
+
+@pytest.mark.parametrize(
+    ("calendar", "cycle", "message"),
+    [("standard", Years(1), "the run's is 360_day"), ("noleap", 365 * DAY, "drifts against")],
+)
+def test_without_a_start_seasons_do_not_drift_in_the_runs_calendar(
+    calendar, cycle, message, tmp_path
+):
+    text = run_file(start="", more='run.calendar = "360_day"')
+    data = uniform(range(12), MONTHS[:12], calendar=calendar)
+    refused(message, text, [data], tmp_path, cycle=cycle, until=3600 * DAY)
+
+
+@pytest.mark.parametrize(
+    ("start", "own", "files", "year"),
+    [
+        ("1970-01-01", "360_day", "standard", 360),
+        ("", "360_day", "360_day", 360),
+        ("", "365_day", "noleap", 365),
+        ("", "standard", "360_day", 360),
+    ],
+)
+def test_january_returns_in_a_calendar_that_is_not_in_doubt(start, own, files, year, tmp_path):
+    text = run_file(start=start, more=f'run.calendar = "{own}"')
+    data = opened([ymonmean(2010, files)], tmp_path, text, cycle=Years(1), between="hold")
+    assert put(data, [15, 30 * year + 15]) == [1, 1]
+
+
+def test_a_constant_may_be_in_each_file_if_it_is_the_same(tmp_path):
+    one, other = np.full((2, 2, 4), 280.0)
+    one[0, 0], other[0, 0], other[1, 3] = np.nan, np.nan, 281
+    assert opened([dataset(one)] * 3, tmp_path).at("out", 0)["x"].mean() == 280
+    unlike = [dataset(one), dataset(one), dataset(other)]
+    refused("two records for one time", run_file(), unlike, tmp_path, until=0)

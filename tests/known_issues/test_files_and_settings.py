@@ -1,5 +1,8 @@
 """Open bugs of forcing files, means and run files."""
 
+import sys
+from subprocess import PIPE, Popen
+
 import numpy as np
 
 from gridlink import ConfigError, RunHandle
@@ -51,3 +54,22 @@ def test_later_files_do_not_shift_the_series_in_the_first_job_after_0_4_0(start_
     (run.dir / "files.origin").unlink()  # That release wrote none.
     later = run.start(gridlink_command("stand-in", "files", *paths[1:]))
     promised(later.wait(), "the seventh day is put as the fourth")
+
+
+@open_bug("clients13/03")
+def test_a_netcdf_4_file_is_read_while_another_program_appends_to_it(tmp_path):
+    data = opened([uniform([1, 2, 3], [0, 1, 2], units="1")], tmp_path, run_file('{ x = "1" }'))
+    hold = "import netCDF4; file = netCDF4.Dataset('0.nc', 'a'); print(flush=True); input()"
+    with Popen([sys.executable, "-c", hold], cwd=tmp_path, stdin=PIPE, stdout=PIPE) as writer:
+        writer.stdout.readline()
+        found = outcome(data.at, "out", DAY)
+        writer.communicate(b"\n")
+    promised(not isinstance(found, ConfigError), found)
+
+
+@open_bug("clients13/04")
+def test_full_cover_that_is_packed_in_single_precision_is_no_more_than_1(tmp_path):
+    cover = uniform([1, 1], [0, 1], units="1")
+    cover.x.encoding = {"dtype": "i2", "scale_factor": np.float32(0.001), "_FillValue": -999}
+    most = opened([cover], tmp_path, run_file('{ x = "1" }')).at("out", 0)["x"].max()
+    promised(most == 1, most)

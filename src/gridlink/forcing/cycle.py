@@ -52,6 +52,11 @@ class YearlyCycle:
 
     def __init__(self, marks: list[int], years: Years, calendar: str, run: RunSpec) -> None:
         """`marks` count from 1970 in their own calendar, as does a run with no start."""
+        if not run.start and _names_a_calendar(run) and calendar != _canonical(run.calendar):
+            raise ConfigError(
+                f"the files' calendar is {calendar}, but the run's is {run.calendar}, so their "
+                "seasons would drift. Convert the files, or give a new run a `start`."
+            )
         self._years, self._own_calendar = years.count, calendar
         self._clock = time_units(run), run.calendar if run.start else calendar
         with any_year():
@@ -91,7 +96,8 @@ class YearlyCycle:
 def refuse_drift(run: RunSpec, period: int, first: int, last: int) -> None:
     """A period of about a year is meant as one. `first` is the first record's model time."""
     years = round(period / DAY / 365)
-    if not (run.start and years and 360 * years <= period / DAY <= 366 * years):
+    has_seasons = run.start or _names_a_calendar(run)
+    if not (has_seasons and years and 360 * years <= period / DAY <= 366 * years):
         return
     begin, end = -first // period, (last - first) // period + 1
     with any_year():
@@ -104,6 +110,15 @@ def refuse_drift(run: RunSpec, period: int, first: int, last: int) -> None:
                     f"{run.calendar} calendar: in this run the seasons would be off by "
                     f"{abs(drift) / DAY:g} d. Give --cycle {years}y."
                 )
+
+
+def _names_a_calendar(run: RunSpec) -> bool:
+    """The Gregorian one is the default, which says nothing in a run with no start."""
+    return _canonical(run.calendar) not in ("standard", "proleptic_gregorian")
+
+
+def _canonical(calendar: str) -> str:
+    return str(cftime.datetime(2000, 1, 1, calendar=calendar).calendar)
 
 
 def _counted_year(date: Any) -> int:

@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import lru_cache
+from math import prod
 from pathlib import Path
 from typing import Any, Literal
 
@@ -85,11 +86,22 @@ def find_records(
         axes = in_their_leap_year(axes, record_units(run, cycle))
     for field, axis in zip(dated, axes, strict=True):
         records += records_of(field, axis)
+    if len(records) > 1 and not dated and _are_copies(fields):
+        del records[1:]
     records.sort(key=lambda record: record.time)
     refuse_unfolded(records[0].field, axes)
     refuse_repeats(records)
     refuse_mixed_calendars(records)
     return records
+
+
+def _are_copies(constants: Sequence[StoredField]) -> bool:
+    """Tools that split a file by time leave its constants in each part."""
+    first, *others = constants
+    with open_file(first.path) as file:
+        cells = np.arange(prod(file.sizes(first.variable).values()) // first.layers)
+    values = first.read(0, cells)
+    return all(np.array_equal(each.read(0, cells), values, equal_nan=True) for each in others)
 
 
 def record_units(run: RunSpec, cycle: int | Years) -> str:

@@ -1,0 +1,20 @@
+# Four bugs of forcing files
+
+`clients13/01`, `clients13/03`, `clients13/04`, `clients13/05`
+
+**Found by** an independent tester (a model) of the clients.
+
+| Name | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| 01 | With `calendar = "360_day"`, no `start` and `--cycle 1y`, January had July's values after 30 years | Without a start, a year was the files' | Refused, if the run names a calendar other than the Gregorian. So is a cycle in days that drifts against it |
+| 05 | A constant that was in each file of a series was refused | Each copy was a record | Equal copies count once |
+| 03 | An append to a netCDF-4 file ended the run | HDF5 locks the file, which is opened anew for each record | Open |
+| 04 | Cover that was packed with a `scale_factor` of single precision was 1.00000005, and `valid` ended the run | Values are unpacked in double precision | Open |
+
+**Cost.** A run as in 01 that has begun needs its files converted. Repeating them by the run's years instead would have changed its values in mid-run.
+For 05, each rank reads every copy once.
+
+**Why two stay.** No fix was built; both fail loudly and lose nothing. For 03, netCDF gives one error for a lock and for damage, and our read can as well
+make the writer fail. For 04, unpacking in single precision would change the bits of stored runs, whose replays are compared. Clipping needs a tolerance.
+
+**Tests.** The last three in `tests/bindings/test_forcing_dates.py`, and `tests/known_issues/test_files_and_settings.py`.
