@@ -15,21 +15,24 @@ from gridlink.config.units import conversion, same_units, step_of
 chosen = locale.setlocale(locale.LC_ALL, "")
 assert conversion("2.5 cm", "mm") == (25, 0)
 assert conversion("K", step_of("degF")) == (1.8, 0)
+assert same_units("KELVIN", "K")
+assert conversion("MILLIMETER", "m") == (0.001, 0)
 assert not same_units("kgC m-2", "gC m-2")
 with pytest.raises(ValueError, match="no one size"):
     conversion("kgC m-2", "gC m-2")
 assert locale.setlocale(locale.LC_ALL) == chosen
+assert locale.nl_langinfo(locale.CODESET) == "UTF-8"
 """
 
 
-def test_with_a_decimal_comma(tmp_path):
-    if not Path("/usr/share/i18n/locales/de_DE").exists():
+@pytest.mark.parametrize("language", ["de_DE", "tr_TR"], ids=["decimal comma", "dotless i"])
+def test_in_another_language(tmp_path, language):
+    if not Path("/usr/share/i18n/locales", language).exists():
         pytest.skip("needs the sources of glibc's locales")
-    subprocess.run(
-        ["localedef", "-i", "de_DE", "-f", "UTF-8", tmp_path / "de_DE.UTF-8"], check=True
-    )
-    german = {"LOCPATH": str(tmp_path), "LC_ALL": "de_DE.UTF-8"}
-    subprocess.run([sys.executable, "-c", MODEL], env=os.environ | german, check=True)
+    name = f"{language}.UTF-8"
+    subprocess.run(["localedef", "-i", language, "-f", "UTF-8", tmp_path / name], check=True)
+    chosen = {"LOCPATH": str(tmp_path), "LC_ALL": name}
+    subprocess.run([sys.executable, "-c", MODEL], env=os.environ | chosen, check=True)
 
 
 def test_with_a_locale_that_python_takes_for_another():

@@ -16,6 +16,7 @@ from contextlib import contextmanager
 from functools import lru_cache
 from typing import Any
 
+from gridlink.util.c_locale import thread_in_c_locale
 from gridlink.util.wording import shown
 
 _NAMES = {
@@ -261,8 +262,11 @@ def _unit(units: str, doubting: bool = False) -> Any:
 
 @contextmanager
 def _udunits() -> Iterator[Any]:
-    """The library reads and writes numbers by the locale, in which a model may have set a comma."""
-    with _LOCALE_LOCK:
+    """The library heeds the locale, which may have a decimal comma, or a dotless `i` for `I`.
+
+    Its import also looks at the process's, and fails for some.
+    """
+    with _LOCALE_LOCK, thread_in_c_locale():
         before = locale.setlocale(locale.LC_NUMERIC)
         try:
             locale.setlocale(locale.LC_NUMERIC, "C")
