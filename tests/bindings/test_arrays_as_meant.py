@@ -242,6 +242,31 @@ def test_a_get_leaves_the_array_that_a_mask_was_made_from_alone(start_run, maske
     assert (land.sum(), sst.mask.sum()) == (3, 7)
 
 
+@pytest.mark.parametrize("memory", ["file", "buffer"])
+def test_values_in_foreign_memory_change_a_lent_mask_only_if_asked_to(start_run, tmp_path, memory):
+    values = np.memmap(tmp_path / "sst", "f8", "w+", shape=TRUTH.shape)
+    if memory == "buffer":
+        values = np.ndarray(TRUTH.shape, buffer=bytearray(values.nbytes))
+    land, run = np.zeros((6, 10), bool), run_of(start_run, '["t"]')
+    sst = np.ma.array(values, mask=land[1:-1])
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
+        with pytest.raises(UsageError, match=r"shares its mask.*copy"):
+            b.get("in", 0, out={"t": sst})
+        assert not land.any()
+        b.get("in", 0, out={"t": sst[...]})
+    assert land.sum() == sst.mask.sum() == 7
+
+
+def test_a_get_fills_values_and_a_mask_that_are_both_in_files(start_run, tmp_path):
+    values, mask = (np.memmap(tmp_path / kind, kind, "w+", 0, TRUTH.shape) for kind in ("f8", "b1"))
+    run = run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
+        b.get("in", 0, out={"t": np.ma.array(values, mask=mask)})
+    assert values[~mask].tolist() == TRUTH[TRUTH >= 7].tolist()
+
+
 @pytest.mark.parametrize(
     "made",
     [np.ma.zeros, np.ma.masked_all, lambda shape: np.ma.array(np.zeros(shape), mask=TRUTH < 0)],

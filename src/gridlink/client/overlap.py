@@ -110,7 +110,10 @@ def _may_be_a_view(array: NDArray[Any]) -> bool:
     """Of a masked array `big`, whose mask it must then set."""
     base, mask = array.base, np.ma.getmaskarray(array)
     if not isinstance(base, np.ma.MaskedArray):  # `big[1:-1]` does not refer to `big`.
-        return mask.base is not None and getattr(base, "base", None) is not None
+        beneath = getattr(base, "base", None)
+        if isinstance(beneath, np.ndarray):
+            return mask.base is not None
+        return beneath is not None and _owner(mask).base is not None  # both in files or buffers
     # `big.T` refers to `big`, or else to a masked array that gave `big` only its values.
     is_whole_view = mask.base is not None and mask.nbytes == _owner(mask).nbytes
     is_rearranged = (array.shape, array.strides) != (base.shape, base.strides)
