@@ -107,7 +107,8 @@ def inherit(
 
     for grid, share in registration.grids.items():
         if grid in carried.digests:
-            _check_grid(carried, grid, share, old_rank, lineage(place.parents[1], share.digest))
+            digests = lineage(place.parents[1], share.digest)
+            _check_grid(carried, grid, rank, share, old_rank, digests)
     streams = {
         name: cut_stream(name, output)
         if carried.has_output(component, name, output)
@@ -182,6 +183,7 @@ def _are_its_cells(rank: int, grids: Mapping[str, LocalCells], owners: Mapping[s
 def _check_grid(
     carried: ComponentCarryover,
     grid: str,
+    rank: int,
     share: LocalCells,
     old_rank: Callable[[int], _OldRank],
     digests: list[str],
@@ -201,9 +203,13 @@ def _check_grid(
             "changed, so no steps were kept for it. Leave it out, or start the run in a new folder."
         )
     if share.partial:  # Its digest is of the shape alone.
-        for rank in np.unique(owners[owners >= 0]).tolist():
-            own, old = cells.take(owners == rank), old_rank(rank).grids[grid].cells
+        for owner in np.unique(owners[owners >= 0]).tolist():
+            own, old = cells.take(owners == owner), old_rank(owner).grids[grid].cells
             if codec.encode(own) != codec.encode(old.take(np.searchsorted(old.index, own.index))):
+                # A halo may always have differed from its owner's cells.
+                before = old_rank(rank).grids[grid].cells if rank in carried.files else None
+                if codec.encode(before) == codec.encode(cells):
+                    return
                 raise changed
 
 
