@@ -8,7 +8,19 @@
 
 **Cause.** These methods choose their sources once, from the masks. The manual promised that a cell is missing only if nothing valid lies under it, which holds for the conservative ones.
 
-**Weighed, and not built.** Tiny weights for all other sources under the cell would give it a value. But they would spread an unmasked NaN, change the last bits, and blend classes, for which
-`nearest` is chosen. A choice at each step needs a new kernel, and cells that saved steps lack. The cell is flagged, and only where a producer marked its source invalid.
+**Built, and not kept.** Every source under the cell was given its share of the area times 2⁻²⁰⁰, beside the chosen ones. That needs no new kernel, and the
+bug's test passed. But on real brokers, with `nearest` and three sources under one cell, it broke reads that are right today:
+
+| Sources | Today | With the small weights |
+| --- | --- | --- |
+| 1, invalid, 1 | missing | 1, with a fraction of 4e-61 |
+| 1, invalid, 7 | missing | 4, which is no source's class |
+| NaN, 4, 1 | 4 | NaN |
+| 5, 0, 5 | 0 | 2e-60 |
+
+No fixed weights can serve: a neighbour's must be 0 for the last two rows, and not 0 for the first.
+
+**Not built.** A choice at each step, in the consumer. All the sources under a cell would have to travel to it, and the steps that a stored run has
+saved may lack them. As it is, the cell is flagged, and only where a producer marked its source invalid.
 
 **Test.** An expected failure in tests/known_issues/test_masks.py.

@@ -22,7 +22,10 @@ credit need not follow the cursor.
 **Test.** `tests/runs/test_closes_under_a_supervisor.py`, `test_only_a_put_after_the_close_ends_a_subscription`, and
 `test_a_get_that_is_interrupted_at_its_end_lets_no_held_put_through`.
 
-**The rest was not attempted.** Whatever a get sends, a signal can still follow. So without the word, only a later call or the rank's progress
-thread can say that it has returned. To wait for a later call holds a producer for as long as its consumer computes, with fewer than `max_behind`
-reads unread, and for ever if the two also wait for each other outside Gridlink. The thread needs a second replicated message for each read, and a
-rule for a rank that dies between the two. That changes the protocol of every read, against one step more in memory, with nothing lost.
+**The rest: built, and not kept.** Whatever a get sends, a signal can still follow. So without the word, only a later call or the rank's progress
+thread can say that it has returned. In the trial, a rank with no segment kept the word in its own memory, and the thread sent the cursor once it was set.
+The bug's test passed. But a rank that was killed just after its get had returned was offered that read again, in 10 runs of 10 on real brokers, against
+none of 10 with the code that stands. A repeated read is worse than one step more in memory, with nothing lost.
+
+**Not built.** To wait for a later call holds a producer for as long as its consumer computes, and for ever if the two also wait for each other outside
+Gridlink. To send the cursor at once, and the thread's word after it, needs a second replicated message for each read, and a rule for a rank that dies between the two.
