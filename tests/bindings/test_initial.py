@@ -141,3 +141,40 @@ def test_names_that_may_mislead_transpose_no_square_field(tmp_path):
         assert first_frame(data.transpose(), tmp_path, grid=grid)["y"].tolist() == [[1, 2], [3, 4]]
         with pytest.raises(ConfigError, match="the grid is square"):
             first_frame(data, tmp_path, grid=grid)
+
+
+def test_a_fraction_is_the_models_to_change(tmp_path):
+    frame = first_frame(dataset(VALUES), tmp_path)
+    frame.fraction("y")[...] = 0
+    assert frame.fraction("y").all()
+
+
+WINDS = """
+[components.a]
+ranks = 1
+[components.a.outputs.out]
+every = 1
+vectors = [["u", "v"]]
+fields = {{ u.standard_name = "eastward_wind", v.standard_name = "northward_wind" }}
+[components.b]
+ranks = 1
+inputs.in = {{ from = "a.out", lag = 1, initial = "{file}" }}
+"""
+
+
+def test_on_a_turned_grid_the_file_must_say_which_axes_its_vectors_have(tmp_path):
+    def first_wind(angle, *names):
+        data = dataset(0 * VALUES + 3, name="u").merge(dataset(0 * VALUES + 4, name="v"))
+        for variable, name in zip("uv", names, strict=False):
+            data[variable].attrs["standard_name"] = f"{name}_wind"
+        data.to_netcdf(tmp_path / "first.nc")
+        run = parse(WINDS.format(file=tmp_path / "first.nc"))
+        grid = Grid.rectilinear(grid_of(4).lon, grid_of(4).lat, angle=0 * VALUES + angle)
+        share = register(run.components["b"], {"": grid}, {}, {}).grids[""]
+        frame = initial_frame(couplings(run.components)["b.in"], grid, share, 0)
+        return [round(frame[name].mean()) for name in "uv"]
+
+    with pytest.raises(ConfigError, match="no standard_name"):
+        first_wind(90)
+    assert first_wind(0) == first_wind(90, "x", "y") == [3, 4]
+    assert first_wind(90, "eastward", "northward") == first_wind(90, "eastward") == [4, -3]

@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridlink import ConfigError, Grid
+from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import GRID, TRUTH, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.test_halo_owners import RUN, SLIPPED, SOUND, edited, exchange
@@ -71,6 +72,20 @@ def test_nearest_has_a_value_above_any_valid_source(start_run):
     with run.join("a", grid=fine) as a, run.join("b", grid=coarse) as b:
         a.put("out", 0, {"t": np.ma.masked_equal([[1.0, 0, 1]], 0)})
         promised(b.get("in", 0)["t"].count(), "it is missing")
+
+
+@open_bug("clients13/07")
+def test_a_read_from_an_initial_file_is_filled_where_later_reads_are(start_run, tmp_path):
+    is_sea = np.arange(8).reshape(2, 4) < 4
+    dataset(np.where(is_sea, 280.0, np.nan)).to_netcdf(tmp_path / "first.nc")
+    run = start_run(f"""
+        components.a = {{ ranks = 1, outputs.out = {{ every = 1, fields = ["x"] }} }}
+        [components.b]
+        ranks = 1
+        inputs.in = {{ from = "a.out", lag = 1, fill = 7, initial = "{tmp_path}/first.nc" }}
+    """)
+    with run.join("a", grid=grid_of(4, mask=is_sea)), run.join("b", grid=grid_of(4)) as b:
+        promised(b.get("in", 0)["x"].count() == 8, "cells with no source are missing")
 
 
 @open_bug("clients9/12")

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import pickle
 import shutil
 import sys
 from contextlib import contextmanager, nullcontext, suppress
@@ -243,6 +244,32 @@ def test_cells_that_hold_the_fill_number_are_no_part_of_a_replays_budget(story, 
     live, again = (link.get("ocean", 0) for link in (tape.record(run), tape.replay()))
     assert live["x"][0, 0] == 7
     assert again.budget("x") == pytest.approx(live.budget("x"))
+
+
+def test_a_fraction_is_the_models_to_change(story, tape):
+    run = story(pair())
+    put(run.link("ocean"), 0)
+    live, again = (link.get("ocean", 0) for link in (tape.record(run), tape.replay()))
+    for frame in live, again, pickle.loads(pickle.dumps(live)):
+        frame.fraction("x")[...] = 0
+        assert frame.fraction("x").all()
+
+
+def test_a_rank_over_land_that_stopped_reading_is_not_the_end_of_a_replay(story, tape):
+    run = story(pair(air={"ranks": 2}))
+    put(run.link("ocean", grid=NORTHERN_SEA), 0, 10)
+    land, sea = (tape.record(run, rank, cells=cells) for rank, cells in enumerate((SOUTH, NORTH)))
+    land.get("ocean", 0)
+    read(sea, 0, 10, cells=NORTH)
+    (whole := tape.replay()).get("ocean", 0)
+    with pytest.raises(DataLost, match="no sources"):
+        whole.get("ocean", 10)
+    read(north := tape.replay(cells=NORTH), 0, 10, cells=NORTH)
+    land.get("ocean", 10)
+    assert whole.get("ocean", 10)["x"].count() == NORTH.size
+    for link in whole, north:
+        with pytest.raises(EndOfStream):
+            link.get("ocean", 20)
 
 
 def test_a_replay_knows_which_ranks_had_sources(story, tape):

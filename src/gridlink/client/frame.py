@@ -77,7 +77,7 @@ class Frame(Mapping[str, Field]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         def kept(part: str | None) -> Callable[[str], Floats]:
-            return {name: self.fraction(name, part) for name in self}.__getitem__
+            return partial(copy_of, {name: self.fraction(name, part) for name in self})
 
         rest = kept(None), self._budgets, self._specs, {p: kept(p) for p in self._parts or ()}
         state = {"_tile": self._tile and partial(Tile, *self._tile()), "_renamed": self._renamed}
@@ -117,6 +117,11 @@ class Frame(Mapping[str, Field]):
 
         roles = self._tile().roles if self._tile else ("y", "x")
         return to_dataset(self, self.window, self.fraction, self._specs, roles, self._renamed)
+
+
+def copy_of(fractions: Mapping[str, Floats], name: str) -> Floats:
+    """For a frame whose fractions are made already. The model may change what it gets."""
+    return fractions[name].copy()
 
 
 def check_out(out: Out, forms: Mapping[str, tuple[tuple[int, ...], np.dtype[Any]]]) -> None:

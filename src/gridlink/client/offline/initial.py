@@ -1,12 +1,13 @@
 """Reads before an input's first window, answered from its `initial` file."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from gridlink.client.budgets import budgeted, from_storage
-from gridlink.client.frame import Budget, Frame
+from gridlink.client.frame import Budget, Frame, copy_of
 from gridlink.client.initial_budgets import LateBudgets
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
@@ -18,6 +19,8 @@ from gridlink.plan.weighting import budget_areas
 if TYPE_CHECKING:
     from gridlink.client.offline.stored_field import StoredField
     from gridlink.grids.files.netcdf import File
+
+_STATING_AXES = "standard_name", "GRIB_gridType"
 
 
 def initial_frame(
@@ -39,17 +42,21 @@ def initial_frame(
     index, absent = share.cells.index[share.places], ~share.cells.mask[share.places]
     specs = coupling.fields
     stored, values, check = {}, {}, GridCheck(grid)
+    described = {}
     for name, read in coupling.input.fields.items():
         with open_file(coupling.input.initial) as file:
             theirs = name not in file and read.source in file and not read.conversion
             variable = read.source if theirs else name
             stored[name] = StoredField(file, variable, specs[name], check)
+            described[name] = any(file.text(variable, each) for each in _STATING_AXES)
             record = _record(file, stored[name], coupling, t, dated)
         stored[name].refuse_zeros_over_land(record, index[~absent])
         values[name] = np.where(absent, np.nan, stored[name].read(record, index))
     check_together(stored.values())
     for x, y in coupling.vectors:
-        values[x], values[y] = _along_axes(stored[x], stored[y], values[x], values[y], share)
+        values[x], values[y] = _along_axes(
+            stored[x], stored[y], values[x], values[y], share, described[x] or described[y]
+        )
     fields: dict[str, Any] = {
         name: np.ma.MaskedArray(plain.astype(specs[name].dtype), np.isnan(plain))
         for name, plain in values.items()
@@ -63,7 +70,7 @@ def initial_frame(
         return from_storage(coupling, budget_areas(coupling, counted), as_read, fractions)
 
     budgets = LateBudgets(budgeted(coupling), integrate) if is_late else integrate()
-    return Frame(t, coupling.window(t), fields, fractions.__getitem__, budgets, specs)
+    return Frame(t, coupling.window(t), fields, partial(copy_of, fractions), budgets, specs)
 
 
 def _record(file: "File", field: "StoredField", coupling: Coupling, t: int, dated: bool) -> int:
@@ -107,7 +114,7 @@ def _check_steps(file: "File", field: "StoredField", coupling: Coupling, times: 
 
 
 def _along_axes(
-    x: "StoredField", y: "StoredField", u: Floats, v: Floats, share: LocalCells
+    x: "StoredField", y: "StoredField", u: Floats, v: Floats, share: LocalCells, is_described: bool
 ) -> tuple[Floats, Floats]:
     """A vector as later reads give it: along the grid's axes, and missing if either part is."""
     from gridlink.client.offline.stored_field import check_vector
@@ -121,6 +128,12 @@ def _along_axes(
         )
     if stated in ("eastward", "northward") and cells.angle is not None:
         turn = np.radians(cells.angle[share.places])
+        if turn.any() and not is_described:  # The producer's names speak of its own axes.
+            raise ConfigError(
+                f"{x} and {y} have no standard_name, so they could lie along this grid's axes, "
+                "as its reads do, or point east and north, as the producer's fields do. Give them "
+                "names such as x_wind and y_wind, or eastward_wind and northward_wind."
+            )
         u, v = u * np.cos(turn) + v * np.sin(turn), v * np.cos(turn) - u * np.sin(turn)
     missing = np.isnan(u) | np.isnan(v)
     return np.where(missing, np.nan, u), np.where(missing, np.nan, v)

@@ -1,13 +1,14 @@
 """Frames out of a recording, on any cells of the recorded grid."""
 
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.budgets import from_storage
-from gridlink.client.frame import Field, Frame
+from gridlink.client.frame import Field, Frame, copy_of
 from gridlink.client.offline.recording import read_label
 from gridlink.client.offline.reels import (
     PARTS,
@@ -37,6 +38,8 @@ class Playback:
         self._absent = ~share.cells.mask[share.places.ravel()]
         self._sources = []
         """Each track, which of our cells it has, and where."""
+        self._of_idle_ranks = np.zeros_like(self._absent)
+        """The cells that a rank with no sources at all has recorded."""
         recorded, sourceless = self._absent.copy(), self._absent.copy()
         for track, gives in Track.find(root, coupling, share):
             order = track.index.argsort()
@@ -44,10 +47,13 @@ class Playback:
             found &= gives[share.places.ravel()]
             self._sources.append((track, np.flatnonzero(found), order[place[found]]))
             recorded |= found
-            sourceless[found] |= track.sourceless()[order[place[found]]]
+            theirs = track.sourceless()
+            sourceless[found] |= theirs[order[place[found]]]
+            self._of_idle_ranks |= found & theirs.all()
         for track, _, _ in self._sources:  # Other splits may be from before an edit of `fill`.
             if np.array_equal(track.index, self._index):
                 sourceless = self._absent | track.sourceless()
+        self._of_idle_ranks &= sourceless
         self.has_sources = not sourceless.all()
         if not recorded.all():
             raise ConfigError(
@@ -92,7 +98,9 @@ class Playback:
         if t >= self.coupling.first:  # It may begin before an edit.
             specs |= self.coupling.at(t).fields
             fields = {name: f for name, f in fields.items() if not self._is_later(whole[name])}
-        return Frame(t, self.coupling.window(t), fields, fractions.__getitem__, budgets, specs)
+        return Frame(
+            t, self.coupling.window(t), fields, partial(copy_of, fractions), budgets, specs
+        )
 
     def _unfilled(
         self, t: int, fields: Mapping[str, Field], fractions: Mapping[str, Floats]
@@ -120,4 +128,12 @@ class Playback:
                     producer,
                     time=t,
                 )
+        if self.has_sources and self._of_idle_ranks[wanted].all():
+            return DataLost(
+                f'"{name}" at t={t} was not recorded for cell {self._index[wanted][0]}, whose rank '
+                "had no sources and had stopped reading. Replay on the recorded decomposition, or "
+                "record a run in which that rank makes every get.",
+                producer,
+                time=t,
+            )
         return EndOfStream(f'the recording of "{name}" ends before t={t}.', producer, time=t)
