@@ -7,7 +7,7 @@ held. But models close in `finally`, or on the SIGTERM by which `gridlink run` r
 | --- | --- |
 | A close counts only once the process has exited with 0 | No. A producer may close and then wait for its reader, so a real end must be told at once |
 | Each close asks the coordinator whether its life is replaced | No. It misses a close that comes before the crash, and makes every close need a quorum |
-| Clear `closed` at every cold start | No. A finished producer would look lost |
+| Clear `closed` at every cold start | Only [with no supervisor](bugs/tools13-11-a-close-outlived-a-power-cut-under-up.md). A finished producer is waited for |
 | A close with an exception in flight is an abort | No. `except KeyboardInterrupt: link.close()` is a real end |
 | Restart every reader whenever a producer restarts | No. A reader that chose to stop early would run again |
 | **The supervisor says which lives it replaces, and which have exited well** | Built |

@@ -1,7 +1,11 @@
 """What the ranks of a run meet while some of them are being started again."""
 
+import pytest
+
+import gridlink
 from tests.harness import gridlink_command, results, wait_until
 from tests.launch.runs import EVERY_STEP, MODEL, coupled, free_seeds, reads, start_machine
+from tests.runs.stories import GRID
 
 
 def test_a_rank_that_takes_longer_than_lost_to_restart_is_waited_for(start_run):
@@ -64,3 +68,18 @@ def test_a_spare_leaves_a_machine_whose_producer_has_no_checkpoints(start_run):
     doomed.destroy()
     wait_until(lambda: "PeerLost" in machines[1].output + machines[2].output)
     assert "Taking over" not in spare.output
+
+
+def test_a_late_join_on_a_replaced_machine_displaces_no_rank_of_the_spare(start_run):
+    run, seeds = start_run(coupled(checkpoints=True), up=False), free_seeds()
+    (hold := run.path / "hold-ocean-6").touch()
+    *machines, doomed = (start_machine(run, seeds, index, f"{index}/4") for index in range(4))
+    spare = start_machine(run, seeds, 4, "spare")
+    wait_until(lambda: len(list(run.path.glob("*.held"))) == 2)
+    doomed.destroy()
+    wait_until(lambda: "atmosphere 1 begins" in spare.output)
+    with pytest.raises(gridlink.ConfigError, match="m4 has taken over this machine's ranks"):
+        gridlink.join("atmosphere", rank=1, grid=GRID, run=run.path / "disk3")
+    hold.unlink()
+    results([*machines, spare])
+    assert spare.output.count("atmosphere 1 begins") == 1

@@ -42,6 +42,7 @@ from gridlink.wire.report import Failure, RankReport
 log = logging.getLogger(__name__)
 
 _SHARD_NAME = re.compile(r"[\w][\w.-]{0,199}", re.ASCII)
+_TAKEN_OVER = "has taken over this machine's ranks."
 _AHEAD = 64
 _SUPERVISORS = 4096
 _REMEMBERED = 8
@@ -109,6 +110,10 @@ class RankRegistry:
             return refusal(claim, f"the run has no {component} rank {rank} on {claim.home!r}.")
         if (record := view.components[component]).guest and record.detached:
             return m.Failed(claim.ticket, Failure("StepReleased", f"{component} was detached."))
+        if spec.command and claim.machine and self._brokers.named(claim.home):
+            card = self._brokers.known[claim.home].card
+            if card.share and card.machine != claim.machine:
+                return refusal(claim, f"{card.machine} {_TAKEN_OVER}")
         ranks = self.ranks(component)
         granted = claim.after == ranks.lives[rank]
         if granted:
@@ -281,7 +286,7 @@ class RankRegistry:
         view, component = self._view, restart.component
         known = self._brokers.known.get(restart.broker)
         if known and known.card.machine != restart.machine:
-            return refusal(restart, f"{known.card.machine} has taken over this machine's ranks.")
+            return refusal(restart, f"{known.card.machine} {_TAKEN_OVER}")
         if component not in view.specs:
             return refusal(restart, f"The run has no component {component}.")
         count = view.components[component].restarts

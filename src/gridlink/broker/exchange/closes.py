@@ -11,6 +11,7 @@ asked for after its own rank's call began.
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.epoch_check import EpochCheck
 from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.shard_state import ShardState
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.records import Supervision
 
@@ -28,6 +29,18 @@ def is_void(view: ClusterMetadata, component: str, rank: int, member: RankState)
     if not (member.closed and supervision):
         return False
     return member.life <= supervision.replaced.get(rank, 0) or member.generation < supervision.job
+
+
+def forget_closes(view: ClusterMetadata, state: ShardState) -> None:
+    """After a cold start. With no supervisor, nobody would say that another job has begun."""
+    for component, _, member in state.everyone():
+        if (
+            member.closed
+            and component in view.spec.components
+            and not _supervision(view, component)
+        ):
+            member.end_job()
+            member.generation = 0  # It has not died, but is yet to join.
 
 
 class Closes:

@@ -13,6 +13,7 @@ from msgspec import msgpack
 from gridlink.broker import epoch
 from gridlink.broker.context import Context
 from gridlink.broker.epoch import BLOBS_A_TURN, Handlers, at_hand, send_from
+from gridlink.broker.exchange.closes import forget_closes
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze, thaw
 from gridlink.broker.storage.digest_log import Digests
@@ -37,6 +38,8 @@ def begin_epoch(
     if state is None:
         assert placement.start != "memory"
         state = (store.load() if from_disk else None) or ShardState(placement.generation)
+    if state.generation < placement.generation:
+        forget_closes(context.view, state)
     if from_disk or state.generation < placement.generation:
         exact = not from_disk or state.disk_state().stamp >= placement.closed_at
         has_reads = exact or (placement.start == "disk" and state.syncs_reads)

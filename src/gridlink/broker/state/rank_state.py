@@ -143,3 +143,9 @@ class RankState(Struct):
     """The checkpoints that this life has taken, and does not know to be complete."""
     unwinding: bool = False
     """It closed while an exception was on its way through the model."""
+
+    def end_job(self) -> None:
+        """Its close counts no more. It may live on, in another history."""
+        for cursor in self.cursors.values() if self.closed else ():
+            cursor.finished = cursor.unread
+        self.closed, self.address = False, ""

@@ -301,9 +301,7 @@ class ShardState(Struct):
                 forgotten = cursor.every * (cursor.reach == m.ANY)
                 cursor.reached = max(cursor.reached, cursor.unread + forgotten)
             if member.generation < fence:
-                for cursor in member.cursors.values() if member.closed else ():
-                    cursor.finished = cursor.unread
-                member.closed, member.address = False, ""  # It may live on, in another history.
+                member.end_job()
         if exact:  # `down` has told of it, or the run has been rewound.
             self.untraced = ""
         self.generation = generation

@@ -90,9 +90,9 @@ class Session:
         self.component, self.rank = component, rank
         self._locator.home_card()
         home, run = self._locator.home or "remote", fingerprint(self._locator.manifest.run)
-        claim = m.RegisterRank(0, component, rank, home, 0, run)
+        claim = m.RegisterRank(0, component, rank, home, 0, run, self._locator.machine())
         while not (claimed := self.request(claim, m.RegisterRankReply, patience)).granted:
-            claim = m.RegisterRank(0, component, rank, home, claimed.life, run)
+            claim = m.RegisterRank(0, component, rank, home, claimed.life, run, claim.machine)
         self.rewinds = claimed.rewinds
         self.life, self.shard, self.generation = claimed.life, claimed.shard, claimed.generation
         self.restart_time, self._restarts = claimed.restart_time, claimed.restarts

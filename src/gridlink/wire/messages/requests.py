@@ -21,6 +21,8 @@ class RegisterRank(Request):
     after: int
     run: str
     """The fingerprint of its run file."""
+    machine: str | None = None
+    """The one that it runs on, if a broker does too."""
 
 
 class RegisterRankReply(Reply):

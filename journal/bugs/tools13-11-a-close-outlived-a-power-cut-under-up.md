@@ -1,0 +1,26 @@
+# With no supervisor, a close outlived a power cut
+
+`tools13/11`, the rest of `connectors/08` and `experiments/09`
+
+**Found by** an independent tester (a model) of the operator's tools, in a random walk.
+
+**How it showed.** A model and the archiver closed, and the machine was rebooted with no `down`. After `gridlink up` the
+model started 3 s before the archiver, and was not held. Ten of twelve days were in no file, and all exited with 0.
+
+**Cause.** A cold start of a synced run raises no fence, so that ranks which lived on can go on. Only a supervisor said
+that a new job had begun.
+
+**Fix.** A shard that enters a new generation forgets the closes of components that no supervisor speaks for.
+
+| Option | Verdict |
+| --- | --- |
+| `up` speaks as a supervisor does | No. It misses `gridlink broker`, and every later close would wait for an exit that nobody reports |
+| An old close counts after `timeouts.lost` | No. A consumer that starts later still loses its steps in silence |
+| Forget only consumers' closes | No. A reader that starts first gets `EndOfStream`, and closes anew |
+| **Forget them as `down` does** | Built |
+
+**Cost.** The one for which [closes](../closes.md) first rejected this. If all brokers die and the job goes on with no
+supervisor, a rank that had finished is waited for. The wait names it, and ends when it joins and closes again.
+The models in protocol/ have no cold start with closes, and were not changed.
+
+**Test.** `tests/runs/test_closes_before_a_power_cut.py`.
