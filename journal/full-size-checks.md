@@ -62,5 +62,5 @@ The source last changed at 62e142a.
 | 20,000 harsh seeds from 500000 | 3e11407 | Two failed. Only the archiver and `branch` changed after it |
 
 - **519813** was the simulator's fault. Its memory raised in Python what the real one raises in C, so a handled error passed for an interrupt. It is mended.
-- **517376** still fails, as it did at c43abd6. Both holders' disks rot within 3 ms, during a move, and a get raises `DataLost`. That is two losses at once,
-  for which that error is promised. The referee demands success, seemingly because `audit.readable` passes a holder that has no state yet.
+- **517376** was the simulator's fault too, and is mended. Both holders' disks rot within 3 ms, during a move, and a get raises `DataLost`.
+  That is two losses at once, for which that error is promised. See [the two readings](bugs/simulator-rotted-both-disks-in-a-move.md).

@@ -3,6 +3,7 @@
 from copy import copy
 
 from gridlink.broker.replication.near import NearHolder
+from gridlink.broker.replication.state_transfer import Joiner
 from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.cuts import most_cuts
@@ -41,11 +42,21 @@ def commits(broker):
 def readable(broker, shard):
     replica = broker.node.replicas.get(shard)
     try:
-        for blob in freeze(replica.state)[1] if replica and replica.state else ():
+        for blob in _held(replica) if replica else ():
             replica.store.reader(blob)()
     except Unreadable:
         return False
     return True
+
+
+def _held(replica):
+    """The blobs of its state, and those that it has got so far of a copy in progress."""
+    if replica.state:
+        yield from freeze(replica.state)[1]
+    if isinstance(joiner := replica._transfer, Joiner):
+        to_come = {*joiner._window, *(blob.digest for blob in joiner._lacking)}
+        if to_come:
+            yield from (blob for blob in freeze(joiner._state)[1] if blob.digest not in to_come)
 
 
 def check_message(world, end, message):
