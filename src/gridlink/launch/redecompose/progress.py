@@ -47,7 +47,11 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
     archivers = {name for name in run.components if is_archiver(stored_run, run, name)}
     refused = dict(_refused_fields(stored_run, run))
     former = frozenset(name for name, record in view.components.items() if record.archives)
-    return Progress(unput, past, dict(_reads(stored_run)), cuts, archivers, refused, former)
+    reads, end = dict(_reads(stored_run)), max(unput.values(), default=0)
+    for key, coupling in couplings(view.spec.components).items():
+        if view.components[coupling.consumer].detached:  # It awaits no saved step.
+            reads[key] = Reads(*[coupling.first_from(end)] * 3)
+    return Progress(unput, past, reads, cuts, archivers, refused, former)
 
 
 def _last_lost_puts(stored_run: StoredRun, component: str) -> dict[str, int]:
