@@ -8,7 +8,7 @@
 
 **Cause.** A variable with no standard name took the producer's, which speaks of the producer's axes.
 
-**Fix.** Such a file may mean either, so a rank whose cells have an angle other than 0 refuses it, and names the standard names that say which.
+**Fix.** Such a file may mean either, so a rank refuses it if turning would change one of its vectors (see `values14/01`), and names the standard names that say which.
 
 **Cost.** A file with unnamed eastward winds was read rightly, and must now name them.
 

@@ -163,8 +163,8 @@ inputs.in = {{ from = "a.out", lag = 1, initial = "{file}" }}
 
 
 def test_on_a_turned_grid_the_file_must_say_which_axes_its_vectors_have(tmp_path):
-    def first_wind(angle, *names):
-        data = dataset(0 * VALUES + 3, name="u").merge(dataset(0 * VALUES + 4, name="v"))
+    def first_wind(angle, *names, u=3, v=4):
+        data = dataset(0 * VALUES + u, name="u").merge(dataset(0 * VALUES + v, name="v"))
         for variable, name in zip("uv", names, strict=False):
             data[variable].attrs["standard_name"] = f"{name}_wind"
         data.to_netcdf(tmp_path / "first.nc")
@@ -174,7 +174,11 @@ def test_on_a_turned_grid_the_file_must_say_which_axes_its_vectors_have(tmp_path
         frame = initial_frame(couplings(run.components)["b.in"], grid, share, 0)
         return [round(frame[name].mean()) for name in "uv"]
 
-    with pytest.raises(ConfigError, match="no standard_name"):
-        first_wind(90)
+    one = np.arange(VALUES.size).reshape(VALUES.shape) == 0
+    for u, v in (3, 4), (one, 0), (0, one):
+        with pytest.raises(ConfigError, match="no standard_name"):
+            first_wind(90, u=u, v=v)
+    assert first_wind(90, u=0, v=0) == [0, 0]
+    assert first_wind(90 * one, u=np.where(one, np.nan, 3)) == [3, 4]
     assert first_wind(0) == first_wind(90, "x", "y") == [3, 4]
     assert first_wind(90, "eastward", "northward") == first_wind(90, "eastward") == [4, -3]

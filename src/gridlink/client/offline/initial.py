@@ -128,7 +128,8 @@ def _along_axes(
         )
     if stated in ("eastward", "northward") and cells.angle is not None:
         turn = np.radians(cells.angle[share.places])
-        if turn.any() and not is_described:  # The producer's names speak of its own axes.
+        changes = (turn != 0) & (np.hypot(u, v) > 0)
+        if changes.any() and not is_described:  # The producer's names speak of its own axes.
             raise ConfigError(
                 f"{x} and {y} have no standard_name, so they could lie along this grid's axes, "
                 "as its reads do, or point east and north, as the producer's fields do. Give them "
