@@ -9,7 +9,7 @@ that its grid had changed.
 
 **Cause.** Such a grid has no digest of its cells. So each cell was compared with one old rank's copy, mostly its owner's.
 
-**Fix.** A rank also passes if its cells are, byte for byte, those that it had.
+**Fix.** A rank also passes if its cells and its `halo` are, byte for byte, those that it had. At first `halo` was left out (`values14/04`).
 
 **What is left.** With other cells it is still refused. The old copies of its new halo say nothing, and a carryover does not say which rank owned a masked cell.
 Nothing is lost: the old ranks and cells are still taken.

@@ -4,9 +4,9 @@ import numpy as np
 
 from gridlink import ConfigError, Grid
 from tests.bindings.netcdf_files import dataset, grid_of
-from tests.bindings.test_arrays_as_meant import GRID, TRUTH, run_of
+from tests.bindings.test_arrays_as_meant import GRID, TRUTH, curvilinear, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.test_halo_owners import RUN, SLIPPED, SOUND, edited, exchange
+from tests.runs.test_halo_owners import RUN, edited, exchange
 from tests.runs.test_negative_weights import read_across_the_edit
 from tests.runs.test_single_precision_seam import GRIDS
 
@@ -47,11 +47,18 @@ def test_a_read_that_a_second_order_map_refused_has_one_order_at_all_ranks(story
 
 
 @open_bug("clients9/07")
-def test_a_cell_that_a_redecomposition_leaves_only_in_halos_is_refused(story):
-    run = story(RUN)
-    exchange(run, SOUND)
-    got = outcome(exchange, edited(run), SLIPPED, t=1)
-    promised(isinstance(got, ConfigError), "its column is read as missing")
+def test_a_cell_of_own_corners_that_is_only_in_halos_is_refused(start_run):
+    run, whole = run_of(start_run, '["t"]', 2), curvilinear()
+
+    def join(rank, cells):
+        own = Grid.polygons(whole.lon[cells], whole.lat[cells], cells=cells, shape=whole.shape)
+        return run.join("a", rank, grid=own, cells=cells, halo=cells % 10 == 4)
+
+    west, east = join(0, whole.index[:, :5]), join(1, whole.index[:, 4:])
+    with west, east, run.join("b", grid=whole) as b:
+        for a, columns in (west, 5), (east, 6):
+            outcome(a.put, "out", 0, {"t": np.ones((4, columns))})
+        promised(isinstance(outcome(b.get, "in", 0), ConfigError), "its column is read as missing")
 
 
 @open_bug("numbers/04")

@@ -1,33 +1,27 @@
-"""Where ranks give only their own corners, an unmasked cell of a halo still needs an owner."""
+"""Where ranks give only their own corners, a halo may differ from its owner's cells."""
 
 import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid
-from gridlink.plan.halo_owners import find_unowned, listing
-from gridlink.plan.registration import register
 from tests.bindings.test_arrays_as_meant import curvilinear
 from tests.runs.test_redecompose import resume
-from tests.simulator.scenario import component
 
 WHOLE = curvilinear()
 RUN = """
 components.a = { ranks = 3, outputs.out = { every = 1, fields = ["t"] } }
 components.b = { ranks = 1, inputs.in = "a.out" }
 """
-SOUND = "oooh......", "..hooooh..", "......hooo"
-"""Each rank's ten columns: `o`wned, `h`alo, and in capitals also masked."""
-SLIPPED = "oooh......", "..hoooh...", "......hooo"
 MASKED = "Hoooh.....", "..........", "...hOoo.oo"
-UNOWNED = "a: cell 6 of the grid belongs to no rank"
+"""Each rank's ten columns: `o`wned, `h`alo, and in capitals also masked."""
 BROKERS = pytest.mark.parametrize("brokers", ["000", "012", "210", "011"])
 
 
-def join(run, rank, picture, broker="0", shape=WHOLE.shape):
+def join(run, rank, picture, broker="0"):
     kinds = np.tile(list(picture), 4)
     cells = np.flatnonzero(kinds != ".")
     mask, halo = np.char.islower(kinds[cells]), np.char.lower(kinds[cells]) == "h"
-    own = Grid.polygons(WHOLE.lon[cells], WHOLE.lat[cells], mask, cells=cells, shape=shape)
+    own = Grid.polygons(WHOLE.lon[cells], WHOLE.lat[cells], mask, cells=cells, shape=WHOLE.shape)
     return run.link("a", rank, f"b{broker}", grid=own, cells=cells, halo=halo), cells
 
 
@@ -50,31 +44,8 @@ def edited(run):
 
 
 @BROKERS
-def test_a_cell_that_is_only_in_halos_is_refused(story, brokers):
-    with pytest.raises(ConfigError, match=UNOWNED):
-        exchange(story(RUN), SLIPPED, brokers)
-
-
-@BROKERS
 def test_a_halo_may_be_masked_by_its_rank_or_by_its_owner(story, brokers):
     assert exchange(story(RUN), MASKED, brokers) == without(0, 4, 7)
-
-
-def test_ranks_whose_grids_differ_are_told_that_first(story):
-    run = story(RUN)
-    with pytest.raises(ConfigError, match="differs between rank 0"):
-        for rank, rows in enumerate([4, 4, 5]):
-            join(run, rank, SLIPPED[rank], rank, (rows, 10))
-        run.link("b", grid=WHOLE).get("in", 0)
-
-
-def test_refused_cells_stay_refused_after_an_edit_until_they_are_mended(story):
-    run = story(RUN)
-    for _ in range(2):
-        with pytest.raises(ConfigError, match=UNOWNED):
-            exchange(run, SLIPPED)
-        edited(run)
-    assert exchange(run, SOUND) == without()
 
 
 def test_a_halo_that_differs_from_its_owners_cells_passes_an_edit_unless_it_changes(story):
@@ -85,8 +56,33 @@ def test_a_halo_that_differs_from_its_owners_cells_passes_an_edit_unless_it_chan
     assert exchange(run, MASKED, t=1) == without(0, 4, 7)
 
 
-def test_a_cell_far_into_a_huge_grid_is_named():
-    spec, cells = component(1), [5, 5 + 2**30]
-    grid = Grid.polygons(WHOLE.lon[:2], WHOLE.lat[:2], cells=cells, shape=(2**30 + 6,))
-    ranks = {0: register(spec, {"": grid}, {"": cells}, {"": [False, True]})}
-    assert f"cell {cells[1]} of the grid" in find_unowned("a", [listing(spec, ranks)])
+def test_a_masked_halo_cannot_become_its_ranks_own_in_an_edit(story):
+    run = story(RUN)
+    exchange(run, ("oooH......", "..HooooH..", "......Hooo"))
+    with pytest.raises(ConfigError, match="its mask differs"):
+        join(edited(run), 0, "oooO......")
+
+
+def test_cyclic_columns_may_be_halos_with_indices_that_no_rank_owns(story):
+    run = story("""
+        [components]
+        a = { ranks = 2, outputs.out = { every = 1, fields = ["t"] }, inputs.in = "b.out" }
+        b = { ranks = 1, outputs.out = { every = 1, fields = ["t"] }, inputs.in = "a.out" }
+    """)
+
+    def corners(j, i):
+        return 45.0 * (i[:, None] + [0, 1, 1, 0]), 20.0 * (j[:, None] + [0, 0, 1, 1]) - 40
+
+    j, i = np.divmod(np.arange(32), 8)
+    links = [(run.link("b", grid=Grid.polygons(*corners(j, i))), i)]
+    for rank in range(2):
+        cells = WHOLE.index[:, 4 * rank : 4 * rank + 6].ravel()
+        i, halo = (cells % 10 - 1) % 8, np.isin(np.arange(24) % 6, (0, 5))
+        own = Grid.polygons(*corners(cells // 10, i), cells=cells, shape=WHOLE.shape)
+        links.append((run.link("a", rank, grid=own, cells=cells, halo=halo), i))
+    for link, i in links:
+        link.put("out", 0, {"t": 1.0 * i})
+    for link, i in links:
+        frame = link.get("in", 0)
+        assert np.allclose(frame["t"].filled(-1), i)
+        assert np.allclose(frame.fraction("t"), 1)

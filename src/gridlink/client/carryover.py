@@ -207,8 +207,8 @@ def _check_grid(
             own, old = cells.take(owners == owner), old_rank(owner).grids[grid].cells
             if codec.encode(own) != codec.encode(old.take(np.searchsorted(old.index, own.index))):
                 # A halo may always have differed from its owner's cells.
-                before = old_rank(rank).grids[grid].cells if rank in carried.files else None
-                if codec.encode(before) == codec.encode(cells):
+                before = old_rank(rank).grids[grid].as_given() if rank in carried.files else None
+                if codec.encode(before) == codec.encode(share.as_given()):
                     return
                 raise changed
 

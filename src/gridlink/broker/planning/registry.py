@@ -11,7 +11,7 @@ from gridlink.broker.planning.scatter_gather import Question, ScatterGather
 from gridlink.broker.planning.weights_report import kept_reads
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.errors import GridlinkError
-from gridlink.plan import codec, halo_owners
+from gridlink.plan import codec
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import Footprint, find_fault, footprint
 from gridlink.plan.registration import Registration
@@ -26,8 +26,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Ranks = dict[int, Registration]
-_OWNERS = "/owners"
-"""After a component's name, the topic of a query for `halo_owners`."""
 
 
 class Registry:
@@ -162,46 +160,7 @@ class Registry:
                 self._blame(component, as_failure(error, component))
 
         job = partial(footprint, self._view.specs[component])
-        self._compute(component, job, partial(self._measured, component), failed)
-
-    def _measured(self, component: str, found: Footprint) -> None:
-        """The first shard's footprint waits for the check that no sum of footprints can make.
-
-        Cells that an edit has carried over are let be: they may be from a release that made no such
-        check, and can no longer be masked.
-        """
-        record, spec = self._view.components[component], self._view.specs.get(component)
-        is_first = self._epoch.shard == min(record.shards, default="")
-        is_new = record.registration == "open" and component not in (
-            self._view.spec.carryovers or ()
-        )
-        if is_first and is_new and spec and halo_owners.applies(spec, found):
-            self._seek_owners(component, found)
-        else:
-            self._reported(component, found)
-
-    def _seek_owners(self, component: str, found: Footprint) -> None:
-        spec, shards = self._view.specs[component], self._view.components[component].shards
-
-        def find(others: list[Buffer], ranks: Ranks) -> str:
-            return halo_owners.find_unowned(component, [halo_owners.listing(spec, ranks), *others])
-
-        def answered(answers: dict[str, Buffer]) -> None:
-            self.compute(component, partial(find, list(answers.values())), done, failed)
-
-        def done(fault: str) -> None:
-            if fault:
-                self._blame(component, Failure("ConfigError", fault))
-            else:
-                self._reported(component, found)
-
-        def failed(failure: Failure) -> None:
-            """It is no fault of the cells. A shard that cannot read its own says so itself."""
-            log.error("could not check the halos of %s; trying again: %s", component, failure.text)
-            self._epoch.retry(partial(self._measure, component))
-
-        others = dict.fromkeys(shard for shard in shards if shard != self._epoch.shard)
-        self.scatter(component + _OWNERS, m.QueryCells, others, answered, failed)
+        self._compute(component, job, partial(self._reported, component), failed)
 
     def _reported(self, component: str, found: Footprint) -> None:
         shard = self._epoch.shard
@@ -229,7 +188,7 @@ class Registry:
 
     def _query(self, peer: Peer, query: m.QueryCells, body: Body | None) -> None:
         coupling = self._view.couplings.get(query.coupling.partition("/")[0])
-        component = query.coupling.removesuffix(_OWNERS)
+        component = query.coupling
         if coupling:  # With no query, a consumer's shard asks its fellows for their cells.
             component = coupling.consumer if body is None else coupling.producer
         if not self.whole(component):
@@ -241,9 +200,6 @@ class Registry:
         def failed(failure: Failure) -> None:
             peer.send(m.QueryReply(*query.way_back(), failure, query.tile))
 
-        if query.coupling == component + _OWNERS:
-            listing = partial(halo_owners.listing, self._view.specs[component])
-            return self.compute(component, lambda ranks: Body.of(listing(ranks)), done, failed)
         if coupling is None or body is None:
             return self.compute(component, _packed, done, failed)
         place = component, coupling.output.grid

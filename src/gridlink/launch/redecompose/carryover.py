@@ -24,7 +24,6 @@ from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec
 from gridlink.plan.carryover import as_graft, fold_grafting
 from gridlink.plan.footprint import footprint, is_sound
-from gridlink.plan.halo_owners import find_unowned, listing
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.util.durable import write_whole
 from gridlink.wire.carryover import (
@@ -59,7 +58,7 @@ def bequeath(
         for rank, member in members.items()
     }
     everyone = len(members) == spec.ranks
-    if everyone and _are_sound(stored_run, component, registrations):
+    if everyone and is_sound(spec, [footprint(spec, registrations)]):
         return _write(stored_run, component, readings, registrations, inexact, place)
     if stored_run.view.components[component].registration == "sealed":
         raise ConfigError(
@@ -78,14 +77,6 @@ def bequeath(
             for file in (stored_run.folder.inheritance_dir / component).iterdir():
                 write_whole(place / file.name, file.read_bytes())
     return standing
-
-
-def _are_sound(stored_run: StoredRun, component: str, ranks: dict[int, Registration]) -> bool:
-    """A cell that is only in halos counts against them only if the brokers have refused it."""
-    spec, fault = stored_run.view.specs[component], stored_run.view.components[component].fault
-    if fault and fault == find_unowned(component, [listing(spec, ranks)]):
-        return False
-    return is_sound(spec, [footprint(spec, ranks)])
 
 
 def _write(
