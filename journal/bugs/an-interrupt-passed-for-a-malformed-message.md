@@ -22,7 +22,7 @@ its symptom.
 What found it was to interrupt each place the first time that any put comes to it, while connections were dropped at
 random. That reached about 900 places, where a quiet put has 230.
 
-**Fix.** `channel._decode` judges the error, and passes a handler's on. The same search of the code found that
+**Fix.** `Channel.raise_for` judges the error, and passes a handler's on. The same search of the code found that
 `CallerChannel.flush` and `Waker.arm` swallowed a watchdog's `TimeoutError`, and the second also a `ValueError`.
 `Waker.ring`, `Channel.give_up_sending` and `Poller.hang_up` had the same form, and were changed without a test.
 
@@ -31,7 +31,12 @@ Two more came from reading `Link.put`:
 - A replay may jump to the first unsaved step. If that put was interrupted, making it again was refused.
 - After `abort` in a handler that returns, the call ended in errors such as "I/O operation on closed epoll object".
 
-**Cost.** One Python call for each message.
+**The first fix caused a segmentation fault,** `core14/04`, which an independent tester (a model) found. It wrapped the
+decoder in Python, so a handler could run in the middle of any read, and its own get then read the same channel. Python
+now runs only once decoding has failed. A read inside a read, which TLS and that one line still allow, is refused, and
+counts as a broken connection. `tests/wire/test_nested_reads.py` shows that.
+
+**Cost.** None on the usual way.
 
 **Tests.** `tests/runs/test_interrupts_on_rare_ways.py`, and the `abort` case in `test_handlers_that_return.py`.
 

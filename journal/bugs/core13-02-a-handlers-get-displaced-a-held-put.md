@@ -16,3 +16,7 @@ So was sending just the one message again: the holder gives a read only once on 
 **Cost.** Up to a quarter of a second, after such a handler.
 
 **Test.** `test_a_held_put_goes_on_after_a_handlers_get` in `tests/runs/test_handlers_that_return.py`.
+
+**The first fix caused `core14/03`.** It attached before the tick looked at the holders, so with a timer that made such a
+call in every tick they seemed never to answer. It now attaches last, and a tick in which it was displaced counts as served.
+`test_a_held_put_outlasts_a_timer_that_polls_at_every_tick` shows it.

@@ -24,3 +24,13 @@ supervisor, a rank that had finished is waited for. The wait names it, and ends 
 The models in protocol/ have no cold start with closes, and were not changed.
 
 **Test.** `tests/runs/test_closes_before_a_power_cut.py`.
+
+## What its tester found
+
+- **`core14/01`, caused by the first fix,** which asked of each component whether it was supervised. Under `gridlink run`,
+  whose brokers had all died and been revived, a finished reader with no `command` was waited for. Closes are now forgotten
+  only in a run with no supervisor at all. A supervisor's next job voids those of every component.
+- **`core14/02`, missed by it.** A `gridlink run` job ended in a power cut, and the next began with `up`. Such an `up` now says
+  that a job begins, for the components that had a supervisor.
+
+By reading, one case is left: a `--share` job ends in a power cut, and the next is of `gridlink broker` without `--share`.

@@ -1,20 +1,38 @@
-"""With no supervisor, too, a close counts only in the job in which it was made."""
+"""With or without a supervisor, a close counts only in the job in which it was made."""
 
 import pytest
 
 import gridlink
+from gridlink.client import admin
+from gridlink.launch import locks
+from gridlink.wire import messages as m
+from tests.harness import PATIENCE, wait_until
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import Pending, cause, exchange, pair, put, read
 
+TEXT = pair({"command": "true"}, max_behind=1)
 
-@pytest.fixture
-def resumed(story):
-    run = story(pair(max_behind=1), simulate_machines=False)
+
+def begin_supervised_job(run):
+    """As `gridlink run` does, which starts only the ocean."""
+    admin.tell(run.folder, m.Relaunch(1, {}, 7, 1, ["ocean"]), PATIENCE)
+
+
+@pytest.fixture(params=["by hand", "after a supervisor", "between supervisors"])
+def resumed(story, request):
+    run = story(TEXT, simulate_machines=False)
+    if request.param != "by hand":
+        with locks.sole_supervisor(run.folder):
+            begin_supervised_job(run)
     ocean, air = run.link("ocean"), run.link("air")
     exchange(ocean, air, 0, 10)
     ocean.close(), air.close()
     cut_power(run, [])
-    return run.up()
+    if request.param != "between supervisors":
+        return run.up()
+    with locks.sole_supervisor(run.folder):
+        begin_supervised_job(run.up())
+    return run
 
 
 def test_a_producer_waits_for_its_consumer(resumed):
@@ -28,7 +46,20 @@ def test_a_consumer_waits_for_its_producer_until_that_closes_again(resumed):
     air = resumed.link("air")
     with pytest.raises(gridlink.Timeout):
         air.get("ocean", 20, timeout=3)
+    wait_until(lambda: "closed" not in [rank.state for rank in resumed.status().ranks])
     exchange(ocean := resumed.link("ocean"), air, 20)
     ocean.close()
     with pytest.raises(gridlink.EndOfStream):
         read(air, 30)
+
+
+def test_a_close_stands_while_its_supervised_job_goes_on(story):
+    run = story(TEXT, simulate_machines=False)
+    with locks.sole_supervisor(run.folder):
+        begin_supervised_job(run)
+        ocean, air = run.link("ocean"), run.link("air")
+        exchange(ocean, air, 0, 10)
+        air.close()
+        cut_power(run, [])
+        run.up()
+        Pending(put, ocean, 20, 30, 40).result()

@@ -2,12 +2,14 @@
 
 import atexit
 import sys
+from contextlib import suppress
 from functools import cache, partial
 from itertools import count
 
 import pytest
 
 import gridlink
+from gridlink.client.net.session import TICK
 from tests.harness import wait_until
 from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read, table, values
 from tests.runs.test_calls_that_are_broken_off import striking
@@ -154,6 +156,25 @@ def test_a_held_put_goes_on_after_a_handlers_get(story):
     read(plot, 0, input="air")
     held.result()
     read(plot, 10, input="air")
+
+
+def test_a_held_put_outlasts_a_timer_that_polls_at_every_tick(story):
+    reader = model("plot", reads={"air": {"max_behind": 1}})
+    run = story(table("timeouts", lost=10) + pair(air={"puts": True}) + reader)
+    ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
+    exchange(ocean, air, 0), put(air, 0)
+    polls = []
+
+    def timer(frame, event, _):
+        if (frame.f_code.co_qualname, event) == ("Session._is_forsaken", "call"):
+            with suppress(gridlink.Timeout):
+                air.get("ocean", 10, timeout=0)
+            polls.append(True)
+
+    held = Pending(lambda: (sys.setprofile(timer), put(air, 10)))
+    wait_until(lambda: len(polls) > 20 / TICK or held.done())
+    read(plot, 0, input="air")
+    held.result()
 
 
 def test_a_refusal_that_leaves_its_handler_is_an_interrupt_of_the_outer_get(story):

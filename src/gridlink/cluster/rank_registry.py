@@ -303,6 +303,11 @@ class RankRegistry:
     def hear_supervisor(self, word: m.Relaunch | m.Exited) -> m.Reply:
         """It speaks of the ranks' present lives, so a late copy must not reach the next ones."""
         job = word.job if isinstance(word, m.Relaunch) else []
+        if not word.supervisor:  # From `up`, which voids closes but will tell of no exits.
+            records = self._view.components.items()
+            job = [
+                name for name, each in records if name in job and each.supervised(self._view.run)
+            ]
         for component in sorted({*word.ranks, *job} & self._view.spec.components.keys()):
             ranks = self.ranks(component)
             named = set(word.ranks.get(component, ())).intersection(range(len(ranks.lives)))

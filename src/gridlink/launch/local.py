@@ -27,6 +27,7 @@ from gridlink.util.durable import sync_folder
 from gridlink.util.logs import tail
 from gridlink.util.threads import ONE_THREAD
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
+from gridlink.wire.messages import Relaunch
 
 log = logging.getLogger(__name__)
 
@@ -74,6 +75,8 @@ def up(
             if not running:
                 _abandon_start(folder, isinstance(error, KeyboardInterrupt))
             raise
+        if not running and locks.was_supervised(folder):  # That job is over, and so are its closes.
+            admin.tell(folder, Relaunch(1, {}, job=[*run.components]), START_TIMEOUT)
 
 
 def revive(folder: RunFolder, names: Collection[str]) -> None:

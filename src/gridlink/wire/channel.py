@@ -5,7 +5,7 @@ import os
 import socket
 from functools import partial
 from math import inf
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 
@@ -16,7 +16,7 @@ from gridlink.wire.body import Body, SharedFile
 from gridlink.wire.messages import PROTOCOL, AnyMessage, Hello, Message
 
 _encode = msgspec.msgpack.Encoder().encode
-_decoder = msgspec.msgpack.Decoder(AnyMessage)
+_decode = msgspec.msgpack.Decoder(AnyMessage).decode
 
 Received = tuple[Any, Body | None]
 
@@ -60,6 +60,13 @@ class Channel(Frames):
         self.sock.close()
         self.unsent.clear()
 
+    def raise_for(self, error: BaseException) -> NoReturn:
+        """For the decoder's errors. A run's settings run Python, and so may a signal's handler."""
+        if not isinstance(error, Exception):
+            raise error
+        pass_on_interrupt(error.__cause__ or error)  # msgspec wraps some kinds.
+        raise Refused(f"a malformed message: {error}")
+
     def _read_with_file(self, view: memoryview) -> int:
         data, descriptors, _, _ = socket.recv_fds(self.sock, len(view), 1)
         for descriptor in descriptors:
@@ -68,15 +75,6 @@ class Channel(Frames):
             self.file = self.file or file
         view[: len(data)] = data
         return len(data)
-
-
-def _decode(text: memoryview) -> Any:
-    """Decoding a run's settings runs Python, and so may run a signal's handler."""
-    try:
-        return _decoder.decode(text)
-    except Exception as error:
-        pass_on_interrupt(error.__cause__ or error)  # msgspec wraps some kinds.
-        raise Refused(f"a malformed message: {error}") from None
 
 
 def _authenticate(expect: Hello, hello: Message) -> None:

@@ -136,7 +136,14 @@ static bool read_body(Frames *self, PyObject *read, PyObject *found) {
 }
 
 static bool decode(Frames *self, const char *text, size_t length) {
-    return (self->message = call_on(self->decode, text, length, PyBUF_READ)) != NULL;
+    if ((self->message = call_on(self->decode, text, length, PyBUF_READ))) return true;
+    PyObject *kind, *error, *traceback;
+    PyErr_Fetch(&kind, &error, &traceback);
+    PyErr_NormalizeException(&kind, &error, &traceback);
+    if (traceback) PyException_SetTraceback(error, traceback);
+    Py_XDECREF(PyObject_CallMethod((PyObject *)self, "raise_for", "(O)", error));
+    Py_XDECREF(kind), Py_XDECREF(error), Py_XDECREF(traceback);
+    return false;
 }
 
 static bool admit(Frames *self) {
@@ -212,8 +219,11 @@ static bool read_frames(Frames *self, PyObject *read, PyObject *found) {
 
 static PyObject *receive(Frames *self, PyObject *const *args, Py_ssize_t count) {
     if (self->lent) return PyList_New(0);
+    if (self->receiving) return refuse("a read inside a read"), NULL;
     if (self->message && !self->lacking) return refuse("a spoilt frame"), NULL;
     PyObject *found = PyList_New(0), *read = count ? args[0] : NULL;
+    self->receiving = true;
     if (found && !(self->lacking ? read_body : read_frames)(self, read, found)) Py_CLEAR(found);
+    self->receiving = false;
     return found;
 }

@@ -23,22 +23,25 @@ def _supervision(view: ClusterMetadata, component: str) -> Supervision | None:
     return record.supervised(view.run) if record else None
 
 
+def _last_supervised_job(view: ClusterMetadata) -> int:
+    """The generation in which it began, or 0 if there has been none since the last fence."""
+    said = (_supervision(view, component) for component in view.spec.components)
+    return max((supervision.job for supervision in said if supervision), default=0)
+
+
 def is_void(view: ClusterMetadata, component: str, rank: int, member: RankState) -> bool:
     """Whether the rank has closed, and another life is on its way."""
-    supervision = _supervision(view, component)
-    if not (member.closed and supervision):
+    if not member.closed or component not in view.spec.components:
         return False
+    if not (supervision := _supervision(view, component)):
+        return member.generation < _last_supervised_job(view)
     return member.life <= supervision.replaced.get(rank, 0) or member.generation < supervision.job
 
 
 def forget_closes(view: ClusterMetadata, state: ShardState) -> None:
     """After a cold start. With no supervisor, nobody would say that another job has begun."""
-    for component, _, member in state.everyone():
-        if (
-            member.closed
-            and component in view.spec.components
-            and not _supervision(view, component)
-        ):
+    for component, _, member in () if _last_supervised_job(view) else state.everyone():
+        if member.closed and component in view.spec.components:
             member.end_job()
             member.generation = 0  # It has not died, but is yet to join.
 

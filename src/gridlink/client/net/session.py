@@ -201,11 +201,8 @@ class Session:
                 poller.wait((tick_at if tick_at < deadline else deadline) - now)
                 if call.reply is None and (now := poller.now()) >= tick_at:
                     tick_at, ticks = now + TICK, ticks + 1
-                    if call.displaced and not self.fatal:
-                        call.displaced = False
-                        self._attach()  # That sends every call again.
                     self.tend(ticks % _PING_TICKS == 0, waited=_LATE)
-                    taken = call.taken or self._waits_for_disks(call)
+                    taken = call.taken or call.displaced or self._waits_for_disks(call)
                     if poll:
                         taken, poll.heard = taken or poll.heard, False
                     unserved = 0 if taken and not self._uneasy else unserved + 1
@@ -214,6 +211,9 @@ class Session:
                         who, folder = (self.component, self.rank), self._locator.folder.path
                         where = self.placement, folder, poller.at_file_limit
                         raise call.unserved(seconds, who, *where, self._why_stalled()).error()
+                    if call.displaced and self.attached and not self.fatal:
+                        call.displaced = False
+                        self._attach()  # That sends every call again.
         except GridlinkError as error:
             if is_foreign(error):
                 raise
