@@ -272,6 +272,28 @@ def test_a_rank_over_land_that_stopped_reading_is_not_the_end_of_a_replay(story,
             link.get("ocean", 20)
 
 
+def test_a_rank_over_land_that_made_no_get_is_not_the_end_of_a_replay(story, tape):
+    run = story(pair(air={"ranks": 2}))
+    put(run.link("ocean", grid=NORTHERN_SEA), 0)
+    land, sea = (tape.record(run, rank, cells=cells) for rank, cells in enumerate((SOUTH, NORTH)))
+    assert not land.coverage("ocean").any()
+    read(sea, 0, cells=NORTH)
+    with pytest.raises(DataLost, match="recorded decomposition"):
+        tape.replay().get("ocean", 0)
+    read(north := tape.replay(cells=NORTH), 0, cells=NORTH)
+    with pytest.raises(EndOfStream):
+        north.get("ocean", 10)
+
+
+def test_a_replay_ends_at_once_if_only_a_rank_with_no_sources_has_read(story, tape):
+    run = story(pair(air={"ranks": 2}))
+    with run.link("ocean", grid=NORTHERN_SEA):
+        land, _ = (tape.record(run, rank, cells=cells) for rank, cells in enumerate((SOUTH, NORTH)))
+        land.get("ocean", 0)
+    with pytest.raises(EndOfStream):
+        tape.replay().get("ocean", 0)
+
+
 def test_a_replay_knows_which_ranks_had_sources(story, tape):
     run, bands = story(pair(air={"ranks": 2})), (SOUTH, NORTH)
     put(run.link("ocean", grid=NORTHERN_SEA), 0)

@@ -54,7 +54,7 @@ class Playback:
             if np.array_equal(track.index, self._index):
                 sourceless = self._absent | track.sourceless()
         self._of_idle_ranks &= sourceless
-        self.has_sources = not sourceless.all()
+        self._sourceless, self.has_sources = sourceless, not sourceless.all()
         if not recorded.all():
             raise ConfigError(
                 f'{root} never recorded cell {self._index[~recorded][0]} of "{coupling.name}". '
@@ -128,11 +128,15 @@ class Playback:
                     producer,
                     time=t,
                 )
-        if self.has_sources and self._of_idle_ranks[wanted].all():
+        idle = self._of_idle_ranks.copy()
+        if (~wanted & ~self._sourceless).any():  # So the producer had put for this read.
+            for track, ours, _ in self._sources:
+                idle[ours] |= not track.reaches(self.coupling.first)
+        if self.has_sources and idle[wanted].all():
             return DataLost(
                 f'"{name}" at t={t} was not recorded for cell {self._index[wanted][0]}, whose rank '
-                "had no sources and had stopped reading. Replay on the recorded decomposition, or "
-                "record a run in which that rank makes every get.",
+                "read nothing from the producer, or had no sources and had stopped reading. Replay "
+                "on the recorded decomposition, or record a run where that rank makes every get.",
                 producer,
                 time=t,
             )
