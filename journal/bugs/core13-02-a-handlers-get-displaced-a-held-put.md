@@ -18,5 +18,6 @@ So was sending just the one message again: the holder gives a read only once on 
 **Test.** `test_a_held_put_goes_on_after_a_handlers_get` in `tests/runs/test_handlers_that_return.py`.
 
 **The first fix caused `core14/03`.** It attached before the tick looked at the holders, so with a timer that made such a
-call in every tick they seemed never to answer. It now attaches last, and a tick in which it was displaced counts as served.
+call in every tick they seemed never to answer. It now attaches last, and a tick in which it was displaced counts as served, also for the
+handler's own polls. Each of those three was found only after the one before. Such a timer restarts the count of `stalled`.
 `test_a_held_put_outlasts_a_timer_that_polls_at_every_tick` shows it.

@@ -46,8 +46,10 @@ class _Handshake:
 
     def hear(self, length: int) -> bool:
         """True once so many bytes have been said in all, and the last of them prove the rest."""
+        if (lacking := length - len(self.said)) <= 0:
+            raise ConnectionResetError("a signal's handler has gone on with the greeting")
         with suppress(BlockingIOError):
-            if not (data := self._sock.recv(length - len(self.said), socket.MSG_DONTWAIT)):
+            if not (data := self._sock.recv(lacking, socket.MSG_DONTWAIT)):
                 raise ConnectionResetError("closed by the other end")
             self.said += data
         if not _MAGIC.startswith(self.said[: len(_MAGIC)]):

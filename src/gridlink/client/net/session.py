@@ -202,7 +202,7 @@ class Session:
                 if call.reply is None and (now := poller.now()) >= tick_at:
                     tick_at, ticks = now + TICK, ticks + 1
                     self.tend(ticks % _PING_TICKS == 0, waited=_LATE)
-                    taken = call.taken or call.displaced or self._waits_for_disks(call)
+                    taken = call.taken or self._waits_for_disks(call)
                     if poll:
                         taken, poll.heard = taken or poll.heard, False
                     unserved = 0 if taken and not self._uneasy else unserved + 1
@@ -211,9 +211,9 @@ class Session:
                         who, folder = (self.component, self.rank), self._locator.folder.path
                         where = self.placement, folder, poller.at_file_limit
                         raise call.unserved(seconds, who, *where, self._why_stalled()).error()
-                    if call.displaced and self.attached and not self.fatal:
-                        call.displaced = False
-                        self._attach()  # That sends every call again.
+                    if call.displaced and self.attached and not (self.fatal or self._uneasy):
+                        call.displaced, unserved = False, 0
+                        self._ask_again()
         except GridlinkError as error:
             if is_foreign(error):
                 raise
@@ -228,6 +228,12 @@ class Session:
             raise
         if poll:
             poll.heard = True
+
+    def _ask_again(self) -> None:
+        """The holders answer, but their notices on this attachment will not be heard."""
+        for poll in list(self.polls.values()):
+            poll.heard = True
+        self._attach()
 
     def _waits_for_disks(self, call: PendingCall[Any]) -> bool:
         return 0 < self._stall < self._longest_stall and isinstance(call.message, m.Call)
