@@ -14,7 +14,10 @@
 **Cost.** A run as in 01 that has begun needs its files converted. Repeating them by the run's years instead would have changed its values in mid-run.
 For 05, each rank reads every copy once.
 
+**What failed.** The first refusal went by the calendars' names, and so met short runs in which nothing drifts, as another tester found (`parts14/03`).
+It now needs a day within the job on which the dates part, or a second lap of a cycle in days.
+
 **Why two stay.** No fix was built; both fail loudly and lose nothing. For 03, netCDF gives one error for a lock and for damage, and our read can as well
 make the writer fail. For 04, unpacking in single precision would change the bits of stored runs, whose replays are compared. Clipping needs a tolerance.
 
-**Tests.** The last three in `tests/bindings/test_forcing_dates.py`, and `tests/known_issues/test_files_and_settings.py`.
+**Tests.** The last four in `tests/bindings/test_forcing_dates.py`, and `tests/known_issues/test_files_and_settings.py`.

@@ -22,7 +22,11 @@ without closing, so its reads are kept. A job whose ranks end together, or one w
 **Cost.** Such a job now fails even if no job would have followed. Where no `run.end` ends the streams, each archiver rank asks for the status at least
 once, and may exit a second later, or a second for each 100 ranks of the run.
 
-**Left.** The archiver still closes if the other ranks are dead or have yet to join just then, or no coordinator answers: waiting for those could be
+**What failed.** The first fix also waited for the parts of a merge. A tester (a model) showed a false refusal for a part that had not ended it
+(`parts14/01`), and a hang where the awaited rank needed another part, whose put waited for the archiver (`parts14/02`). With a merge it now closes at
+once, as before. Without one, only a rank whose fellow has closed can wait for it, and that ends the wait.
+
+**Left.** The archiver still closes if the other ranks are dead, have yet to join or are in a failover just then (`parts14/04`), or no coordinator answers: waiting for those could be
 for ever. One with `checkpoint_every` closes at once, since more is kept for it closed than open, and the model is warned when that ends.
 
 **Tests.** `tests/apps/test_archive_uneven_ends.py`, and `tests/known_issues/test_uneven_ends.py` for what is left.

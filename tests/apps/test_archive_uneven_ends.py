@@ -2,9 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 from gridlink import PeerLost, RunStopped
+from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import DAILY, HALVES, NO_LAND, means, put_daily
 
@@ -12,10 +14,10 @@ SEA = 'inputs.sea = { from = "ocean.surface", max_behind = 2 }'
 UNEVEN = DAILY.format(ranks=1, archiver=SEA).replace("ranks = 1", "ranks = 2", 1)
 
 
-def begin_job(run):
+def begin_job(run, *options):
     run.up()
     south, north = (run.join("ocean", k, grid=NO_LAND, cells=HALVES[k]) for k in range(2))
-    archiver = start_archiver(run)
+    archiver = start_archiver(run, *options)
     put_daily(south, [0]), put_daily(north, [0])
     return archiver, south, north
 
@@ -50,3 +52,20 @@ def test_a_rank_that_would_go_further_ends_the_job_and_no_day_is_lost(start_run)
     with pytest.raises((PeerLost, RunStopped)):
         held.result()
     assert days_after_an_even_job(run) == [0, 1, 2, 3]
+
+
+def test_an_archiver_of_a_merge_waits_for_nobody(start_run):
+    """Another part's puts would wait for it, and the ocean might wait for those."""
+    merge = """
+        inputs.sea.merge = { water = { from = "ocean.surface", rest = true }, ice.from = "ice.s" }
+        [components.ice]
+        ranks = 1
+        outputs.s = { every = "1d", fields = ["x"] }
+    """
+    run = start_run(UNEVEN.replace(SEA, merge), up=False)
+    archiver, south, north = begin_job(run, "--grid", "4x2")
+    with north, run.join("ice", grid=NO_LAND) as ice:
+        for day in range(2):
+            ice.put("s", day * DAY, {"x": np.ones(NO_LAND.shape)})
+        south.close()
+        archiver.result()

@@ -235,3 +235,13 @@ def test_a_constant_may_be_in_each_file_if_it_is_the_same(tmp_path):
     assert opened([dataset(one)] * 3, tmp_path).at("out", 0)["x"].mean() == 280
     unlike = [dataset(one), dataset(one), dataset(other)]
     refused("two records for one time", run_file(), unlike, tmp_path, until=0)
+
+
+@pytest.mark.parametrize(
+    ("own", "cycle", "days"), [("noleap", Years(1), 2 * 365 + 59), ("360_day", 365 * DAY, 365)]
+)
+def test_a_run_is_not_refused_until_its_seasons_would_drift(own, cycle, days, tmp_path):
+    text = run_file(start="", more=f'run.calendar = "{own}"')
+    data = [uniform(range(1, 13), MONTHS[:12])]
+    assert put(opened(data, tmp_path, text, cycle=cycle, until=days * DAY - 1), [31]) == [2]
+    refused("drift", text, data, tmp_path, cycle=cycle, until=days * DAY)

@@ -52,11 +52,6 @@ class YearlyCycle:
 
     def __init__(self, marks: list[int], years: Years, calendar: str, run: RunSpec) -> None:
         """`marks` count from 1970 in their own calendar, as does a run with no start."""
-        if not run.start and _names_a_calendar(run) and calendar != _canonical(run.calendar):
-            raise ConfigError(
-                f"the files' calendar is {calendar}, but the run's is {run.calendar}, so their "
-                "seasons would drift. Convert the files, or give a new run a `start`."
-            )
         self._years, self._own_calendar = years.count, calendar
         self._clock = time_units(run), run.calendar if run.start else calendar
         with any_year():
@@ -96,7 +91,7 @@ class YearlyCycle:
 def refuse_drift(run: RunSpec, period: int, first: int, last: int) -> None:
     """A period of about a year is meant as one. `first` is the first record's model time."""
     years = round(period / DAY / 365)
-    has_seasons = run.start or _names_a_calendar(run)
+    has_seasons = run.start or (_names_a_calendar(run) and last >= period)
     if not (has_seasons and years and 360 * years <= period / DAY <= 366 * years):
         return
     begin, end = -first // period, (last - first) // period + 1
@@ -109,6 +104,22 @@ def refuse_drift(run: RunSpec, period: int, first: int, last: int) -> None:
                     f"a --cycle of {period / DAY:g} days drifts against the years of the "
                     f"{run.calendar} calendar: in this run the seasons would be off by "
                     f"{abs(drift) / DAY:g} d. Give --cycle {years}y."
+                )
+
+
+def refuse_other_years(run: RunSpec, calendar: str, origin: int, last: int) -> None:
+    """With no start, years are the files'. `origin` is their time at model time 0."""
+    if run.start or not _names_a_calendar(run) or calendar == _canonical(run.calendar):
+        return
+    with any_year():
+        theirs = cftime.num2date(origin, time_units(UNDATED), calendar)
+        ours = _moved(theirs, 0, run.calendar)
+        for day in range(last // DAY + 1):
+            if (theirs + timedelta(day)).day != (ours + timedelta(day)).day:
+                raise ConfigError(
+                    f"the files' calendar is {calendar}, but the run's is {run.calendar}, so their "
+                    f"seasons would drift from day {day}. Convert the files, or give a new run a "
+                    "`start`."
                 )
 
 

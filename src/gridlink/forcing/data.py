@@ -23,7 +23,7 @@ from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Ve
 from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
-from gridlink.forcing.cycle import Years, refuse_drift
+from gridlink.forcing.cycle import Years, refuse_drift, refuse_other_years
 from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for, turns
 from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
@@ -165,9 +165,11 @@ class ForcingData:
             one: spec.outputs[key].every for key, each in series.items() for one in each.values()
         }
         last = _last_time(run, periods, forcing)
-        if forcing.cycle and not isinstance(forcing.cycle, Years):
-            for found in dated:
-                refuse_drift(run, forcing.cycle, found[0].time, last)
+        for found in dated if forcing.cycle else ():
+            if isinstance(forcing.cycle, Years):
+                refuse_other_years(run, found[0].calendar, origin, last)
+            else:
+                refuse_drift(run, forcing.cycle, found[0].time - origin, last)
         sampled = set() if forcing.keep_mask else checks.keys() - spec.grids.keys() - earlier
         masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
         self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
