@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from gridlink.config.measures import whole_in
 from gridlink.config.spec import (
     ComponentSpec,
     FieldSpec,
@@ -50,6 +51,12 @@ class Coupling(Struct, frozen=True):
     def vectors(self) -> Vectors:
         """Pairs of the consumer's field names, whether the input or the output declares them."""
         return vectors_of(self.input, self.output)
+
+    @property
+    def wholes(self) -> set[float]:
+        """What a full cover is in the units of its fields, as 100 is in %."""
+        units = (each.sent(self.output).units for each in self.input.fields.values())
+        return {whole_in(each) or 1 for each in units} | {1}
 
     @property
     def reduced(self) -> bool:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.expressions import operands, parse
+from gridlink.config.inputs import misfits
 from gridlink.config.levels import axis_of
 from gridlink.config.spec import (
     Conversion,
@@ -112,6 +113,53 @@ def with_versions(
 def _is_todays(version: Version, part: Coupling) -> bool:
     """A vector that has been gained since holds for saved steps too."""
     return version.fields == explicit_fields(part.input) and {*version.vectors} <= {*part.vectors}
+
+
+def gains_reach_versions(stored: Coupling, gained: Coupling) -> bool:
+    """Whether its versions must be fitted to what it gains, which only an edit does."""
+    fields = stored.input.fields
+    return bool(stored.input.versions) and (
+        {*stored.vectors} != {*gained.vectors}
+        or any(_becomes_a_component(f, stored.output, gained.output) for f in fields.values())
+        or any(
+            field.sent(gained.output).extensive and not field.sent(stored.output).extensive
+            for name, field in fields.items()
+            if "." in name
+        )
+    )
+
+
+def with_scalars(read: InputSpec, stored: OutputSpec, gained: OutputSpec) -> InputSpec:
+    """An earlier field that a gained vector leaves with no partner is still what it was."""
+
+    def marked(version: Version) -> Version:
+        scalars = {
+            name: replace(field, scalar=True)
+            for name, field in version.fields.items()
+            if version.served[name] != name and _becomes_a_component(field, stored, gained)
+        }
+        return replace(version, fields=version.fields | scalars)
+
+    return replace(read, versions=tuple(map(marked, read.versions or ())) or UNSET)
+
+
+def _becomes_a_component(field: ReadField, stored: OutputSpec, gained: OutputSpec) -> bool:
+    components = set().union(*gained.vectors).difference(*stored.vectors)
+    return bool(components and components.intersection(_operands(field, stored.fields) or ()))
+
+
+def refuse_misfits(stored: Coupling, new: Coupling) -> None:
+    """Both have all their versions, which are served under today's settings."""
+    for version in reversed(new.input.versions or ()):
+        for name, field in version.fields.items():
+            had, has = (misfits(each.input, each.output, field) for each in (stored, new))
+            if has - had:
+                raise ConfigError(
+                    f"Frames of {new.key} whose windows begin before t={version.until} give "
+                    f'"{name}" {min(has - had)}, and the next job or a rewind may read them. Edit '
+                    "the field now, and that setting once a later frame has been read and no kept "
+                    "cut is that old. Or add the edited input under a new name."
+                )
 
 
 def for_a_model(run: RunSpec, component: str) -> RunSpec:

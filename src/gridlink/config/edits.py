@@ -13,7 +13,13 @@ from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling, couplings, inputs_of
 from gridlink.config.description import differences
-from gridlink.config.earlier_fields import Progress, with_versions
+from gridlink.config.earlier_fields import (
+    Progress,
+    gains_reach_versions,
+    refuse_misfits,
+    with_scalars,
+    with_versions,
+)
 from gridlink.config.late_declarations import matched, with_gains, with_stored_vectors
 from gridlink.config.spec import (
     ComponentSpec,
@@ -88,6 +94,8 @@ def other_edits(stored: RunSpec, run: RunSpec) -> list[str]:
     for key, old in couplings(stored.components).items():
         if _budgeted(old) != _budgeted(now[key]):
             changes.append(f"the budget of {key} needs other sums")
+        if gains_reach_versions(old, now[key]):
+            changes.append(f"a gain holds for the earlier fields of {key} too")
     return changes
 
 
@@ -129,18 +137,34 @@ def edited(stored: RunSpec, run: RunSpec, progress: Progress) -> RunSpec:
     refuse_at_sight(stored, run, progress.past_restart)
     before = with_settings(stored, run)
     run = _unmarked(with_stored_vectors(run, before))
-    marked: dict[str, InputSpec] = {}
+    were, marked = couplings(stored.components), dict[str, InputSpec]()
     for consumer in run.components:
         olds = inputs_of(before.components, consumer) if consumer in before.components else {}
         for name, new in inputs_of(run.components, consumer).items():
             if (old := olds.get(name)) and type(old) is type(new):
                 parts = dict(with_versions(old, new, progress))
+                for p in old.each_part():
+                    parts[p.name] = with_scalars(parts[p.name], were[p.key].output, p.output)
             else:
                 first = max(part.first_from(progress.unput_of(part)) for part in new.each_part())
                 parts = {p.name: replace(p.input, first_read=first) for p in new.each_part()}
             marked |= {f"{consumer}.{part}": read for part, read in parts.items()}
     run = _with_inputs(run, lambda consumer, name, _: marked[f"{consumer}.{name}"])
+    for key, new in couplings(run.components).items():
+        if key in were:
+            refuse_misfits(were[key], new)
+            if key in progress.past_restart:
+                _refuse_other_rounding(were[key], new)
     return replace(run, history=stored.history)
+
+
+def _refuse_other_rounding(old: Coupling, new: Coupling) -> None:
+    """All the fields share weights that are rounded so that no full cover gives more than whole."""
+    if new.input.normalize == "cell" and not new.input.weights and old.wholes != new.wholes:
+        raise ConfigError(
+            f"{new.key} gains or loses a field in % or the like, which would change the last bits "
+            f"of its reads past its restart_time. {_GO_BACK}"
+        )
 
 
 def _refusals(stored: RunSpec, run: RunSpec, past_restart: Collection[str]) -> Iterator[str]:

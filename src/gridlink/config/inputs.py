@@ -20,7 +20,7 @@ from gridlink.config.spec import (
     ReadField,
     Reduction,
 )
-from gridlink.config.vectors import read_vectors, vectors_of
+from gridlink.config.vectors import are_filled_alike, declared_vectors, read_vectors
 from gridlink.util.wording import shown, suggestion
 
 _NEED_A_GRID = ("weights", "fill", "strays", "areas", "vectors", "budget", "initial")
@@ -65,14 +65,14 @@ def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSp
 
 
 def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
-    fields, vectors = spec.fields, vectors_of(spec, output)
+    fields, vectors = spec.fields, declared_vectors(spec, output)
     for x, y in vectors:
         if (fields[x].method, fields[x].weight_by) != (fields[y].method, fields[y].weight_by):
             table.fail(
                 "vectors" if spec.vectors else "fields",
                 f'"{x}" and "{y}" are one vector, so they must have the same method and weight_by.',
             )
-        if len({fill if isinstance(fill, str) else 0 for fill in map(spec.fill_of, (x, y))}) > 1:
+        if not are_filled_alike(spec, (x, y)):
             table.fail("fields", f'"{x}" and "{y}" are one vector, so they must be filled alike.')
     if spec.strays_within and spec.strays == "drop":
         table.fail("strays_within", 'needs strays = "nearest".')
@@ -117,8 +117,8 @@ def _refuse_misreadings(table: Table, spec: InputSpec, output: OutputSpec) -> No
                 table.fail("method", f'{invented} Give this field method = "conservative".')
             if spec.fill_of(name) != "none":
                 table.fail("fill", f'{invented} Give this field fill = "none".')
-        units = output.fields[field.weight_by].units if field.weight_by else ""
-        if (spec.normalize == "cell" or spec.budget) and whole_in(units) is None:
+        if _is_misweighted(spec, output, field):
+            units = output.fields[field.weight_by].units
             table.fail(
                 "budget" if spec.budget else "normalize",
                 f'"{name}" would be multiplied by "{field.weight_by}", which is in {shown(units)}. '
@@ -128,18 +128,11 @@ def _refuse_misreadings(table: Table, spec: InputSpec, output: OutputSpec) -> No
 
 def _refuse_offsets(table: Table, spec: InputSpec, output: OutputSpec) -> None:
     """An offset is added last, which is right only for a weighted mean or an extreme."""
-    components = set().union(*vectors_of(spec, output))
+    components = set().union(*declared_vectors(spec, output))
     for name, field in spec.fields.items():
         if not (field.conversion and field.conversion.offset):
             continue
-        clashes = {
-            'reduce = "sum"': spec.reduce == "sum",
-            'normalize = "cell"': spec.normalize == "cell",
-            "vectors": name in components,
-            "budget": spec.budget,
-            "extensive": field.sent(output).extensive,
-        }
-        for setting in (setting for setting, used in clashes.items() if used):
+        for setting in _adding_up(spec, output, field) + ["vectors"] * (name in components):
             _, factor, offset = astuple(field.conversion)
             shifted = f"{field.source} {'-+'[offset > 0]} {abs(offset / factor):.15g}"
             expr = shifted if factor == 1 else f"({shifted}) * {factor:.15g}"
@@ -149,6 +142,33 @@ def _refuse_offsets(table: Table, spec: InputSpec, output: OutputSpec) -> None:
                 f'before, with expr = "{expr}"; or if the field is a difference of temperatures, '
                 "mark it difference = true.",
             )
+
+
+def _adding_up(spec: InputSpec, output: OutputSpec, field: ReadField) -> list[str]:
+    """The settings by which the field is no weighted mean."""
+    settings = {
+        'reduce = "sum"': spec.reduce == "sum",
+        'normalize = "cell"': spec.normalize == "cell",
+        "budget": spec.budget,
+        "extensive": field.sent(output).extensive,
+    }
+    return [setting for setting, used in settings.items() if used]
+
+
+def _is_misweighted(spec: InputSpec, output: OutputSpec, field: ReadField) -> bool:
+    is_multiplied = field.weight_by and (spec.normalize == "cell" or spec.budget)
+    return bool(is_multiplied) and whole_in(output.fields[field.weight_by].units) is None
+
+
+def misfits(spec: InputSpec, output: OutputSpec, field: ReadField) -> set[str]:
+    """In words, what a field from before an edit has that these settings would make wrong."""
+    found = set()
+    if field.conversion and field.conversion.offset:
+        settings = _adding_up(spec, output, field)
+        found = {f"an offset, which cannot be added after {each}" for each in settings}
+    if _is_misweighted(spec, output, field):
+        found.add('a weight_by that is no share, as a budget or normalize = "cell" needs')
+    return found
 
 
 def _budget(table: Table, fields: Mapping[str, ReadField], output: OutputSpec) -> bool | str:

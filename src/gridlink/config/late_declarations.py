@@ -15,7 +15,7 @@ from gridlink.config.spec import (
     OutputSpec,
     RunSpec,
 )
-from gridlink.config.vectors import vectors_of
+from gridlink.config.vectors import declared_vectors
 
 T = TypeVar("T")
 
@@ -90,7 +90,7 @@ def with_stored_vectors(edited: RunSpec, stored: RunSpec) -> RunSpec:
 
     def read(new: InputSpec, old: InputSpec) -> InputSpec:
         output = edited.components[new.producer].outputs[new.output]
-        if {*vectors_of(new, output)} != {*vectors_of(old, output)}:
+        if {*declared_vectors(new, output)} != {*declared_vectors(old, output)}:
             return new
         return replace(new, vectors=old.vectors, gained_vectors=old.gained_vectors)
 

@@ -87,7 +87,7 @@ class ReadField(Struct, frozen=True, kw_only=True):
     fill: Fill | UnsetType = UNSET
     """If it is not the input's."""
     scalar: bool | UnsetType = UNSET
-    """Of an earlier version: its source was put without the other component that it has now."""
+    """Of an earlier version: it was read before its source had the other component of a vector."""
 
     def sent(self, output: OutputSpec) -> FieldSpec:
         """The field before any conversion."""

@@ -30,9 +30,7 @@ def read_vectors(table: Table, fields: Mapping[str, FieldSpec], verb: str) -> Ve
             if name in listed:
                 table.fail("vectors", f'"{name}" is listed twice.')
             listed.add(name)
-        x, y = fields[pair[0]], fields[pair[1]]
-        alike = (x.levels, bool(x.extensive)) == (y.levels, bool(y.extensive))
-        if not alike or not same_units(x.units, y.units):
+        if not _are_alike(fields[pair[0]], fields[pair[1]]):
             table.fail(
                 "vectors",
                 f'"{pair[0]}" and "{pair[1]}" must have the same units, levels and extensive '
@@ -43,6 +41,34 @@ def read_vectors(table: Table, fields: Mapping[str, FieldSpec], verb: str) -> Ve
 
 
 def vectors_of(read: InputSpec, output: OutputSpec) -> Vectors:
+    """The pairs that are turned. A gain also reaches fields from before an edit, which no run file
+    has checked against it. Those that cannot be one vector stay the scalars that they were."""
+    others = declared_vectors(read, output)[len(read.vectors) :]
+    return (*read.vectors, *(pair for pair in others if _can_turn(read, output, pair)))
+
+
+def _can_turn(read: InputSpec, output: OutputSpec, pair: tuple[str, str]) -> bool:
+    if read.reduce in ("min", "max") or not read.fields.keys() >= {*pair}:
+        return False
+    x, y = (read.fields[name] for name in pair)
+    return (
+        (x.method, x.weight_by) == (y.method, y.weight_by)
+        and are_filled_alike(read, pair)
+        and _are_alike(x.sent(output), y.sent(output))
+        and not any(each.conversion and each.conversion.offset for each in (x, y))
+    )
+
+
+def are_filled_alike(read: InputSpec, pair: tuple[str, str]) -> bool:
+    return len({fill if isinstance(fill, str) else 0 for fill in map(read.fill_of, pair)}) == 1
+
+
+def _are_alike(x: FieldSpec, y: FieldSpec) -> bool:
+    alike = (x.levels, bool(x.extensive)) == (y.levels, bool(y.extensive))
+    return alike and same_units(x.units, y.units)
+
+
+def declared_vectors(read: InputSpec, output: OutputSpec) -> Vectors:
     """By the consumer's names: the input's own pairs, then those of the output that it takes.
 
     A component that is read under several names is paired with one that is read in the same way.

@@ -8,7 +8,6 @@ import numpy as np
 from msgspec import UNSET, structs
 
 from gridlink.config.coupling import Coupling
-from gridlink.config.measures import whole_in
 from gridlink.config.spec import InputSpec
 from gridlink.errors import ConfigError
 from gridlink.grids import edges
@@ -168,8 +167,7 @@ def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows) -> R
     These are the kernel's own products and sums for that cover, and a lesser one cannot give more.
     """
     steps = 1 if field_group.arithmetic.extreme else field_group.arithmetic.steps
-    units = (each.sent(coupling.output).units for each in coupling.input.fields.values())
-    fulls = {steps * (whole_in(each) or 1) for each in units} | {steps}
+    fulls = {steps * whole for whole in coupling.wholes}
     row, shrunk, margin = rows.targets(), rows.weights, 1.0
     while True:
         over = np.max([sums(row, shrunk * full, len(rows)) / full for full in fulls], axis=0)

@@ -116,6 +116,8 @@ class _Change:
             new, consumer = staying[key], old.consumer
             earlier_carryovers.refuse_other_cells(stored_run, old, [unedited[key], new])
             refuse_within_a_read(stored_run, old, unedited[key])
+            if not new_cells:
+                earlier_plans.refuse_unplannable(stored_run, old, new)
             if earlier_plans.goes_by_one(stored_run, old):
                 refusals.refuse_half_made_read(stored_run, old, archived=False)
                 refusals.refuse_corrected_replay(stored_run, old, run, reached)

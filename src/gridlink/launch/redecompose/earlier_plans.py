@@ -18,11 +18,12 @@ from gridlink.launch.redecompose.positions import needs_of
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan import codec, planner, tiles
 from gridlink.plan.cell_query import CellIndex
+from gridlink.plan.field_groups import field_groups
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, needs_in, reads_other_cells
-from gridlink.plan.vectors_and_totals import plan_name
+from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
 
 
 def excused(stored_run: StoredRun, run: RunSpec, component: str) -> dict[str, str]:
@@ -84,15 +85,63 @@ def _may_read_filled_in_cells(stored_run: StoredRun, old: Coupling, today: list[
     return True
 
 
+def refuse_unplannable(stored_run: StoredRun, old: Coupling, new: Coupling) -> None:
+    """One plan serves the fields of all versions, and a gain is for good. So a field that the
+    planner refuses would keep the others from being read, even after the edit was undone."""
+    if not may_be_refused(old, new):
+        return
+    sources, targets = (last_ranks(stored_run, name) for name in (old.producer, old.consumer))
+    record = stored_run.view.components[old.consumer]
+    strictly = not (has_one(stored_run, old) or record.excuses(old.name, old.input.weights))
+
+    def refusal(coupling: Coupling) -> str:
+        try:
+            next(planned(stored_run, coupling, sources, [targets], strictly))
+        except ConfigError as error:
+            return str(error)
+        return ""
+
+    known = _have_grid(sources, old.output.grid) and _have_grid(targets, old.input.grid)
+    if known and (why := refusal(new)) and not refusal(old):
+        raise ConfigError(
+            f"{why} Nothing has changed. Saved steps keep a field that leaves an input: take it "
+            "out first, and make the rest of the edit once a later frame has been read and no "
+            "kept cut is that old. Or add the edited input under a new name."
+        )
+
+
+def _have_grid(ranks: Ranks, grid: str) -> bool:
+    """They have not, if they have yet to join with an input or output that an edit has added."""
+    return bool(ranks) and all(grid in each.grids for each in ranks.values())
+
+
+def may_be_refused(old: Coupling, new: Coupling) -> bool:
+    """Whether its fields ask anything of the grids, or of the map, that they did not."""
+
+    def demands(coupling: Coupling) -> set[object]:
+        names = coupling.input.fields
+        kinds = ((each.method, each.extensive) for each in field_groups(coupling))
+        return {*kinds, *lone_components(coupling, names), *undeclared(coupling, names)}
+
+    return not demands(new) <= demands(old)
+
+
 def planned(
-    stored_run: StoredRun, coupling: Coupling, sources: Ranks, shards: Iterable[Ranks]
+    stored_run: StoredRun,
+    coupling: Coupling,
+    sources: Ranks,
+    shards: Iterable[Ranks],
+    strictly: bool = False,
 ) -> Iterator[ShardSchedule]:
+    """`strictly` also refuses what 0.4.0 did not."""
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
     index = CellIndex(coupling.output.grid, sources)
     for targets in shards:
         queries = planner.query(coupling, targets, producers)
         cells = {name: index.answer(query) for name, query in queries.items()}
-        yield planner.build(tiles.bundled(coupling), targets, cells, excused=[])
+        yield planner.build(
+            tiles.bundled(coupling), targets, cells, excused=None if strictly else []
+        )
 
 
 def planned_needs(

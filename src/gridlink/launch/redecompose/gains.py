@@ -12,7 +12,14 @@ from gridlink.config.late_declarations import declarations
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.earlier_carryovers import refuse_other_cells
-from gridlink.launch.redecompose.earlier_plans import has_one, lack_producers, last_ranks, planned
+from gridlink.launch.redecompose.earlier_plans import (
+    has_one,
+    lack_producers,
+    last_ranks,
+    may_be_refused,
+    planned,
+    refuse_unplannable,
+)
 from gridlink.launch.redecompose.progress import is_archiver
 from gridlink.launch.redecompose.refusals import refuse_half_made_read
 from gridlink.launch.redecompose.stored_run import StoredRun
@@ -35,6 +42,11 @@ def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bo
     ]
     if replanned or divided:
         stored_run.open_states(after_a_crash=True)
+    elif any(may_be_refused(old, now[key]) for key, old in gaining.items()):
+        with suppress(ConfigError):  # The brokers say what is damaged, and serve the rest.
+            stored_run.open_states(after_a_crash=True)
+    for key, old in gaining.items():
+        refuse_unplannable(stored_run, old, now[key])
     for key in replanned:
         refuse_other_cells(stored_run, were[key], [now[key]])
     if any(lack_producers(stored_run, were[key], now[key], now[key]) for key in replanned):

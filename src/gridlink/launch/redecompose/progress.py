@@ -99,7 +99,7 @@ def _refused_fields(stored_run: StoredRun, run: RunSpec) -> Iterator[tuple[str, 
         old, states = view.couplings[key], stored_run.states.values()
         planned = all(last_plan(s.schedules, old) for s in states if old.consumer in s.members)
         if view.sealed(old) and not planned:
-            yield key, _doubtful(gains[key]) - _doubtful(now[key])
+            yield key, (_doubtful(old) & _doubtful(gains[key])) - _doubtful(now[key])
 
 
 def _doubtful(coupling: Coupling) -> set[str]:

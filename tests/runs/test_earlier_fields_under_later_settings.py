@@ -1,0 +1,152 @@
+"""One plan serves an input's earlier fields and today's, under today's settings and gains."""
+
+import numpy as np
+import pytest
+
+from gridlink import ConfigError, Grid
+from tests.harness import PATIENCE
+from tests.runs.stories import GRID, globe
+from tests.runs.test_redecompose import refused, resume
+from tests.runs.test_rewind import rewind
+
+PUT = {"u": 1, "v": 2, "taux": 100, "tauy": 200, "cover": 1, "sst": 300, "bergs": 5, "depth": 7}
+TURNED = Grid.rectilinear(
+    np.linspace(0, 360, 7), np.linspace(-90, 90, 5), angle=np.full(GRID.shape, 90.0)
+)
+OVERRUN = Grid.rectilinear([0, 120, 240, 370], [-90, 0, 90])
+"""It can take no total."""
+_LON, _LAT = np.meshgrid(np.arange(6) * 60.0, np.arange(4) * 40.0 - 80)
+OVERLAPPING = Grid.polygons(np.add.outer(_LON, [0, 65, 65, 0]), np.add.outer(_LAT, [0, 0, 40, 40]))
+"""No conservative weights can be made from it."""
+WINDS = '["u", "v", "taux", "tauy", "cover"]'
+VECTORS = ', vectors = [["u", "v"], ["taux", "tauy"]]'
+
+
+def text(put, read):
+    return f"""
+[components.ocean]
+ranks = 1
+checkpoint_every = 2
+outputs.out = {{ every = 1, fields = {put} }}
+[components.air]
+ranks = 1
+inputs.in = {{ from = "ocean.out", max_behind = 9, fields = {read} }}
+"""
+
+
+def job(run, puts, reads, source=GRID, target=TURNED):
+    """The mean of each field, by read."""
+    with run.link("ocean", grid=source) as ocean, run.link("air", grid=target) as air:
+        for t in puts:
+            names = ocean.spec.outputs["out"].fields
+            ocean.put("out", t, {name: np.full(source.shape, float(PUT[name])) for name in names})
+            if t + 1 == ocean.spec.checkpoint_every:
+                ocean.checkpoint(t + 1)
+        frames = [air.get("in", t, timeout=PATIENCE) for t in reads]
+        means = [{n: round(f[n].filled(np.nan).mean(), 6) for n in f} for f in frames]
+    run.down()
+    return means
+
+
+@pytest.mark.parametrize("own", ['method = "bilinear"', 'weight_by = "cover"', 'fill = "nearest"'])
+@pytest.mark.parametrize("where", ["input", "output", "output, later"])
+def test_components_that_were_read_unlike_stay_scalars_in_their_frames(story, own, where):
+    run = story(text(WINDS, f"{{ u = {{ {own} }}, v = {{}}, taux = {{ {own} }}, tauy = {{}} }}"))
+    (scalars,) = job(run, [0, 1], [0])
+    alike = '["u", "v", "taux", "tauy"]'
+    if "later" in where:
+        job(resume(run, text(WINDS, alike)), [], [])
+    resume(run, text(WINDS, alike + VECTORS) if where == "input" else text(WINDS + VECTORS, alike))
+    assert job(run, [2], [1, 2]) == [scalars, {"u": 2, "v": -1, "taux": 200, "tauy": -100}]
+
+
+@pytest.mark.parametrize(
+    "put, read, later",
+    [
+        (WINDS, '["u"]', False),
+        (WINDS, '["u"]', True),
+        (WINDS, '{ u = { expr = "1 * u" } }', False),
+        ('["u"]', '["u"]', True),
+    ],
+    ids=["at once", "later", "an expression", "later, and v was not put"],
+)
+def test_a_component_that_was_read_alone_stays_a_scalar_in_its_frames(story, put, read, later):
+    job(run := story(text(put, read)), [0, 1], [0])
+    if later:
+        job(resume(run, text(WINDS, '["u", "v"]')), [], [])
+    resume(run, text(WINDS + VECTORS, '["u", "v"]')).down()
+    resume(run, redecompose=True)
+    assert job(run, [2], [1, 2]) == [{"u": 1}, {"u": 2, "v": -1}]
+
+
+def test_a_gain_is_refused_while_it_leaves_a_component_alone(story):
+    job(run := story(text(WINDS, '["u"]')), [0, 1], [0])
+    refused(run, text(WINDS + VECTORS, '["u"]'), 'Read "v" in the same way too')
+    assert job(resume(run, text(WINDS, '["u"]')), [], [1]) == [{"u": 1}]
+
+
+@pytest.mark.parametrize(
+    "was, now, words",
+    [
+        ('from = "sst", units = "degC"', 'expr = "sst - 273.15", units = "degC"', "an offset"),
+        ('from = "sst", weight_by = "depth"', 'from = "sst"', "a weight_by that is no share"),
+    ],
+    ids=["offset", "weight_by"],
+)
+def test_a_setting_waits_for_the_frames_that_it_would_make_wrong(story, was, now, words):
+    def edited(field, normalize):
+        return text(
+            '{ sst = "K", depth = "m" }', f'{{ t = {{ {field} }} }}, normalize = "{normalize}"'
+        )
+
+    grids = globe(2, 2, mask=np.array([[True, False]] * 2)), globe(1, 2)
+    (whole,) = job(run := story(edited(was, "covered")), [0, 1], [0], *grids)
+    refused(run, edited(now, "cell"), words)
+    assert job(resume(run, edited(now, "covered")), [2], [1, 2], *grids) == [whole, whole]
+    assert job(resume(run, edited(now, "cell")), [3], [3], *grids) == [{"t": whole["t"] / 2}]
+
+
+def by(method):
+    return text('["sst"]', f'["sst"], method = "{method}"')
+
+
+def test_a_method_that_cannot_be_planned_is_refused_before_it_has_steps(story):
+    job(run := story(by("nearest")), [0, 1], [0], OVERLAPPING)
+    refused(run, by("conservative"), "overlap.*Nothing has changed")
+    assert job(resume(run, by("nearest")), [2], [1, 2], OVERLAPPING) == [{"sst": 300}] * 2
+
+
+def test_a_total_that_cannot_be_planned_is_gained_once_no_frame_has_it(story):
+    def edited(gain, read):
+        return text(f'{{ sst = "K", bergs = {{ units = "1"{gain} }} }}', read)
+
+    gain, both, one = ", extensive = true", '["sst", "bergs"]', '["sst"]'
+    (first,) = job(run := story(edited("", both)), [0, 1], [0], target=OVERRUN)
+    for read in both, one:
+        refused(run, edited(gain, read), "no total can be kept.*take it out first")
+    job(resume(run, edited("", one)), [2], [], target=OVERRUN)
+    refused(run, edited(gain, one), "no total can be kept")
+    assert job(resume(run, edited("", one)), [], [1, 2], target=OVERRUN) == [first, {"sst": 300}]
+    assert job(resume(run, edited(gain, one)), [3], [3], target=OVERRUN) == [{"sst": 300}]
+
+
+def test_a_component_that_was_alone_from_the_start_never_passes_for_a_scalar(story):
+    run = story(text(WINDS + VECTORS, '["u"]'))
+    with run.link("ocean") as ocean:
+        ocean.put("out", 0, dict.fromkeys(ocean.spec.outputs["out"].fields, np.ones(GRID.shape)))
+    run.down(), resume(run, text(WINDS + VECTORS, '["u", "v"]'))
+    with pytest.raises(ConfigError, match="one component of a vector"):
+        job(run, [], [0])
+
+
+def test_a_field_in_percent_changes_no_bit_of_a_read_that_is_made_again(story):
+    def edited(read):
+        put = '{ sst = "K", u = "1", cover = "%" }'
+        plain = text(put, f'{read}, normalize = "cell"')
+        return plain + "checkpoint_every = 2"
+
+    job(run := story(edited('["sst"]')), [0], [0])
+    job(resume(run, edited('["sst", "u"]')), [0], [0])
+    refused(run, edited('["sst", "cover"]'), "a field in %.*gridlink rewind")
+    rewind(run)
+    assert job(resume(run, edited('["sst", "cover"]')), [0], [0]) == [{"sst": 300, "cover": 1}]
