@@ -34,7 +34,7 @@ inputs.in = {{ from = "ocean.out", max_behind = 9, fields = {read} }}
 """
 
 
-def job(run, puts, reads, source=GRID, target=TURNED):
+def job(run, puts, reads, source=GRID, target=TURNED, input="in"):
     """The mean of each field, by read."""
     with run.link("ocean", grid=source) as ocean, run.link("air", grid=target) as air:
         for t in puts:
@@ -42,7 +42,7 @@ def job(run, puts, reads, source=GRID, target=TURNED):
             ocean.put("out", t, {name: np.full(source.shape, float(PUT[name])) for name in names})
             if t + 1 == ocean.spec.checkpoint_every:
                 ocean.checkpoint(t + 1)
-        frames = [air.get("in", t, timeout=PATIENCE) for t in reads]
+        frames = [air.get(input, t, timeout=PATIENCE) for t in reads]
         means = [{n: round(f[n].filled(np.nan).mean(), 6) for n in f} for f in frames]
     run.down()
     return means
@@ -150,3 +150,27 @@ def test_a_field_in_percent_changes_no_bit_of_a_read_that_is_made_again(story):
     refused(run, edited('["sst", "cover"]'), "a field in %.*gridlink rewind")
     rewind(run)
     assert job(resume(run, edited('["sst", "cover"]')), [0], [0]) == [{"sst": 300, "cover": 1}]
+
+
+def test_a_field_that_was_refused_from_the_start_goes_when_it_is_taken_out(story):
+    put = '{ sst = "K", u = "1", bergs = { units = "1", extensive = true } }'
+    run = story(text(put, '["sst", "u", "bergs"]'))
+    with pytest.raises(ConfigError, match="no total can be kept"):
+        job(run, [0, 1], [0], target=OVERRUN)
+    run.down(), resume(run, text(put, '["sst"]'))
+    assert job(run, [2], [1, 2], target=OVERRUN) == [{"sst": 300, "u": 1}, {"sst": 300}]
+
+
+def test_no_frame_of_a_merge_has_a_vector_in_only_some_parts(story):
+    def merged(own, gain=""):
+        parts = (
+            f'merge.{name} = {{ from = "ocean.out", fields = {{ u = {{{u}}}, v = {{}} }} }}\n'
+            for name, u in {"sea": "", "ice": own}.items()
+        )
+        plain = text(WINDS + gain, "").partition("inputs.in")[0]
+        return f"{plain}[components.air.inputs.in]\n{''.join(parts)}"
+
+    (scalars,) = job(run := story(merged('weight_by = "cover"')), [0, 1], [0])
+    refused(run, merged("", VECTORS), "in only some parts")
+    assert job(resume(run, merged("")), [2], [1, 2]) == [scalars] * 2
+    assert job(resume(run, merged("", VECTORS)), [3], [3]) == [{"u": 2, "v": -1}]

@@ -31,6 +31,11 @@ from gridlink.config.versions import explicit_fields
 from gridlink.errors import ConfigError
 from gridlink.util.wording import shown
 
+LATER = (
+    "once a later frame has been read and no kept cut is that old. Or add the edited input under "
+    "a new name."
+)
+"""When an edit no longer has to suit the fields from before the last one."""
 _UNCONVERTED = Conversion("", 1, 0)
 
 
@@ -157,8 +162,7 @@ def refuse_misfits(stored: Coupling, new: Coupling) -> None:
                 raise ConfigError(
                     f"Frames of {new.key} whose windows begin before t={version.until} give "
                     f'"{name}" {min(has - had)}, and the next job or a rewind may read them. Edit '
-                    "the field now, and that setting once a later frame has been read and no kept "
-                    "cut is that old. Or add the edited input under a new name."
+                    f"the field now, and that setting {LATER}"
                 )
 
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from gridlink.config.coupling import Coupling, couplings, inputs_of
 from gridlink.config.description import differences
 from gridlink.config.earlier_fields import (
+    LATER,
     Progress,
     gains_reach_versions,
     refuse_misfits,
@@ -33,7 +34,7 @@ from gridlink.config.units import clarifies
 from gridlink.errors import ConfigError
 
 _TIMING = ("producer", "output", "every", "lag", "reduce", "grid")
-_OF_ALL_FIELDS = ("normalize", "weights", "strays", "strays_within", "areas")
+OF_ALL_FIELDS = ("normalize", "weights", "strays", "strays_within", "areas")
 _NEW_NAME = "Add it under a new name, or begin a new run with run.begin."
 _GO_BACK = "Let it end a job at a checkpoint, or go back to one with `gridlink rewind`."
 
@@ -155,7 +156,22 @@ def edited(stored: RunSpec, run: RunSpec, progress: Progress) -> RunSpec:
             refuse_misfits(were[key], new)
             if key in progress.past_restart:
                 _refuse_other_rounding(were[key], new)
+    if mixed := _partly_turned(run) - _partly_turned(stored):
+        raise ConfigError(
+            f"Earlier frames of {min(mixed)} would have the gained vectors in only some parts. "
+            f"Edit the fields now, and gain the vectors {LATER}"
+        )
     return replace(run, history=stored.history)
+
+
+def _partly_turned(run: RunSpec) -> set[str]:
+    """The merges whose parts do not have the same vectors in every version."""
+    return {
+        whole.key
+        for consumer in run.components
+        for whole in inputs_of(run.components, consumer).values()
+        if len({frozenset(part.with_all_versions().vectors) for part in whole.each_part()}) > 1
+    }
 
 
 def _refuse_other_rounding(old: Coupling, new: Coupling) -> None:
@@ -229,7 +245,7 @@ def _of_output(key: str, old: OutputSpec, new: OutputSpec, repeated: bool) -> It
 
 
 def _of_input(key: str, old: InputSpec, new: InputSpec, repeated: bool) -> Iterator[str]:
-    for setting in _TIMING + (_OF_ALL_FIELDS if repeated else ()):
+    for setting in _TIMING + (OF_ALL_FIELDS if repeated else ()):
         if getattr(old, setting) == getattr(new, setting):
             continue
         if setting in _TIMING:
@@ -255,7 +271,7 @@ def changes_values(old: RunSpec, new: RunSpec, coupling: Coupling) -> bool:
     merge, reads = coupling.name.partition(".")[0], (was.inputs[coupling.name], coupling.input)
     if (was.merges or {}).get(merge) != (now.merges or {}).get(merge):
         return True
-    return any(getattr(reads[0], key) != getattr(reads[1], key) for key in _OF_ALL_FIELDS)
+    return any(getattr(reads[0], key) != getattr(reads[1], key) for key in OF_ALL_FIELDS)
 
 
 def is_same_input(old: Coupling | None, new: Coupling) -> bool:

@@ -8,11 +8,15 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from os.path import basename
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from gridlink.broker.planning.registry import Ranks
 from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.edits import with_settings
-from gridlink.config.spec import RunSpec
+from gridlink.config.earlier_fields import LATER
+from gridlink.config.edits import OF_ALL_FIELDS, with_settings
+from gridlink.config.spec import InputSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.positions import needs_of
 from gridlink.launch.redecompose.stored_run import StoredRun
@@ -88,26 +92,52 @@ def _may_read_filled_in_cells(stored_run: StoredRun, old: Coupling, today: list[
 def refuse_unplannable(stored_run: StoredRun, old: Coupling, new: Coupling) -> None:
     """One plan serves the fields of all versions, and a gain is for good. So a field that the
     planner refuses would keep the others from being read, even after the edit was undone."""
-    if not may_be_refused(old, new):
-        return
-    sources, targets = (last_ranks(stored_run, name) for name in (old.producer, old.consumer))
-    record = stored_run.view.components[old.consumer]
-    strictly = not (has_one(stored_run, old) or record.excuses(old.name, old.input.weights))
-
-    def refusal(coupling: Coupling) -> str:
-        try:
-            next(planned(stored_run, coupling, sources, [targets], strictly))
-        except ConfigError as error:
-            return str(error)
-        return ""
-
-    known = _have_grid(sources, old.output.grid) and _have_grid(targets, old.input.grid)
-    if known and (why := refusal(new)) and not refusal(old):
+    why = may_be_refused(old, new) and _refusal(stored_run, new)
+    if why and not _refusal(stored_run, old):
         raise ConfigError(
             f"{why} Nothing has changed. Saved steps keep a field that leaves an input: take it "
-            "out first, and make the rest of the edit once a later frame has been read and no "
-            "kept cut is that old. Or add the edited input under a new name."
+            f"out first, and make the rest of the edit {LATER}"
         )
+
+
+def unplannable_fields(stored_run: StoredRun, old: Coupling, new: Coupling) -> set[str]:
+    """Those that leave the input, and that neither its old settings nor its new ones can serve."""
+
+    def is_refused(name: str, settings: InputSpec) -> bool:
+        alone = replace(
+            old.input,
+            fields={name: replace(old.input.fields[name], scalar=True)},
+            vectors=(),
+            gained_vectors=UNSET,
+            budget=bool(settings.budget),
+            **{key: getattr(settings, key) for key in OF_ALL_FIELDS},
+        )
+        return bool(_refusal(stored_run, replace(old, input=alone)))
+
+    staying = {field.source for field in new.input.fields.values()}
+    leaving = (
+        name
+        for name, field in old.input.fields.items()
+        if field.source not in staying and name.partition(".")[0] not in new.input.fields
+    )
+    found = {name for name in leaving if all(is_refused(name, each.input) for each in (new, old))}
+    return found if found and not _refusal(stored_run, new) else set()
+
+
+def _refusal(stored_run: StoredRun, coupling: Coupling) -> str:
+    """The planner's, for the cells that last joined, if they are known and sound."""
+    ends = coupling.producer, coupling.consumer
+    if any(stored_run.view.components[name].registration == "suspect" for name in ends):
+        return ""
+    sources, targets = (last_ranks(stored_run, name) for name in ends)
+    record, read = stored_run.view.components[coupling.consumer], coupling.input
+    strictly = not (has_one(stored_run, coupling) or record.excuses(coupling.name, read.weights))
+    try:
+        if _have_grid(sources, coupling.output.grid) and _have_grid(targets, read.grid):
+            next(planned(stored_run, coupling, sources, [targets], strictly))
+    except ConfigError as error:
+        return str(error)
+    return ""
 
 
 def _have_grid(ranks: Ranks, grid: str) -> bool:

@@ -9,6 +9,7 @@ from gridlink.config.earlier_fields import Progress, Reads
 from gridlink.config.edits import is_same_input
 from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
+from gridlink.launch.redecompose.earlier_plans import unplannable_fields
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan.vectors_and_totals import last_plan, lone_components, undeclared
@@ -92,14 +93,17 @@ def _reads(stored_run: StoredRun) -> Iterator[tuple[str, Reads]]:
 
 
 def _refused_fields(stored_run: StoredRun, run: RunSpec) -> Iterator[tuple[str, set[str]]]:
-    """Of each input that could not be planned, the doubtful fields that the edit has mended."""
+    """Of each input that could not be planned, the refused fields that the edit mends or drops."""
     view, now = stored_run.view, couplings(run.components)
     gains = couplings(with_gains(view.spec, run).components)
     for key in view.couplings.keys() & now.keys():
         old, states = view.couplings[key], stored_run.states.values()
         planned = all(last_plan(s.schedules, old) for s in states if old.consumer in s.members)
         if view.sealed(old) and not planned:
-            yield key, (_doubtful(old) & _doubtful(gains[key])) - _doubtful(now[key])
+            mended = (_doubtful(old) & _doubtful(gains[key])) - _doubtful(now[key])
+            if (old.producer, old.input.output) == (now[key].producer, now[key].input.output):
+                mended |= unplannable_fields(stored_run, old, now[key])
+            yield key, mended
 
 
 def _doubtful(coupling: Coupling) -> set[str]:
