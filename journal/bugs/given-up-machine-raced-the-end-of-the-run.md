@@ -17,3 +17,8 @@ With a model that takes seconds to exit after its close, that was common. No dat
 **Cost.** If such a machine is really dead, and nothing else is left to run, the run fails after `lost` instead of at once.
 
 **Test.** The same one, with either word held back. Both cases failed without the fix.
+
+**Still open: `core14/05`.** An independent tester (a model) who tried this fix found that the run still ends as failed if its last rank is on a drained
+machine, and exits over `lost` after its close. That machine then asks the departed seeds for minutes. With its broker gone, the seeds hear nothing of its
+supervisor, and cannot tell it from a dead one. No data is lost. No fix was tried: it needs a heartbeat from supervisors.
+`tests/known_issues/test_shares.py` shows it.
