@@ -32,5 +32,8 @@ The models in protocol/ have no cold start with closes, and were not changed.
   only in a run with no supervisor at all. A supervisor's next job voids those of every component.
 - **`core14/02`, missed by it.** A `gridlink run` job ended in a power cut, and the next began with `up`. Such an `up` now says
   that a job begins, for the components that had a supervisor.
+- **`core14/07`, reopened by the fix of `core14/01`.** A model that was started by hand joined before the new supervisor had
+  spoken, and passed the old close of a reader with no `command`. Such a close now waits for `lost`, as a supervised one does.
 
-By reading, one case is left: a `--share` job ends in a power cut, and the next is of `gridlink broker` without `--share`.
+One case is left: a supervised job ends in a power cut, and the next begins with `gridlink broker` without `--share`, for all
+brokers or some. Nothing then says that a job begins. `tests/known_issues/test_closes_and_timers.py` shows it.

@@ -8,7 +8,7 @@ from gridlink.launch import locks
 from gridlink.wire import messages as m
 from tests.harness import PATIENCE, wait_until
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import Pending, cause, exchange, pair, put, read
+from tests.runs.stories import Pending, cause, exchange, pair, put, read, table
 
 TEXT = pair({"command": "true"}, max_behind=1)
 
@@ -54,7 +54,7 @@ def test_a_consumer_waits_for_its_producer_until_that_closes_again(resumed):
 
 
 def test_a_close_stands_while_its_supervised_job_goes_on(story):
-    run = story(TEXT, simulate_machines=False)
+    run = story(table("timeouts", lost=15) + TEXT, simulate_machines=False)
     with locks.sole_supervisor(run.folder):
         begin_supervised_job(run)
         ocean, air = run.link("ocean"), run.link("air")
@@ -63,3 +63,17 @@ def test_a_close_stands_while_its_supervised_job_goes_on(story):
         cut_power(run, [])
         run.up()
         Pending(put, ocean, 20, 30, 40).result()
+
+
+def test_a_model_that_joins_before_the_supervisor_has_spoken_passes_no_old_close(story):
+    run = story(TEXT, simulate_machines=False)
+    with locks.sole_supervisor(run.folder):
+        begin_supervised_job(run)
+        ocean, air = run.link("ocean"), run.link("air")
+        exchange(ocean, air, 0, 10)
+        air.close()
+        cut_power(run, [ocean])
+        putting = Pending(put, run.up().link("ocean"), 20, 30, 40).still_waits(3)
+        begin_supervised_job(run)
+        read(run.link("air"), 20, 30, 40)
+        putting.result()

@@ -35,7 +35,7 @@ def test_a_greeting_that_a_handler_has_finished_counts_as_a_broken_connection():
     ):
         caller = CallerChannel(near, "token")
         caller.flush(), select([far], [], [])
-        CalleeChannel(far, Hello(PROTOCOL, "token"), ()).receive(), select([near], [], [])
+        CalleeChannel(far, Hello(PROTOCOL, "token", ""), ()).receive(), select([near], [], [])
         striking(lambda name, *_: name == "_Handshake.hear", caller.receive)
         with pytest.raises(ConnectionError):
             caller.receive()

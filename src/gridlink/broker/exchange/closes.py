@@ -38,6 +38,14 @@ def is_void(view: ClusterMetadata, component: str, rank: int, member: RankState)
     return member.life <= supervision.replaced.get(rank, 0) or member.generation < supervision.job
 
 
+def _is_meant(view: ClusterMetadata, component: str, rank: int, member: RankState) -> bool:
+    """Whether no supervisor may yet void this close. After a cold start, one may begin a job."""
+    if supervision := _supervision(view, component):
+        return supervision.has_exited(rank, member.life, view.run)
+    is_old = member.generation < view.run.generation and component in view.spec.components
+    return not (is_old and _last_supervised_job(view))
+
+
 def forget_closes(view: ClusterMetadata, state: ShardState) -> None:
     """After a cold start. With no supervisor, nobody would say that another job has begun."""
     for component, _, member in () if _last_supervised_job(view) else state.everyone():
@@ -66,10 +74,8 @@ class Closes:
             if not member.closed or is_void(view, component, rank, member):
                 continue
             name, life = (component, rank), (component, rank, member.life)
-            supervision = _supervision(view, component)
             if (
-                supervision is None
-                or supervision.has_exited(rank, member.life, view.run)
+                _is_meant(view, component, rank, member)
                 or (name in self.final and life not in since)
                 or now - since.get(life, now) >= view.spec.lost
             ):
