@@ -174,3 +174,14 @@ def test_no_frame_of_a_merge_has_a_vector_in_only_some_parts(story):
     refused(run, merged("", VECTORS), "in only some parts")
     assert job(resume(run, merged("")), [2], [1, 2]) == [scalars] * 2
     assert job(resume(run, merged("", VECTORS)), [3], [3]) == [{"u": 2, "v": -1}]
+
+
+def test_one_edit_may_add_strays_and_a_total(story):
+    """The cells that last joined lack the whole grid, which a plan with strays needs."""
+    put = '{ sst = "K", bergs = { extensive = true } }'
+    run = story(text(put, '["sst"]'))
+    job(run, [0, 1], [0, 1], target=(sea := globe(6, 4, mask=GRID.index % 6 > 2)))
+    resume(run, text(put, '["sst", "bergs"], strays = "nearest"'))
+    with run.link("ocean") as ocean, run.link("air", grid=sea) as air:
+        ocean.put("out", 2, dict.fromkeys(["sst", "bergs"], np.ones(GRID.shape)))
+        assert air.get("in", 2, timeout=PATIENCE)["bergs"].sum() == pytest.approx(24)

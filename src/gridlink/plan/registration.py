@@ -90,6 +90,10 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
         bits = inflate(self.mask_bits, most)
         return np.flatnonzero(np.unpackbits(np.frombuffer(bits, BYTE)))
 
+    @property
+    def has_whole_grid(self) -> bool:
+        return self.polygons is not None or (bool(self.mask_bits) and self.cells.rectilinear)
+
     def whole_grid(self) -> Cells:
         """All unmasked cells, for a grid that takes strays."""
         if self.polygons is not None:

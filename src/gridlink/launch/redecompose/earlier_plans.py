@@ -134,6 +134,8 @@ def _refusal(stored_run: StoredRun, coupling: Coupling) -> str:
     strictly = not (has_one(stored_run, coupling) or record.excuses(coupling.name, read.weights))
     try:
         if _have_grid(sources, coupling.output.grid) and _have_grid(targets, read.grid):
+            if not all(each.grids[read.grid].has_whole_grid for each in targets.values()):
+                coupling = replace(coupling, input=replace(read, strays="drop"))
             next(planned(stored_run, coupling, sources, [targets], strictly))
     except ConfigError as error:
         return str(error)
