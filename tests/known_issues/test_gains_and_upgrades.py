@@ -9,6 +9,7 @@ from tests.harness import cli
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
+from tests.runs import test_edit_after_a_power_cut_of_0_4_0 as power_cut
 from tests.runs import test_gain_before_a_replay as replay
 from tests.runs import test_gain_needs_other_producer_ranks as gain
 from tests.runs import test_replay_across_the_upgrade as upgrade
@@ -101,3 +102,10 @@ def test_an_edit_that_is_taken_does_not_break_an_exact_replay(start_run, key):
     replay.job(run := start_run(replay.TEXT, up=False), 3)
     got = outcome(replay.job, edit(run, replay.EDITS[key]), 5)
     promised(not isinstance(got, ReplayMismatch), got)
+
+
+@open_bug("edits14/02")
+def test_an_edit_after_half_the_replay_of_a_power_cut_of_0_4_0_changes_no_read(start_run):
+    power_cut.job(run := power_cut.unpacked(start_run), power_cut.TEXT, 30)
+    got = outcome(power_cut.job, run, power_cut.DOUBLED, 40)
+    promised(isinstance(got, ConfigError) or got == [20, 30], got)

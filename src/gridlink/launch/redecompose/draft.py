@@ -86,6 +86,7 @@ class _Change:
         self.run = run = edited(view.spec, run, reached)
         refusals.refuse_lost_checkpoints(stored_run, run, reached)
         refusals.refuse_untraced(stored_run, run)
+        refusals.refuse_unknown_loss(stored_run, run)
         before, staying = with_settings(view.spec, run), couplings(run.components)
         view.couplings = {key: each for key, each in view.couplings.items() if key in staying}
         self._gained = {

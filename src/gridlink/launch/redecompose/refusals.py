@@ -9,6 +9,7 @@ from collections.abc import Collection
 
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import RankState
+from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
@@ -165,6 +166,36 @@ def refuse_untraced(stored_run: StoredRun, run: RunSpec) -> None:
                     "replay could not be compared with them. First go back with `gridlink rewind`, "
                     "or run it as it was."
                 )
+
+
+def refuse_unknown_loss(stored_run: StoredRun, run: RunSpec) -> None:
+    """0.4.0 kept no list of the puts that a power cut took, so no edit can begin past them.
+
+    Nor is it known when they have all been made again, so any job ends this refusal.
+    """
+    view, states = stored_run.view, stored_run.states.values()
+    exact = {n for n, spec in run.components.items() if spec.outputs and spec.replay == "exact"}
+    struck = set[str]()
+    for state in states:
+        joins = (member.generation for name, _, member in state.everyone() if name in exact)
+        if state.lost or state.generation in joins:
+            return
+        if state.recovered and state.recovered_in == view.run.history and not state.loss_traced:
+            struck |= exact & state.members.keys()
+    if struck and _can_rewind(stored_run):
+        raise ConfigError(
+            f"a power cut may have taken puts of {min(struck)} that others have read, and nothing "
+            "says which, so an edit could give those reads other values. First go back with "
+            "`gridlink rewind`, or run it as it was until it has made those steps again."
+        )
+
+
+def _can_rewind(stored_run: StoredRun) -> bool:
+    try:
+        choose_cut(stored_run.view, None, stored_run.lacking_cuts())
+    except ConfigError:
+        return False
+    return True
 
 
 def refuse_uncompared(name: str, carried: ComponentCarryover, run: RunSpec, history: int) -> None:

@@ -1,0 +1,68 @@
+"""A power cut under 0.4.0 took steps that were read, and that release kept no list of them.
+
+Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
+"""
+
+import sys
+import tempfile
+
+import pytest
+
+from gridlink import ConfigError
+from tests.harness import Run, cli
+from tests.runs import stored
+from tests.runs.mishaps import cut_power
+from tests.runs.stories import GRID, exchange, pair, put
+from tests.runs.test_edits import edit
+
+CUTS = {"checkpoint_every": 20}
+TEXT = pair(CUTS, CUTS, max_behind=20)
+DOUBLED = TEXT + 'fields.x.expr = "2 * x"'
+
+
+def store(archive):
+    with tempfile.TemporaryDirectory() as scratch:
+        run = Run(scratch, TEXT).up()
+        ocean, air = run.join("ocean", grid=GRID), run.join("air", grid=GRID)
+        exchange(ocean, air, 0, 10)
+        ocean.checkpoint(20), air.checkpoint(20)
+        exchange(ocean, air, 20, 30)
+        cut_power(run, [ocean, air]), run.up().down()
+        stored.pack(run.dir, archive)
+
+
+def unpacked(start_run):
+    stored.unpack("power_cut_0.4.0.tar.gz", (run := start_run(TEXT, up=False)).dir)
+    return run
+
+
+def job(run, text, end):
+    edit(run, text).up()
+    got = []
+    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
+        for t in range(air.restart_time, end, 10):
+            put(ocean, t)
+            got.append(air.get("ocean", t)["x"][0, 0])
+    run.down()
+    return got
+
+
+@pytest.fixture
+def refused(start_run):
+    with pytest.raises(ConfigError, match="may have taken puts of ocean"):
+        job(run := unpacked(start_run), DOUBLED, 50)
+    return run
+
+
+def test_an_edit_waits_for_the_replay(refused):
+    assert job(refused, TEXT, 40) == [20, 30]
+    assert job(refused, DOUBLED, 50) == [20, 30, 80]
+
+
+def test_or_for_a_rewind(refused):
+    assert cli("rewind", "--dir", refused.dir).returncode == 0
+    assert job(refused, DOUBLED, 50) == [40, 60, 80]
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
