@@ -46,7 +46,8 @@ def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bo
         with suppress(ConfigError):  # The brokers say what is damaged, and serve the rest.
             stored_run.open_states(after_a_crash=True)
     for key, old in gaining.items():
-        refuse_unplannable(stored_run, old, now[key])
+        if not records[old.consumer].detached:
+            refuse_unplannable(stored_run, old, now[key])
     for key in replanned:
         refuse_other_cells(stored_run, were[key], [now[key]])
     if any(lack_producers(stored_run, were[key], now[key], now[key]) for key in replanned):
