@@ -29,7 +29,7 @@ class Seeded:
     def card(self, index):
         return RunFolder(self.folder(index)).card(f"m{index}")
 
-    def start(self, *indices):
+    def start(self, *indices, env=None):
         before = {index: self.card(index) for index in indices}
         for index in indices:
             command = gridlink_command(
@@ -37,7 +37,7 @@ class Seeded:
                 *("--seeds", self.seeds, "--token-file", token_file(self.run)),
                 *("--listen", HOSTS[index], "--machine", f"m{index}"),
             )
-            self.brokers[index] = self.run.start(command)
+            self.brokers[index] = self.run.start(command, env=env)
         wait_until(lambda: all(self.card(index) != card for index, card in before.items()))
 
     def kill(self, *indices, emptied=False):
@@ -106,9 +106,20 @@ def test_the_one_seed_with_a_disk_recovers_the_run(seeded, restarted):
     nothing_saved_is_lost(seeded)
 
 
-def test_a_second_seed_may_lose_its_disk_before_the_first_votes_again(seeded):
+_STAYS_A_LEARNER = """
+from gridlink.cluster.store.etcd_http import Gateway
+
+def call(self, path, *more, real=Gateway.call, **keywords):
+    return {} if path.endswith("/promote") else real(self, path, *more, **keywords)
+
+Gateway.call = call
+"""
+
+
+def test_a_second_seed_may_lose_its_disk_before_the_first_votes_again(seeded, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(_STAYS_A_LEARNER)
     seeded.kill(0, emptied=True)
-    seeded.start(0)
+    seeded.start(0, env={"PYTHONPATH": str(tmp_path)})
     wait_until(lambda: "rejoining as a learner" in seeded.brokers[0].output)
     seeded.kill(0, 1, emptied=True)
     seeded.start(0, 1)
