@@ -177,6 +177,55 @@ def test_a_held_put_outlasts_a_timer_that_polls_at_every_tick(story):
     held.result()
 
 
+def put_with_a_handler(story, place, handler):
+    """The air's second put, which is then read."""
+    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {"delivery": "bundled"}}))
+    ocean, air, plot, ran = run.link("ocean"), run.link("air"), run.link("plot"), []
+    put(ocean, 0), put(air, 0), read(plot, 0, input="air")
+    striking(lambda name, event, _: (name, event) == place, lambda: ran.append(handler(air)))
+    put(air, 10)
+    assert ran
+    read(plot, 10, input="air")
+
+
+@pytest.mark.parametrize("place", ["Session.submit", "Connection.send", "Connection.flush"])
+def test_a_put_keeps_its_values_if_a_handlers_get_follows_a_failover(story, place):
+    def handler(air):
+        air._session._detach()
+        read(air, 0)
+
+    put_with_a_handler(story, (place, "call"), handler)
+
+
+def test_a_handler_whose_get_was_broken_off_cannot_get_again_inside_that_put(story):
+    def handler(air):
+        with pytest.raises(ZeroDivisionError):
+            air.get("ocean", 0, keep=lambda _: 1 / 0)
+        with pytest.raises(gridlink.UsageError, match="inside another call"):
+            read(air, 0)
+
+    put_with_a_handler(story, ("Session.submit", "return"), handler)
+
+
+@pytest.mark.parametrize("call", ["get", "coverage"])
+def test_a_handlers_call_is_refused_while_its_rank_attaches(story, call):
+    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {}}))
+    ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
+    put(ocean, 0)
+
+    def handler():
+        with pytest.raises(gridlink.UsageError, match="inside another call") as refusal:
+            read(air, 0) if call == "get" else air.coverage("ocean")
+        refusals.append(refusal)
+
+    with air._lock:  # Or the progress thread might attach first.
+        air._session.torn, refusals = True, []
+        striking(lambda name, *_: name == "Poller.dial", handler)
+        put(air, 0)
+    assert refusals
+    read(plot, 0, input="air"), read(air, 0)
+
+
 def test_a_refusal_that_leaves_its_handler_is_an_interrupt_of_the_outer_get(story):
     run = story(pair())
     ocean, air, refused = run.link("ocean"), run.link("air"), 0

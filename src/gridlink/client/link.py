@@ -51,6 +51,7 @@ from gridlink.wire.report import Failure
 from gridlink.wire.status import Timing
 
 _WAITING_CALLS = "put", "get", "checkpoint", "next_time", "restart_time", "_finish", "_coverage"
+_ATTACHING = "reset", "_move", "_attach", "_confirmed"
 _CLOSED = "the link is closed."
 _NESTED = (
     "This call was made inside another call of the same link, as by a signal's handler. Let the "
@@ -171,7 +172,7 @@ class Link:
         With `wait=False` it returns before the acknowledgement. The output's next put, a
         checkpoint and close all wait for that, and raise its error if it has one.
         """
-        nested = self._in_call and self._check_nesting("put")
+        nested = self._in_call and self._check_nesting("put", "_commit")
         if output in self._gated:
             self._pass_gates("put", output, t, inf)
         flow, expected = self._outputs.get(output), None
@@ -228,7 +229,7 @@ class Link:
 
         The read counts as made only once `keep` has been given the frame, and has given it back.
         """
-        nested = self._in_call and self._check_nesting("get")
+        nested = self._in_call and self._check_nesting("get", "_commit")
         if input in self._gated:
             left = self._pass_gates("get", input, t, inf if timeout is None else timeout)
             timeout = timeout and left
@@ -341,6 +342,8 @@ class Link:
 
     @contextmanager
     def _turn(self) -> Iterator[None]:
+        if self._in_call and not self._closed_in_call:
+            self._check_nesting()
         with self._lock:
             self._in_call = True
             self._recover()
@@ -366,7 +369,7 @@ class Link:
 
     def checkpoint(self, t: Any) -> None:
         """Say that this rank can restart at `t`. It returns when that is on two disks."""
-        self._check_nesting("")
+        self._check_nesting("_commit")
         try:
             self._checkpoint(t)
         except GridlinkError as error:
@@ -510,15 +513,18 @@ class Link:
                 raise
             self._end()
 
-    def _check_nesting(self, kind: str) -> bool:
-        """Whether the caller is inside a call. One of its own kind, or a commit, forbids that."""
+    def _check_nesting(self, *barred: str) -> bool:
+        """Whether the caller is inside a call. It may not be in these, nor in an attachment.
+
+        Nor may it recover from an interrupt there, which would drop what that call waits for.
+        """
         names = {
             frame.f_code.co_name
             for frame in _around(sys._getframe(1))
-            if frame.f_globals is globals() or frame.f_code.co_name == "_commit"
+            if frame.f_globals is globals() or frame.f_code.co_name in ("_commit", *_ATTACHING)
             if frame.f_locals.get("self") in (self, self._session)
         }
-        if names & {kind, "_commit"}:
+        if names & {*barred, *_ATTACHING} or (names and barred and self._session.torn):
             raise as_foreign(UsageError(_NESTED))
         return bool(names)
 

@@ -131,7 +131,7 @@ class Output:
             if put.size >= _SEND_FROM_FILE:
                 piece.source = segment.memory.file, slot
         self._pending_time = time
-        self.pending = call = session.submit(put, m.PutAck, piece)
+        self.pending = call = session.submit(put, m.PutAck, piece, segment)
         self._packets = sender.pack(lanes, time, piece, sizes[len(rows) :]) if lanes else []
         call.answered = self._answered
         return call

@@ -9,6 +9,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import Placement, not_back
 from gridlink.wire.report import Failure
+from gridlink.wire.segment import RankSegment
 
 R = TypeVar("R", bound=m.Reply)
 
@@ -16,11 +17,19 @@ R = TypeVar("R", bound=m.Reply)
 class PendingCall(Generic[R]):
     __slots__ = (
         *("answered", "attachment", "body", "connection", "expects", "failure", "message"),
-        *("displaced", "reply", "raised", "sent", "taken", "why"),
+        *("displaced", "reply", "raised", "segment", "sent", "taken", "why"),
     )
 
-    def __init__(self, message: m.Call | m.Request, expects: type[R], body: Body | None) -> None:
+    def __init__(
+        self,
+        message: m.Call | m.Request,
+        expects: type[R],
+        body: Body | None,
+        segment: RankSegment | None = None,
+    ) -> None:
         self.message, self.expects, self.body = message, expects, body
+        self.segment = segment
+        """Where a put's slot is. A signal's handler may attach anew before the put is sent."""
         self.attachment = 0
         """The one on which it was last sent."""
         self.connection: Connection | None = None

@@ -63,16 +63,16 @@ class Connection:
 
     def send(self, message: Message, body: Body | None = None) -> bool:
         """False if the other end is known to have closed. That is certain over a Unix socket."""
-        if self._channel is None:
+        if (channel := self._channel) is None:
             return False
         if body is not None and body.source and self.congestion:
             self.congestion.adapt(body)
-        self._channel.queue(message, body)
+        channel.queue(message, body)
         return self.flush()
 
     def flush(self) -> bool:
-        channel = self._channel
-        assert channel is not None
+        if (channel := self._channel) is None:  # A signal's handler has just closed it.
+            return False
         try:
             backlog, is_open = not channel.flush(), True
         except OSError as error:
@@ -85,8 +85,8 @@ class Connection:
         return is_open
 
     def read(self) -> None:
-        channel = self._channel
-        assert channel is not None
+        if (channel := self._channel) is None:
+            return None
         try:
             if self.segment is None or self.inbox is not None:
                 received = channel.receive()

@@ -101,13 +101,17 @@ class Session:
         self.bootstrap.locate(self.shard)
 
     def submit(
-        self, message: m.Call | m.Request, expects: type[R], body: Body | None = None
+        self,
+        message: m.Call | m.Request,
+        expects: type[R],
+        body: Body | None = None,
+        segment: RankSegment | None = None,
     ) -> PendingCall[R]:
         if self.calls and type(message) in _WAITS:
             for earlier in list(self.calls.values()):
                 earlier.displaced = type(earlier.message) in _WAITS
         message.ticket = self._ticket = self._ticket + 1
-        call = self.calls[message.ticket] = PendingCall(message, expects, body)
+        call = self.calls[message.ticket] = PendingCall(message, expects, body, segment)
         if self.fatal is None:
             self._send(call)
         return call
@@ -268,7 +272,7 @@ class Session:
                 holder.send(m.Ping())
         if self.attached and all(holder.unanswered < 2 for holder in holders):
             self._uneasy = 0
-            for poll in self.polls.values():
+            for poll in list(self.polls.values()):
                 poll.between = 0.0
             if self.bootstrap.dismiss():
                 self._send_unsent()
@@ -279,7 +283,7 @@ class Session:
             return
         if self.bootstrap.are_too_few(self._uneasy, ping):
             self.bootstrap.add()
-            for call in self.calls.values():
+            for call in list(self.calls.values()):
                 if isinstance(call.message, m.Request):
                     call.connection = (
                         None  # The broker that has it may be frozen: ask this one too.
@@ -297,7 +301,7 @@ class Session:
 
     def _report_late_put(self, near: Connection, waited: float) -> None:
         now = self.poller.now()
-        for call in self.calls.values():
+        for call in list(self.calls.values()):
             if type(put := call.message) is m.Put:
                 call.sent = call.sent or now - waited
                 if (lag := now - call.sent) > 0:
@@ -317,11 +321,19 @@ class Session:
                 self.bootstrap.add()
             call.connection = self.bootstrap.newest() or (holders[0] if holders else None)
         elif holders is not None:
+            if (
+                type(message) is m.Put
+                and message.slot >= 0
+                and call.segment is not holders[0].segment
+            ):
+                message = call.message = m.Put(message.output, message.time, ticket=message.ticket)
             call.connection = holders[type(message) not in _FOR_NEAR]
             message.shard, message.epoch = self.shard, self._epoch
             call.attachment = self.attachment
         if call.connection is not None:
             call.connection.send(message, call.body)
+        if holders and holders is not self._holders:  # A signal's handler has attached meanwhile.
+            call.displaced = True
 
     def _send_unsent(self) -> None:
         for call in list(self.calls.values()):
@@ -343,7 +355,7 @@ class Session:
         self._detach()
         self.attachment, self._epoch = self.attachment + 1, placement.epoch
         self.row_plans.clear()
-        for poll in self.polls.values():
+        for poll in list(self.polls.values()):
             poll.forget_answers()
         poller, receive, near = self.poller, self._receive, None
         if placement.near.machine == self._locator.machine():
@@ -455,7 +467,7 @@ class Session:
         """The near holder sends a schedule and a read once, whichever get they are for."""
         if type(reply) is m.Schedule and body:
             self.schedules[reply.input] = body
-        for poll in self.polls.values():
+        for poll in list(self.polls.values()):
             if reply.ticket in poll.given_up:
                 poll.hear(reply, body, self.attachment)
 
@@ -464,7 +476,7 @@ class Session:
         if type(message) is m.Put:
             self._saved[message.output] = message.time
         call.reply = reply
-        del self.calls[message.ticket]
+        self.calls.pop(message.ticket, None)
         if call.answered is not None:
             call.answered()
 
