@@ -26,7 +26,11 @@ long get, worked in 0.4.0.
 **Cost.** More moments in which a handler's call is refused. The docs advise a flag.
 
 **Left.** The session was not written to be entered twice, so other false errors may remain. `last15/01` held in 8 runs of
-8, where one in three had failed. No tester has tried this fix.
+8, where one in three had failed.
+
+**The fix caused `last16/01`.** It knew the session's frames by their names, and so compared the `self` of a model's own
+`reset` with the link, which ran the model's `__eq__`. It now goes by their module.
+`test_a_models_own_method_may_have_the_name_of_one_of_ours` shows it.
 
 **Tests.** `test_a_handlers_call_is_refused_while_its_rank_attaches` and the two before it, in
 `tests/runs/test_handlers_that_return.py`. Five of their six cases fail without the fix.

@@ -260,3 +260,18 @@ def test_a_checkpoint_and_a_close_may_be_called_with_no_python_around_them(story
     run.spawn(leave).result()
     status = run.status()
     assert (status.ranks[0].state, status.components[0].restart_time) == ("closed", 10)
+
+
+def test_a_models_own_method_may_have_the_name_of_one_of_ours(story):
+    run = story(pair())
+    ocean, air = run.link("ocean"), run.link("air")
+
+    class Model:
+        def __eq__(self, other):
+            raise ValueError("as an array's truth does")
+
+        def reset(self):
+            put(ocean, ocean.next_time("out"))
+
+    Model().reset()
+    read(air, 0)

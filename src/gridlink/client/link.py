@@ -521,7 +521,7 @@ class Link:
         names = {
             frame.f_code.co_name
             for frame in _around(sys._getframe(1))
-            if frame.f_globals is globals() or frame.f_code.co_name in ("_commit", *_ATTACHING)
+            if frame.f_globals is globals() or frame.f_globals is Session.reset.__globals__
             if frame.f_locals.get("self") in (self, self._session)
         }
         if names & {*barred, *_ATTACHING} or (names and barred and self._session.torn):
