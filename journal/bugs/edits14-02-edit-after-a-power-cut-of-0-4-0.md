@@ -23,3 +23,7 @@ started and stopped with no job.
 since there the refusal might have no way forward. From the code, not tried: also if the cut came before the producer's first checkpoint.
 
 **Test.** `tests/runs/test_edit_after_a_power_cut_of_0_4_0.py`. The half-made replay is in `tests/known_issues/test_gains_and_upgrades.py`.
+
+**The refusal caused `last16/04`,** which an independent tester (a model) found, and which is open. A power cut of synced copies
+also marks a shard as untraced, so an edit after a later cut is refused without need. The refusal was kept, since one job
+ends it, and the old bug was a wrong answer. No fix was tried. `tests/known_issues/test_edit_after_two_power_cuts.py` shows it.

@@ -275,3 +275,25 @@ def test_a_models_own_method_may_have_the_name_of_one_of_ours(story):
 
     Model().reset()
     read(air, 0)
+
+
+@pytest.mark.parametrize("place", ["Session._commit", "Output._answered"])
+def test_a_handler_neither_puts_nor_waits_while_a_get_hears_of_an_earlier_put(story, place):
+    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {}}))
+    air = run.link("air", broker="b1" if place == "Session._commit" else "elsewhere")
+    ocean, plot, refusals = run.link("ocean"), run.link("plot"), []
+
+    def handler():
+        for call in (partial(put, air, 10), lambda: air.next_time("out")):
+            with pytest.raises(gridlink.UsageError, match="inside another call"):
+                call()
+            refusals.append(call)
+
+    with air._lock:  # Or the progress thread might hear it first.
+        air.put("out", 0, {"x": values(0)}, wait=False)
+        striking(lambda name, *_: name == place, handler)
+        while not refusals:
+            with pytest.raises(gridlink.Timeout):
+                air.get("ocean", 0, timeout=0.1)
+    exchange(ocean, air, 0), put(air, 10)
+    read(plot, 0, 10, input="air")

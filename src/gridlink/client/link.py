@@ -51,7 +51,8 @@ from gridlink.wire.report import Failure
 from gridlink.wire.status import Timing
 
 _WAITING_CALLS = "put", "get", "checkpoint", "next_time", "restart_time", "_finish", "_coverage"
-_ATTACHING = "reset", "_move", "_attach", "_confirmed"
+_INDIVISIBLE = "reset", "_move", "_attach", "_confirmed", "_commit", "_acknowledge"
+"""The session's steps in which no other call may be made."""
 _CLOSED = "the link is closed."
 _NESTED = (
     "This call was made inside another call of the same link, as by a signal's handler. Let the "
@@ -172,7 +173,7 @@ class Link:
         With `wait=False` it returns before the acknowledgement. The output's next put, a
         checkpoint and close all wait for that, and raise its error if it has one.
         """
-        nested = self._in_call and self._check_nesting("put", "_commit")
+        nested = self._in_call and self._check_nesting("put")
         if output in self._gated:
             self._pass_gates("put", output, t, inf)
         flow, expected = self._outputs.get(output), None
@@ -229,7 +230,7 @@ class Link:
 
         The read counts as made only once `keep` has been given the frame, and has given it back.
         """
-        nested = self._in_call and self._check_nesting("get", "_commit")
+        nested = self._in_call and self._check_nesting("get")
         if input in self._gated:
             left = self._pass_gates("get", input, t, inf if timeout is None else timeout)
             timeout = timeout and left
@@ -369,7 +370,7 @@ class Link:
 
     def checkpoint(self, t: Any) -> None:
         """Say that this rank can restart at `t`. It returns when that is on two disks."""
-        self._check_nesting("_commit")
+        self._check_nesting("")
         try:
             self._checkpoint(t)
         except GridlinkError as error:
@@ -514,7 +515,7 @@ class Link:
             self._end()
 
     def _check_nesting(self, *barred: str) -> bool:
-        """Whether the caller is inside a call. It may not be in these, nor in an attachment.
+        """Whether the caller is inside a call. It may not be in a barred or indivisible one.
 
         Nor may it recover from an interrupt there, which would drop what that call waits for.
         """
@@ -524,7 +525,7 @@ class Link:
             if frame.f_globals is globals() or frame.f_globals is Session.reset.__globals__
             if frame.f_locals.get("self") in (self, self._session)
         }
-        if names & {*barred, *_ATTACHING} or (names and barred and self._session.torn):
+        if names & {*barred, *_INDIVISIBLE} or (names and barred and self._session.torn):
             raise as_foreign(UsageError(_NESTED))
         return bool(names)
 

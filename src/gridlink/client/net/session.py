@@ -434,7 +434,7 @@ class Session:
         put = call.message
         assert type(put) is m.Put
         if segment.commit(put) and self.ring():
-            self._finish(call, _COMMITTED)
+            self._acknowledge(call, _COMMITTED)
         else:
             self._detach()
 
@@ -461,7 +461,9 @@ class Session:
         ):
             if type(reply) is not m.PutAck:
                 call.body = body
-            self._finish(call, reply)
+                self._finish(call, reply)
+            else:
+                self._acknowledge(call, reply)
 
     def _answer_late(self, reply: m.Reply, body: Body | None) -> None:
         """The near holder sends a schedule and a read once, whichever get they are for."""
@@ -471,12 +473,15 @@ class Session:
             if reply.ticket in poll.given_up:
                 poll.hear(reply, body, self.attachment)
 
+    def _acknowledge(self, call: PendingCall[Any], reply: m.PutAck) -> None:
+        put = call.message
+        assert type(put) is m.Put
+        self._saved[put.output] = put.time
+        self._finish(call, reply)
+
     def _finish(self, call: PendingCall[Any], reply: m.Reply) -> None:
-        message = call.message
-        if type(message) is m.Put:
-            self._saved[message.output] = message.time
         call.reply = reply
-        self.calls.pop(message.ticket, None)
+        self.calls.pop(call.message.ticket, None)
         if call.answered is not None:
             call.answered()
 
