@@ -45,9 +45,9 @@ Their folders had been kept.
 
 Of 80 fresh combinations with `--uneven --archive`, 77 held. The others were `disks9/01`, `disks9/02` and `disks9/05`. A later one was `disks9/06`.
 
-## The finished code
+## The code that CI refused
 
-The source last changed at 62e142a.
+Its source last changed at 62e142a.
 
 | Check | Commit | Result |
 | --- | --- | --- |
@@ -64,3 +64,34 @@ The source last changed at 62e142a.
 - **519813** was the simulator's fault. Its memory raised in Python what the real one raises in C, so a handled error passed for an interrupt. It is mended.
 - **517376** was the simulator's fault too, and is mended. Both holders' disks rot within 3 ms, during a move, and a get raises `DataLost`.
   That is two losses at once, for which that error is promised. See [the two readings](bugs/simulator-rotted-both-disks-in-a-move.md).
+
+## The finished code
+
+The source last changed at e8dc8d7.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `gridlink demo --full`, dense and in blocks, with 50 short steps | e8dc8d7 | 1,492,732,800 values each, none wrong |
+| `make promises` | e8dc8d7 | 15 of 15 |
+| An independent tester's checker of clients' records | e8dc8d7 | Seven runs, no breach. It now has storage, spares, detaching, foreign disks and field edits. It omits Slurm, the tools, C, Fortran, security, upgrades and some promises on waits |
+| The 216 scripts of 0.4.0's bugs | e8dc8d7 | 214 hold. `experiments/21` fails. `leads/05` needs PyTorch, and was not run |
+| 3,000 harsh seeds from 630000 | e8dc8d7 | One failed. 6,500 others held on the commits before it |
+| `make model` | c24eea0 | 119 of 119. No model has changed since 6915c42 |
+
+The chaos at full size, the wheel, the scripts' controls and the measured costs were not repeated.
+
+- **631527** (`--harsh --sick`) fails at 1e8aadd too. After a power cut one holder stays away for over `lost`, and a join raises the documented
+  `NotSaved`. The join began before the cut, so that is 59.93 s after the cut, and the referee wants 60. Neither was changed.
+- `test_a_spare_replaces_a_machine_that_the_demo_loses` once ran into its 240 s, at a load of 130 on 32 cores. Its logs were gone. It took 54 to 146 s
+  in 17 further runs, longer with more load, so it was probably only slow.
+- `tests/cluster/test_founder_dies.py` must strike within about half a second. It failed once under pauses that were injected to find such tests.
+- The changes to `test_lost_quorum.py`, to the simulator's audit, to the killing of children and to Hypothesis' settings had a second reader, who agreed.
+
+Leads with no script or test, all from independent testers (models) or from reading:
+
+- A handler's call inside a greeting may stall, and then raise a false `NotSaved` or `PeerLost`. Under a timer, `DirectSource` raised "dictionary changed
+  size". A handler's `close` inside a `close` gives a bare error.
+- 0.4.0 rewound a run, and then gave checkpoints to a consumer with an idle rank. After the upgrade a get at `restart_time` raised `StepReleased`, once.
+- If an input drops its pair, and one of the two fields gains `extensive`, old frames may stop being turned.
+- A replaced forcing file's coordinates are not checked again. An archive on another grid may drop the standard names that an `initial` file needs.
+- A spare may run again a machine whose ranks had finished.
