@@ -1,4 +1,4 @@
-"""An experiment with cuts, an edit and a merge as 0.4.0 left it, which every later release must
+"""An experiment with cuts, an edit and a merge as each release left it, which every later one must
 resume, rewind and branch.
 
 Never write an archive anew to make this pass. They were made, under that release, by
@@ -55,6 +55,7 @@ fields.x = { units = "K" }
 EDITED = FIRST + 'fields.y = { expr = "x + 7" }\n'
 CARRIED = EDITED.replace("ranks = 2", "ranks = 3")
 EDIT_AT, STOP_AT = 80, 120
+RELEASES = "0.4.0", "0.5.0"
 
 
 def check_reads(air, t):
@@ -117,7 +118,9 @@ def store(archive):
         stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "inheritance"))
 
 
-@pytest.fixture(params=["experiment_0.4.0.tar.gz", "experiment_0.4.0_carried.tar.gz"])
+@pytest.fixture(
+    params=[f"experiment_{r}{end}.tar.gz" for r in RELEASES for end in ("", "_carried")]
+)
 def run(start_run, request):
     run = start_run(CARRIED if "carried" in request.param else EDITED, up=False)
     stored.unpack(request.param, run.dir)
@@ -144,8 +147,9 @@ def test_it_branches_before_its_edit(run):
         branch.close()
 
 
-def test_its_recording_replays_with_the_parts_of_its_merge(tmp_path, monkeypatch):
-    stored.unpack("experiment_0.4.0_recording.tar.gz", tmp_path)
+@pytest.mark.parametrize("release", RELEASES)
+def test_its_recording_replays_with_the_parts_of_its_merge(release, tmp_path, monkeypatch):
+    stored.unpack(f"experiment_{release}_recording.tar.gz", tmp_path)
     monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path))
     with gridlink.join("air", rank=0, grid=GRID) as air:
         for t in range(0, STOP_AT, 10):

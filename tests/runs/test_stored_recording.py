@@ -39,7 +39,9 @@ def store(archive):
         stored.pack(Path(folder), archive, ["*"])
 
 
-@pytest.mark.parametrize("archive", [*WITHOUT_SENT, "recording_0.3.0.tar.gz"])
+@pytest.mark.parametrize(
+    "archive", [*WITHOUT_SENT, "recording_0.3.0.tar.gz", "recording_0.5.0.tar.gz"]
+)
 def test_a_stored_recording_replays_with_its_masks_and_budgets(archive, tmp_path, monkeypatch):
     stored.unpack(archive, tmp_path)
     monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path))
