@@ -83,7 +83,7 @@ static void note_start_failure(const char *reason) {
              GRIDLINK_PYTHON, reason);
 }
 
-static void import_calls(void) {
+static void import_calls(bool own_interpreter) {
     /* numpy's BLAS would start a thread for every core, in every rank. */
     const char *variable = "OPENBLAS_NUM_THREADS";
     char *threads = getenv(variable) ? strdup(getenv(variable)) : NULL;
@@ -92,7 +92,13 @@ static void import_calls(void) {
     threads ? setenv(variable, threads, 1) : unsetenv(variable);
     free(threads);
 
-    if (!calls) {
+    if (calls && own_interpreter) {
+        PyObject *path = PyImport_ImportModule("gridlink.apps.embedding.model_path");
+        Py_XDECREF(path ? PyObject_CallMethod(path, "restore", NULL) : NULL);
+        Py_XDECREF(path);
+    }
+    if (PyErr_Occurred()) {
+        Py_CLEAR(calls);
         PyErr_PrintEx(0);
         note_start_failure("the import failed, as printed above");
     }
@@ -125,7 +131,8 @@ static void after_fork_in_child(void) { after_fork(PyOS_AfterFork_Child); }
 static void start(void) {
     struct sigaction interrupt;
     sigaction(SIGINT, NULL, &interrupt);
-    if (!Py_IsInitialized()) { /* it is, when the model is itself loaded by Python */
+    bool own_interpreter = !Py_IsInitialized(); /* the model may itself be loaded by Python */
+    if (own_interpreter) {
         PyStatus status = start_interpreter();
         if (PyStatus_Exception(status)) {
             note_start_failure(status.err_msg ? status.err_msg : "it exited");
@@ -136,7 +143,7 @@ static void start(void) {
     /* Importing Python's signal module claims SIGINT, whatever the configuration says. */
     Py_XDECREF(PyImport_ImportModule("signal"));
     sigaction(SIGINT, &interrupt, NULL);
-    import_calls();
+    import_calls(own_interpreter);
     PyGILState_Release(lock);
     pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
 }

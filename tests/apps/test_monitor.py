@@ -149,6 +149,16 @@ def test_ranks_move_to_the_model_that_the_other_waits_for():
     assert "6 s instead of 9 s" in told.advice
 
 
+def test_ranks_that_wait_in_their_models_own_sum_hide_no_gain():
+    seen = status(9.0, ocean=9.0, air=3.0)
+    for rank in seen.ranks:
+        if rank.component == "air" and rank.rank:  # They have no sources.
+            rank.timing = msgspec.structs.replace(seen.ranks[0].timing)
+    told = balance(RUN, seen)
+    assert told.ranks == {"ocean": 720, "air": 240}
+    assert "truly have more work: No move" in told.advice
+
+
 def test_models_that_take_turns_get_ranks_by_the_root_of_their_work():
     told = balance(RUN, status(10.0, ocean=9.0, air=1.0, viewer=0.1))
     assert told.ranks == {"ocean": 720, "air": 240}

@@ -78,6 +78,28 @@ def test_a_rewind_takes_the_abandoned_map_alarm_and_colours_off_the_page(watched
         expect(page.locator("#slider")).to_have_attribute("max", "2")
 
 
+def test_a_viewer_that_cannot_join_a_rewound_run_shows_nothing_abandoned(start_run, page):
+    run = start_run(AIR)
+    with run.join("air", grid=GRID) as link:
+        viewer, place = start_guest(run, "--stay", "--grid", "12x6")
+        visit(page, place)
+        for day, x in enumerate([1.0, 2.0, 1e6, 1e9]):
+            put(link, day, x)
+        expect(page.locator("#time")).to_contain_text("2030-01-04")
+    wait_until(lambda: "Ctrl-C" in viewer.output)
+    run.down()
+    assert cli("rewind", "--dir", run.dir, "--to", "2d").returncode == 0
+    run.file.write_text(AIR.replace(', z = "Pa"', ""))
+    assert cli("up", run.file, "--dir", run.dir, "--simulate-machines").returncode == 0
+    with run.join("air", grid=GRID):
+        wait_until(lambda: "has stopped reading" in viewer.output)
+    run.down()
+    expect(page.locator("#headline.fault")).to_contain_text("finished. The viewer has stopped")
+    expect(page.locator("#time")).to_contain_text("2030-01-02")
+    expect(figures(page).first).to_have_text("2")
+    expect(page.get_by_text("The run was rewound.")).to_have_count(1)
+
+
 def test_numbers_keep_their_units_apart_and_their_differences(watched, page):
     _, _, link = watched
     rows = np.arange(6)[:, None]

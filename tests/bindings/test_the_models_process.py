@@ -1,5 +1,10 @@
 """The library leaves a model's environment alone, and its forked children out of the run."""
 
+import os
+import subprocess
+import sysconfig
+import venv
+
 import numpy as np
 import pytest
 
@@ -40,3 +45,23 @@ def test_a_child_does_not_keep_a_dead_rank_alive(start_run, tmp_path):
     finally:
         stay.unlink()
     assert "child: UsageError" in model.result() and "closed" in model.output
+
+
+@pytest.mark.parametrize("variable", ["PYTHONPATH", "PYTHONHOME", "PATH"])
+def test_a_models_own_python_finds_its_modules_after_gridlink_has_started(tmp_path, variable):
+    include, lib, version = sysconfig.get_config_vars("INCLUDEPY", "LIBDIR", "LDVERSION")
+    program = build("own_python.c", tmp_path, f"-I{include}", f"-L{lib}", f"-lpython{version}")
+    venv.create(home := tmp_path / "env", symlinks=True)
+    [packages] = home.glob("lib/*/site-packages")
+    (packages / "scheme.py").write_text("INCREMENT = 1.5")
+    folder = {"PYTHONPATH": packages, "PYTHONHOME": home, "PATH": home / "bin"}[variable]
+    done = subprocess.run(program, env=os.environ | {variable: folder}, capture_output=True)
+    assert done.stdout == b"1.5\n", done.stderr
+
+
+def test_gridlinks_later_imports_ignore_the_models_path(start_run, tmp_path):
+    dataset(np.zeros((2, 2))).to_netcdf(path := tmp_path / "grid.nc")
+    for name in ("netCDF4", "cftime", "scipy"):
+        (tmp_path / f"{name}.py").write_text("raise ImportError('that of another Python')")
+    model = start_run(RUN).start([build("forks.c", tmp_path), path], env={"PYTHONPATH": tmp_path})
+    assert "plugins: " in model.result()

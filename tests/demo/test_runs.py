@@ -77,7 +77,9 @@ def kill_an_ocean_rank_after_step(demo, directory, step):
 
 
 def test_a_day_is_run_and_archived_and_a_spoiled_archive_is_noticed(tmp_path):
-    summary = passed(cli(*SMALL, "--steps", 48, "--dir", tmp_path))
+    summary = passed(done := cli(*SMALL, "--steps", 48, "--dir", tmp_path))
+    key = (tmp_path / "viewer.url").read_text().strip().split("#")[1]
+    assert "viewer.url" in done.stderr and key not in done.stderr + done.stdout
     assert summary["archive_files"] == 2
     assert summary["conservation_error"] < 1e-13
     assert min(summary[key] for key in ("free_seconds", "rank_cpu_ms", "broker_cpu_ms")) > 0

@@ -115,6 +115,8 @@ class Cause(Struct, kw_only=True):
 class Status(Struct, kw_only=True):
     run: str
     generation: int = 0
+    rewinds: tuple[int, ...] = ()
+    """The cut of each rewind that the run has had, in order."""
     causes: list[Cause] = []
     """The gravest first."""
     components: list[ComponentStatus] = []

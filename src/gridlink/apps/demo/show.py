@@ -1,6 +1,7 @@
 """The demo as a person sees it: what is running, and a progress bar."""
 
 import shutil
+import sys
 import tempfile
 from pathlib import Path
 
@@ -45,7 +46,10 @@ def _run(scenario: Scenario, directory: Path) -> None:
         def watch(job: driver.Job) -> None:
             nonlocal url
             if not url and url_file.exists():
-                url = url_file.read_text().strip()
+                is_private = (
+                    sys.stderr.isatty()
+                )  # Others may read a log, and the address has a key.
+                url = url_file.read_text().strip() if is_private else f"the address in {url_file}"
                 console.print(f"Watch it at {url}")
             if done := job.exchanges:
                 bar.update(task, description="Stepping", completed=done - 1)

@@ -1,9 +1,12 @@
 """How to move ranks between components so that they wait less for each other.
 
 The advice assumes that a component's work divides evenly over however many ranks it has.
+
+A rank that waits inside its own model, as in a global sum, seems to be computing. So where a
+component's ranks differ, its work lies between that of its least and its most busy rank.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec import Struct
 
@@ -19,7 +22,7 @@ NEARLY = 0.85
 
 
 class Load(Struct):
-    """One component, in seconds of wall time for each simulated day, at its slowest rank."""
+    """One component, in seconds of wall time for each simulated day."""
 
     ranks: int
     busy: float
@@ -40,7 +43,24 @@ def pace(rank: RankStatus) -> float | None:
 
 
 def balance(run: RunSpec, status: Status) -> Balance:
-    loads = {n: load for n, ranks in by_component(status).items() if (load := _load(ranks))}
+    least, most = (
+        {n: load for n, ranks in by_component(status).items() if (load := _load(ranks, pick))}
+        for pick in (min, max)
+    )
+    uneven = [name for name in most if least[name].busy < NEARLY * most[name].busy]
+    apart = _advise(run, most)
+    in_step = _advise(run, most | {name: least[name] for name in uneven})
+    if in_step == apart or (apart.ranks and in_step.ranks == apart.ranks):
+        return apart
+    return Balance(
+        f"Some ranks of {' and '.join(uneven)} wait for a partner more than the others do. If the "
+        f"others wait for them meanwhile, as in a global sum: {in_step.advice} If the others "
+        f"truly have more work: {apart.advice}",
+        in_step.ranks,
+    )
+
+
+def _advise(run: RunSpec, loads: Mapping[str, Load]) -> Balance:
     producers = {name for name, spec in run.components.items() if spec.outputs}
     models = {name: load for name, load in loads.items() if name in producers}
     if not models:
@@ -58,12 +78,11 @@ def balance(run: RunSpec, status: Status) -> Balance:
     return _move(models, elapsed)
 
 
-def _load(ranks: Sequence[RankStatus]) -> Load | None:
+def _load(ranks: Sequence[RankStatus], pick: Callable[[list[float]], float]) -> Load | None:
     timings = [rank.timing for rank in ranks if rank.timing and rank.timing.model_seconds]
-    busy = max((pace(rank) or 0 for rank in ranks), default=0)
-    if not busy:
+    if not (paces := [seconds for rank in ranks if (seconds := pace(rank))]):
         return None
-    return Load(len(ranks), busy, max(wall(t) * DAY / t.model_seconds for t in timings))
+    return Load(len(ranks), pick(paces), max(wall(t) * DAY / t.model_seconds for t in timings))
 
 
 def _move(models: Mapping[str, Load], elapsed: float) -> Balance:

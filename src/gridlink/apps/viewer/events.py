@@ -12,6 +12,8 @@ _MOST_BROKERS = 4
 def changes(before: Status, after: Status) -> list[Finding]:
     running = {(b.host, b.pid) for b in before.brokers if b.state != "down"}
     now = {(b.host, b.pid) for b in after.brokers if b.state != "down"}
+    if len(after.rewinds) > len(before.rewinds):
+        return [Finding("slow", "The run was rewound.")]
     if now and not now & running:
         return [Finding("well", "All the brokers have started anew.")]
     brokers = list(_of_brokers(before, after))

@@ -37,14 +37,14 @@ class Edition:
         self.kept = SnapshotHistory(history)
         self.alarms = Alarms()
         self.rewinds: int | None = None
-        """How many the run had had when the viewer last joined it."""
+        """How many the run had had when the viewer last looked."""
 
     def follow(self, rewinds: Sequence[int]) -> None:
-        """Before any read of a new job: forget what the run's rewinds have abandoned."""
+        """Forget what the run's rewinds have abandoned."""
         if unheeded := rewinds[self.rewinds or 0 :]:
             self.kept.take_back(min(unheeded))
             self.alarms.take_back(min(unheeded))
-        self.rewinds = len(rewinds)
+        self.rewinds = max(len(rewinds), self.rewinds or 0)
 
 
 class Site:
@@ -64,6 +64,9 @@ class Site:
         if inputs != self._edition.inputs:
             self._edition = Edition(inputs, self._history)
         return self._edition
+
+    def follow(self, rewinds: Sequence[int]) -> None:
+        self._edition.follow(rewinds)
 
     def close(self, await_ending: bool) -> None:
         """Give any open page the time to learn why the viewer exits, and to show the last read."""
@@ -104,8 +107,8 @@ class Site:
         seen, halt = self._watcher.latest(), self.halt
         found = seen.overview.findings[0] if seen.overview and not seen.old else _ASKING
         headline = seen.standstill or halt or found
-        if halt and halt.severity == "fault" and not seen.over:
-            headline = halt
+        if halt and halt.severity == "fault":
+            headline = Finding("fault", f"{headline.text} {halt.text}") if seen.over else halt
         elif headline is halt and found.severity == "fault":
             headline = Finding("fault", f"{halt.text} {found.text}")
         return {

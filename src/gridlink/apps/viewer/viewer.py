@@ -108,7 +108,11 @@ class _Reader:
                     _keep(edition, consumer, read)  # or else it is from before an edit
 
     def await_resumption(self, watcher: Watcher) -> None:
-        while (seen := watcher.latest()).old or seen.generation <= self._generation:
+        """Abandoned snapshots go at once, since the viewer may never join again."""
+        while True:
+            self._site.follow((seen := watcher.latest()).rewinds)
+            if not seen.old and seen.generation > self._generation:
+                break
             time.sleep(0.2)
         self._generation = seen.generation
 

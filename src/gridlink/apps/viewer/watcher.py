@@ -36,6 +36,7 @@ class Sighting(Struct, frozen=True, kw_only=True):
 
     overview: Overview | None = None
     generation: int = 0
+    rewinds: tuple[int, ...] = ()
     at: float = 0.0
     """The Unix time of the overview."""
     old: bool = True
@@ -143,6 +144,7 @@ def _sighting(run: RunSpec, status: Status) -> Sighting:
     return Sighting(
         overview=overview(run, status),
         generation=status.generation,
+        rewinds=status.rewinds,
         at=time.time(),
         old=False,
         standstill=standstill,

@@ -28,6 +28,7 @@ def overview(
     causes: list[Cause],
 ) -> Status:
     status = Status(run=view.spec.name, generation=view.run.generation, causes=causes)
+    status.rewinds = view.run.rewinds
     names = sorted(brokers.known, key=natural_order)
     status.brokers = [_broker(brokers, name, name == coordinator) for name in names]
     absent = set(awaited(view, brokers))
