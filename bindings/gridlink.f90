@@ -71,7 +71,7 @@ module gridlink
     generic :: checkpoint => checkpoint_int32, checkpoint_int64
     generic :: attach => attach_one, attach_several
     procedure :: restart_time, end_time, next_time, close, window, budget, has_sources, explain, timing
-    procedure :: part_fraction, coverage, levels => link_levels
+    procedure :: detach, part_fraction, coverage, levels => link_levels
     procedure :: abort => link_abort, component => link_component
     procedure :: rank => link_rank, ranks => link_ranks
     procedure, private :: attach_one, attach_several
@@ -336,6 +336,13 @@ contains
     if (present(timeout)) seconds = max(timeout, 0.0)
     call settle(c_get(link%handle, terminated(input), t, size(fields, kind=c_int), for_c(fields), &
                       seconds), status)
+  end subroutine
+
+  !> This rank makes no more gets, in any job, so nothing is kept for it. Close the link as usual.
+  subroutine detach(link, status)
+    class(gridlink_link), intent(in) :: link
+    integer, intent(out), optional :: status
+    call settle(c_detach(link%handle), status)
   end subroutine
 
   !> Stopping without it counts as a crash.

@@ -152,6 +152,8 @@ GRIDLINK_CHECKED gridlink_put(gridlink_link *link, const char *output, int64_t t
 /* Fills any of the fields of the input. The timeout is in seconds. */
 GRIDLINK_CHECKED gridlink_get(gridlink_link *link, const char *input, int64_t t, int count,
                               const gridlink_field fields[], double timeout);
+/* This rank makes no more gets, in any job, so nothing is kept for it. Close the link as usual. */
+GRIDLINK_CHECKED gridlink_detach(gridlink_link *link);
 /* Sets *link to NULL on success. Exiting without it counts as a crash. */
 GRIDLINK_CHECKED gridlink_close(gridlink_link **link);
 

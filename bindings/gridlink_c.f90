@@ -170,6 +170,11 @@ module gridlink_c
       real(c_double), value :: timeout
     end function
 
+    integer(c_int) function c_detach(link) bind(c, name="gridlink_detach")
+      import
+      type(c_ptr), value :: link
+    end function
+
     integer(c_int) function c_close(link) bind(c, name="gridlink_close")
       import
       type(c_ptr), intent(inout) :: link

@@ -87,6 +87,7 @@ def test_a_wind_along_the_grids_axes_arrives_as_east(fc, start_run, tmp_path):
         said = said_by(model.result())
         with pytest.raises(PeerLost, match="the wind has dropped"):
             link.get("wind", 180)
+    assert [each.name for each in run.status().components if each.detached] == ["wind"]
     assert list(map(float, said.pop("budget").split())) == budget.tolist()
     assert sum(map(float, said.pop("timing").split()[:3])) > 0
     assert said == {

@@ -254,6 +254,8 @@ class RankRegistry:
         if (spec := self._view.specs[detach.component]).outputs and not spec.inputs:
             return refusal(detach, f"{detach.component} has no inputs, so there is none to end.")
         ranks = self.ranks(detach.component)
+        if detach.life and not self._view.is_guest(detach.component):
+            return self._detach_rank(detach, ranks)
         if detach.life and ranks.lives[detach.rank : detach.rank + 1] == [detach.life]:
             ranks.closed.add(detach.rank)
             self._records.write(f"ranks/{detach.component}", ranks)
@@ -261,6 +263,20 @@ class RankRegistry:
         of_one_run = len(ranks.lives) == 1 or max(ranks.lives) == 1
         if not detach.life or (of_one_run and len(ranks.closed) == len(ranks.lives)):
             self._change(detach.component, detached=True)
+        return m.Okay(detach.ticket)
+
+    def _detach_rank(self, detach: m.Detach, ranks: Ranks) -> m.Reply:
+        """A life that its supervisor is ending cannot give up the reads of the next."""
+        component, rank = detach.component, detach.rank
+        if not 0 <= rank < len(ranks.lives):
+            return refusal(detach, f"the run has no {component} rank {rank}.")
+        if not self.is_replaced(component, rank, detach.life):
+            if detach.life != ranks.lives[rank]:
+                return m.Failed(detach.ticket, FENCED)
+            record = self._view.components[component]
+            gone = record.detached_ranks | {rank}
+            if not record.detached:
+                self._change(component, detached_ranks=gone, detached=len(gone) == len(ranks.lives))
         return m.Okay(detach.ticket)
 
     def _detach_closed_guests(self) -> None:

@@ -66,6 +66,7 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
             replay=new.replay,
             cwd=new.cwd,
             env=new.env,
+            detach_on_close=new.detach_on_close,
             grids={
                 n: replace(g, file=_moved(g.file, files.get(n, ""))) for n, g in old.grids.items()
             },

@@ -24,6 +24,7 @@ def _portable(spec: ComponentSpec) -> ComponentSpec:
         starts_ranks=msgspec.UNSET,
         cwd=msgspec.UNSET,
         env=msgspec.UNSET,
+        detach_on_close=msgspec.UNSET,
         grids={},  # The ranks' grids are compared when they join.
         outputs={
             name: replace(output, fields=dict(sorted(output.fields.items())))

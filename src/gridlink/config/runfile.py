@@ -161,6 +161,7 @@ def _without_inputs(table: Table) -> ComponentSpec:
         "env",
         "checkpoint_every",
         "replay",
+        "detach_on_close",
         "grid",
         "grids",
         "outputs",
@@ -177,6 +178,7 @@ def _without_inputs(table: Table) -> ComponentSpec:
         replay=table.choice("replay", ("exact", "keep-first", "rewind"), "exact"),
         cwd=extent.folder_of(table) if "cwd" in table else UNSET,
         env=extent.variables_of(table) or UNSET,
+        detach_on_close=table.flag("detach_on_close") or UNSET,
         grids=grids,
         outputs={name: _output(t) for name, t in table.named("outputs", MAX_PER_COMPONENT)},
     )
@@ -197,6 +199,8 @@ def _with_inputs(
             inputs[name] = read_input(entry, producers)
         if len(inputs) > MAX_PER_COMPONENT:
             entry.fail("", f"a component has at most {MAX_PER_COMPONENT} inputs, or their parts.")
+    if spec.detach_on_close and not inputs:
+        table.fail("detach_on_close", "this component has no inputs to give up. Remove the key.")
     used = {entry.grid for entry in inputs.values()} | {o.grid for o in spec.outputs.values()}
     for name in spec.grids:
         if name != MAIN_GRID and name not in used:

@@ -196,6 +196,7 @@ class ComponentSpec(Struct, frozen=True, kw_only=True):
     """Whether the command calls a launcher. Unset, its words decide."""
     cwd: str | UnsetType = UNSET
     env: dict[str, str] | UnsetType = UNSET
+    detach_on_close: bool | UnsetType = UNSET
 
 
 class RunSpec(Struct, frozen=True, kw_only=True):

@@ -222,6 +222,8 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     restarts: int = 0
     """When it rises, every machine with a share of its ranks starts them again."""
     detached: bool = False
+    detached_ranks: frozenset[int] = frozenset()
+    """Those that have detached themselves, for good. The last of them detaches the component."""
     guest: ComponentSpec | None = None
     checkpoints: tuple[int, ...] | None = None
     """The complete ones that are, or may become, cuts. An earlier release knew only the last."""

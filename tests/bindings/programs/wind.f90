@@ -55,5 +55,6 @@ program wind
   call link%timing(spent(1), spent(2), spent(3), spent(4))
   print "(a, 4es12.3)", "timing:", spent
   call link%explain("thinking")
+  call link%detach()
   call link%abort("the wind has dropped")
 end program

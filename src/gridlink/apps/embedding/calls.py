@@ -148,6 +148,10 @@ def get(joined: int, name: str, t: int, fields: list[Field], timeout: float) -> 
     _live(joined).get(name, t, fields, None if timeout < 0 else timeout)
 
 
+def detach(joined: int) -> None:
+    _live(joined).link.detach()
+
+
 def close(joined: int) -> None:
     if joined in _links:
         _links[joined].close()

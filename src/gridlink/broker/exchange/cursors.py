@@ -50,6 +50,11 @@ class CursorReporter:
     def members(self) -> dict[int, RankState]:
         return self._epoch.state.members[self._coupling.consumer]
 
+    @property
+    def detached(self) -> frozenset[int]:
+        record = self._epoch.view.components.get(self._coupling.consumer)
+        return record.detached_ranks if record else frozenset()
+
     def follow(self, tables: Mapping[str, SendTable], unused: Mapping[int, list[int]]) -> None:
         """A shard without a table is only told that nothing of it is needed."""
         self._unused = unused
@@ -168,6 +173,8 @@ class CursorReporter:
     def report(self, unread: Mapping[int, int]) -> None:
         name, members = self._coupling.name, self.members
         kept = {rank: member.cursors[name].kept for rank, member in members.items()}
+        if done := dict.fromkeys(self.detached, m.ANY):
+            unread, kept = {**unread, **done}, kept | done
         closed = {rank: (self._coupling.consumer, rank) in self._closes.final for rank in members}
         self._reports += 1
         ranks: list[int] = []

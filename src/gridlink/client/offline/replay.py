@@ -242,6 +242,9 @@ class ReplayLink(Link):
         with self._lock:
             yield
 
+    def detach(self) -> None:
+        """A recording is kept in any case."""
+
     def explain(self, reason: str) -> None:
         """Nobody waits for a replay."""
 

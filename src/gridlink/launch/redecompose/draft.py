@@ -214,6 +214,7 @@ class _Change:
             checkpoints=cuts,
             whole_from={each.name: self._readings[each.key].whole_from for each in inputs},
             detached=old.detached,
+            detached_ranks=old.detached_ranks if name in self._same_ranks else frozenset(),
             timeless=old.timeless,
             archives=old.archives and is_archiver(self._stored_run, self.run, name),
             history=view.run.history,

@@ -81,7 +81,7 @@ class CommitCheckpointReply(Reply):
 class Detach(Request):
     component: str
     life: int = 0
-    """Of a guest that is closing. If another has taken its place, that one stays."""
+    """Of a rank that speaks for itself. If another has taken its place, that one stays."""
     rank: int = 0
 
 
