@@ -15,8 +15,8 @@ Gridlink. Until then each put, checkpoint or close raises it again.
 
 Leaving the put in flight was rejected: a `close` in a `finally` would then repeat an error that the model had caught.
 
-**Left.** A `close` that has such an error ends the link. If that ending is interrupted, the model gets the interrupt, and a second `close`
-returns, as on any link that has ended.
+A `close` that has such an error ends the link. If that ending was interrupted, a second `close` used to return, as on any link that has
+ended. It now raises the error, once.
 
 **Cost.** After an interrupt, a put may first wait for another output's put.
 

@@ -48,3 +48,17 @@ def test_no_close_passes_over_a_put_that_came_too_late(story, call):
     hide_error(call, ocean)
     with pytest.raises(gridlink.RunStopped, match="t=10"):
         ocean.close()
+
+
+def test_nor_does_a_second_close_once_the_first_was_interrupted_as_it_ended_the_link(story):
+    run = story(pair(max_behind=20))
+    run.link("air")
+    put(ocean := run.link("ocean", broker="elsewhere"), 0)
+    run.down()
+    ocean.put("out", 10, {"x": values(10)}, wait=False)
+    striking(lambda name, *_: name == "Poller.close", raising(KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        ocean.close()
+    with pytest.raises(gridlink.RunStopped, match="t=10"):
+        ocean.close()
+    ocean.close()
