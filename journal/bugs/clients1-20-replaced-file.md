@@ -14,3 +14,6 @@ replaced by an equal one. Its longitudes and latitudes are not compared again.
 **Cost.** The time coordinate is read with each record.
 
 **Test.** tests/bindings/test_forcing_dates.py.
+
+**Later.** A flipped file was still read upside down. The coordinates of cells and levels, the time bounds and the labels that give meaning are now compared too.
+Coordinates are read again only when the file's inode, size or change time differs. Test: `test_a_file_that_is_replaced_in_mid_job_must_mean_the_same`.

@@ -16,3 +16,6 @@
 
 **What is left.** Whole numbers that rise by 1 from about 0 or above pass. 0 to 359 on a grid from −180 is the same array whether it holds longitudes or column numbers, and the second is common
 and right. An expected failure in tests/known_issues/test_forecasts_and_means.py shows it.
+
+**Closed.** A count that is exactly the rank's centres, reversed or half a turn away, has two readings and is refused; the remedy is to drop it. Forcing and
+`initial` files, whose unitless axes were not compared at all, follow the same rule. Other shifts of a count pass, since each rank may number its own columns.

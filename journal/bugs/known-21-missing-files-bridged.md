@@ -27,3 +27,7 @@ Test: `test_every_second_record_is_made_up_only_on_request`.
 
 **What is left.** Gaps that mimic a forecast, and those of four or more records in five. Both are, time for time, ordinary files. Refusing all
 changes of frequency was the first fix's effect on single files, and was reported as `values2/08`.
+
+**The rule that stands.** Without bounds, every step that is longer than the shortest needs `--max-gap`; months count as alike. The one exception is a forecast
+that says so, with one start or a growing lead: analyses from GRIB carry the same labels. Means that `--stamped` dates used to stretch over evenly missing records, and now
+follow the same rule. It costs the option for a real change of frequency, and for a first half step. Tests: tests/bindings/test_doubtful_input.py.

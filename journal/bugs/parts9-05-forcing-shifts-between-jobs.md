@@ -17,3 +17,6 @@ rejected: other files with other dates may be meant to count from their own begi
 either, as another tester found (`parts10/06`). It now does, which `test_nor_do_they_in_a_branch` shows.
 
 **Tests.** `test_without_a_start_files_that_begin_later_do_not_shift_the_series`, and tests/known_issues/test_files_and_settings.py.
+
+**Closed.** Saved puts with no note are now refused too, and files with `--cycle` are noted. The new `--origin DATE` states time 0 once, in place of removing the note.
+It also lets a chain go on without its oldest files. Test: `test_later_files_go_on_from_the_origin_that_is_stated`.

@@ -15,3 +15,6 @@
 **Test.** `test_a_coordinate_that_is_marked_as_the_axis_is_held_to_the_levels`.
 
 **What is left.** `[sst, sst, sst]` for a mixed layer is right input, and has the same labels as the wrong list. An expected failure in tests/known_issues/test_forecasts_and_means.py shows it.
+
+**Closed.** That list is refused, and the message names `drop_vars`. So is one level that was spread along a new dimension. Any sole coordinate that is marked as vertical
+is compared, in a file too.

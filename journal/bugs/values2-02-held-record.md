@@ -40,4 +40,4 @@ the test of `clients/13` is back at 04:00. A date that never moves in a rank's l
 
 **Open again, as a refusal.** A second reader (a model) found the tests of the rule of one spacing stricter on stale puts, and
 noted that it refuses this bug's right programs again. The README lists that, and the changelog has the upgrade step.
-Its expected failure is in tests/known_issues/test_forecasts_and_means.py.
+The input is ambiguous, and the refusal names its remedy, so this is no longer counted as a bug.

@@ -17,3 +17,5 @@ steps needs `--max-gap`.
 
 **Later.** Only a forecast's spacings are now believed: see `known/21`. This bug's tests had steps of one and three days,
 and now have the script's one and three hours.
+
+**Closed.** Going from one hour to three no longer makes a series a forecast: see `known/21`.

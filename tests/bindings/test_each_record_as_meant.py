@@ -75,7 +75,9 @@ def test_every_second_record_may_not_be_missing_at_the_end(unit, split, tmp_path
     ids=["a forecast", "days and then months"],
 )
 def test_a_series_may_slow_down(hours, split, tmp_path):
-    assert put(opened(series(np.array(hours) / 24, split), tmp_path), [0.5, 7]) == [0.5, 7]
+    files, longest = series(np.array(hours) / 24, split), 3600 * int(np.diff(hours).max())
+    refused("--max-gap", run_file(), files, tmp_path)
+    assert put(opened(files, tmp_path, max_gap=longest), [0.5, 7]) == [0.5, 7]
 
 
 def seasons(days, method=""):

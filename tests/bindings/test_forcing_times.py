@@ -86,17 +86,21 @@ def test_a_mean_without_bounds_is_placed_by_its_stamp(stamps, stamped, days, tmp
 
 @pytest.mark.parametrize(
     "days",
-    [
-        MONTHS,
-        [0, 10, 20, 31, 41, 51, 59, 69],
-        [0, 0.5, 1.5, 2.5, 3.5],
-        [0, 7, 14, 21, 22, 23, 24],
-        [0, 9],
-    ],
-    ids=["months", "thirds of months", "a first half step", "a new frequency", "two records"],
+    [MONTHS, [0, 10, 20, 31, 41, 51, 59, 69], [0, 9]],
+    ids=["months", "thirds of months", "two records"],
 )
 def test_uneven_steps_are_not_gaps(days, tmp_path):
     assert values_at([0.25, 3], [uniform(days, days)], tmp_path) == [0.25, 3]
+
+
+@pytest.mark.parametrize(
+    ("days", "gap"), [([0, 0.5, 1.5, 2.5, 3.5], "1d"), ([0, 7, 14, 21, 22, 23, 24], "7d")]
+)
+def test_a_change_of_spacing_is_bridged_only_on_request(days, gap, start_run, tmp_path):
+    data, text = [uniform(days, days)], run_file('["x"]', every="6h")
+    refused(f"--max-gap {gap}", text, data, tmp_path)
+    with forced(start_run(text), saved(data, tmp_path), grid_of(1), "--max-gap", gap) as get:
+        assert [4 * get(n * DAY / 4)["x"][0, 0] for n in range(13)] == pytest.approx(range(13))
 
 
 def test_a_gap_is_bridged_only_on_request(start_run, tmp_path):

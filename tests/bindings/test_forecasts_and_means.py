@@ -66,6 +66,9 @@ def test_seasons_that_can_be_placed_are_read(days, stamped, tmp_path):
 
 def test_a_forecast_with_a_file_for_each_record_may_change_its_frequency(tmp_path):
     files = [uniform([hour], [hour / 24]) for hour in [*range(4), *range(6, 22, 3)]]
+    refused("--max-gap 3h", run_file(), files, tmp_path)
+    for file in files:
+        file.time.attrs["reference_time"] = 1893456000.0  # As wgrib2 marks a forecast.
     assert put(opened(files, tmp_path), np.array([2, 4, 20]) / 24) == [2, 4, 20]
 
 

@@ -18,7 +18,6 @@ from tests.harness import gridlink_command
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
-@open_bug("known/21")
 def test_four_of_five_records_that_are_missing_at_an_end_are_a_gap(tmp_path):
     days = [0, 5, 10, 15, 16, 17, 18]
     data = outcome(opened, [uniform(days, days)], tmp_path, until=9 * DAY)
@@ -46,7 +45,6 @@ def test_a_mask_widens_for_a_record_that_the_sample_missed(start_run, tmp_path, 
     promised(error is None, error)
 
 
-@open_bug("parts9/05")
 def test_later_files_do_not_shift_the_series_in_the_first_job_after_0_4_0(start_run, tmp_path):
     paths = saved([dataset(np.ones((3, 2, 4)), days=range(d, d + 3)) for d in (0, 3, 6)], tmp_path)
     run = start_run(run_file(start="", read="max_behind = 9"))
@@ -67,7 +65,6 @@ def test_a_netcdf_4_file_is_read_while_another_program_appends_to_it(tmp_path):
     promised(not isinstance(found, ConfigError), found)
 
 
-@open_bug("clients13/04")
 def test_full_cover_that_is_packed_in_single_precision_is_no_more_than_1(tmp_path):
     cover = uniform([1, 1], [0, 1], units="1")
     cover.x.encoding = {"dtype": "i2", "scale_factor": np.float32(0.001), "_FillValue": -999}

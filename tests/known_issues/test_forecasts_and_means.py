@@ -5,7 +5,6 @@ import xarray as xr
 
 from gridlink import ConfigError, Grid, UsageError
 from tests.bindings.test_arrays_as_meant import run_of
-from tests.bindings.test_dates_and_zeros import put_dated
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_labels import winds_on_a_turned_grid
 from tests.bindings.test_forcing_times import uniform
@@ -13,7 +12,6 @@ from tests.bindings.test_level_order import DEPTHS, at_depths, started
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
-@open_bug("values2/08")
 def test_files_that_are_missing_at_a_forecasts_spacing_are_a_gap(tmp_path):
     files = [uniform([hour], [hour / 24]) for hour in [*range(6), *range(6, 30, 3)]]
     got = outcome(opened, files, tmp_path)
@@ -30,13 +28,6 @@ def test_eastward_winds_are_not_turned_for_a_guest_with_another_folder(start_run
     promised(isinstance(got, ConfigError) or np.allclose(got["a"], 1), "they are turned")
 
 
-@open_bug("values2/02")
-def test_the_record_in_force_may_be_put_where_records_get_sparser(start_run):
-    got = outcome(put_dated, start_run, "2030-01-01", [0, 1, 2, 3, 3, 3, 6])
-    promised(got == 7, got)
-
-
-@open_bug("clients9/03")
 def test_longitudes_with_no_units_that_could_be_column_numbers_are_checked(start_run):
     grid = Grid.rectilinear(np.arange(-180.5, 180), [0, 1])
     field = xr.DataArray(np.ones(grid.shape), {"x": np.arange(360.0)}, ("y", "x"))
@@ -45,7 +36,6 @@ def test_longitudes_with_no_units_that_could_be_column_numbers_are_checked(start
     promised(isinstance(got, UsageError), "it is put half a turn away")
 
 
-@open_bug("values10/05")
 def test_a_list_that_repeats_a_level_is_held_to_the_run_files(start_run):
     with started(start_run, DEPTHS).join("sea") as link:
         got = outcome(link.put, "out", 0, {"z": list(at_depths(100, 100, 100))})

@@ -35,7 +35,7 @@ def reduced_grid(west=0):
     return gridlink.Grid.polygons(lon, lat)
 
 
-def force(run, until):
+def force(run, until, *options):
     """0.3.0 masked the north, which the first field lacks."""
     t2m = np.arange(4.0)[:, None, None] + np.ones((2, 4))
     sst = np.where([[True], [False]], t2m, np.nan)
@@ -44,7 +44,7 @@ def force(run, until):
         {"sst": (("time", "lat", "lon"), sst), "t2m": (("time", "lat", "lon"), t2m)},
         {"time": time, "lat": [-45.0, 45], "lon": [45.0, 135, 225, 315]},
     ).to_netcdf(run.path / "in.nc")
-    command = gridlink_command("stand-in", "files", "in.nc", "--until", until)
+    command = gridlink_command("stand-in", "files", "in.nc", "--until", until, *options)
     return run.start(command, rank=0, env={"PYTHONPATH": os.environ.get("PYTHONPATH", "")}).result()
 
 
@@ -69,7 +69,7 @@ def resumed(start_run):
 
 def test_they_go_on_with_their_grids_and_say_so(start_run, monkeypatch, caplog):
     run = resumed(start_run)
-    assert "as Gridlink 0.3.0 made it" in force(run, "3d")
+    assert "as Gridlink 0.3.0 made it" in force(run, "3d", "--origin", "2030-01-01")
     for variable, first in (("GRIDLINK_RECORD", 1), ("GRIDLINK_REPLAY", 0)):
         monkeypatch.setenv(variable, str(run.dir / "recording"))
         with run.join("model", grid=reduced_grid()) as link:

@@ -82,8 +82,8 @@ def write_files(folder):
     write(folder / "wind.nc", axes | {"angle": angle, "u": component, "v": component})
 
 
-def wind(run, until):
-    command = gridlink_command("stand-in", "wind", run.path / "wind.nc", "--until", until)
+def wind(run, until, *options):
+    command = gridlink_command("stand-in", "wind", run.path / "wind.nc", "--until", until, *options)
     return run.start(command, 0).result()
 
 
@@ -216,7 +216,7 @@ def test_a_history_file_that_is_unclear_as_cf_goes_on(run):
 
 
 def test_a_stand_in_whose_vectors_name_an_angle_goes_on(run):
-    assert "as Gridlink 0.4.0 made it" in wind(run, "3h")
+    assert "as Gridlink 0.4.0 made it" in wind(run, "3h", "--origin", "2031-01-01")
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from gridlink import ConfigError, EndOfStream, GridlinkError, Link, RunHandle, join
 from gridlink.apps.wider_masks import as_stored_or_wider
-from gridlink.forcing import Forcing, ForcingData, HiddenValues
+from gridlink.forcing import Forcing, ForcingData, HiddenValues, date_at
 from gridlink.util.durable import write_whole
 
 log = logging.getLogger(__name__)
@@ -42,23 +42,30 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
         log.warning("%s puts only the region that the run reads. The rest is masked.", component)
     with link:
         if link.run_id and data.origin is not None:
-            _keep_origin(handle, link, data.origin)
+            _keep_origin(handle, link, *data.origin, is_stated=bool(forcing.origin))
         _serve(link, data)
 
 
-def _keep_origin(handle: RunHandle, link: Link, origin: int) -> None:
+def _keep_origin(
+    handle: RunHandle, link: Link, origin: int, calendar: str, is_stated: bool
+) -> None:
     """Once a step is put, files that begin at another time would shift the rest of the series."""
-    note, own = handle.path / f"{link.component}.origin", str(origin).encode()
-    if note.exists():
-        if note.read_bytes() == own:
-            return
-        if any(link.next_time(name) > link.run.begin for name in link.spec.outputs):
-            raise ConfigError(
-                f"The run has no `start`, so time 0 is when the files of {link.component} begin, "
-                "and these begin at another time than those of its earlier puts. Give it the same "
-                f"first files as before. If the shift is meant, remove {note}."
-            )
-    write_whole(note, own, 0o666)
+    note, noted = handle.path / f"{link.component}.origin", None
+    with suppress(FileNotFoundError, ValueError):
+        noted = int(note.read_bytes())
+    if noted == origin:
+        return
+    outputs = link.spec.outputs.items()
+    has_put = any(link.next_time(name) >= link.run.begin + each.every for name, each in outputs)
+    others_may_have = noted is not None and link.spec.ranks > 1
+    if (has_put or others_may_have) and not is_stated:
+        earlier = "is not on record" if noted is None else f"was {date_at(noted, calendar)}"
+        raise ConfigError(
+            f"The run has no `start`, so time 0 would be {date_at(origin, calendar)}, when these "
+            f"files begin. For the earlier puts of {link.component} it {earlier}. Say which of "
+            "the files' dates is time 0, with --origin DATE."
+        )
+    write_whole(note, str(origin).encode(), 0o666)
 
 
 def _declare(handle: RunHandle, component: str) -> None:

@@ -1,5 +1,5 @@
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import typer
 from typer import Argument, Option
@@ -19,9 +19,21 @@ def command(
         Literal["linear", "hold"], Option(help="The value between two records.")
     ] = "linear",
     stamped: Annotated[
-        Literal["start", "middle", "end"] | None,
-        Option(help="Where in its interval a mean is dated, if it has no time bounds."),
+        list[str] | None,
+        Option(
+            metavar="[VARIABLES=]WHERE",
+            help="Where a mean with no time bounds is dated: start, middle or end. A snapshot is "
+            "instant.",
+        ),
     ] = None,
+    origin: Annotated[
+        str,
+        Option(
+            metavar="DATE",
+            help="The files' date at time 0, in a run with no start.",
+            show_default="their beginning",
+        ),
+    ] = "",
     cycle: Annotated[
         str,
         Option(metavar="DURATION", help="Repeat the records at this period, such as 1y or 1d."),
@@ -47,6 +59,7 @@ def command(
     from gridlink import RunHandle
     from gridlink.apps.stand_in import stand_in
     from gridlink.forcing import Forcing, parse_cycle
+    from gridlink.forcing.records import Stamped
 
     pairs = [entry.partition("=") for entry in variable or []]
     if not all(all(pair) for pair in pairs):
@@ -58,5 +71,17 @@ def command(
         raise typer.BadParameter(
             f"{error} Whole years are 1y, 2y and so on.", param_hint="--cycle"
         ) from None
-    forcing = Forcing(files, names, between, period, until, stamped, max_gap or 0, keep_mask)
+    stamps: dict[str, Any] = {}
+    for entry in stamped or []:
+        variables, _, where = entry.rpartition("=")
+        for name in variables.split(","):
+            if where not in get_args(Stamped) or stamps.setdefault(name, where) != where:
+                raise typer.BadParameter(
+                    "Give one of start, middle, end and instant, alone or as in rain,snow=end.",
+                    param_hint="--stamped",
+                )
+    others = stamps.pop("", None)
+    forcing = Forcing(
+        files, names, between, period, until, others, max_gap or 0, keep_mask, stamps, origin
+    )
     stand_in(RunHandle(folder), component, forcing)

@@ -9,9 +9,9 @@ from gridlink.grids.dimensions import is_doubtful, role_of
 from gridlink.grids.files.coordinates import Survey, is_rotated
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.outline import Outline
-from gridlink.grids.files.values import fitting_dimensions, points_of, spread
+from gridlink.grids.files.values import axis_values, fitting_dimensions, points_of, spread
 from gridlink.grids.grid import Grid
-from gridlink.grids.placement import axis_of, is_mirrored, misplacement
+from gridlink.grids.placement import axis_of, is_elsewhere, is_mirrored, misplacement
 
 Dimensions = tuple[str, ...]
 
@@ -85,7 +85,20 @@ class GridCheck:
                 f"columns first in {dimensions[::-1]}. Give it longitudes and latitudes, or name "
                 'the dimension of the grid\'s rows "y", and put it before the other, "x".'
             )
-        return misplacement(cells, places, *points)
+        return misplacement(cells, places, *points) or self._other_order(file, dimensions)
+
+    def _other_order(self, file: File, dimensions: Dimensions) -> str:
+        """An `x` or `y` that is not called a longitude or a latitude may still hold them."""
+        cells, places = self._cells, np.arange(len(self._cells))
+        for name in dimensions if cells.rectilinear else ():
+            role, is_own = role_in(file, name), name in own_axes(file, dimensions).values()
+            if role not in ("x", "y") or is_own or axis_values(file, name) is None:
+                continue
+            in_degrees = (file.text(name, "units") or "deg").lower().startswith("deg")
+            values = spread(file, name, dimensions, cells=cells.index)
+            if in_degrees and is_elsewhere(cells, places, role, values):
+                return f'"{name}" has the centres in another order (drop it if it only counts)'
+        return ""
 
     def _is_unclear(self, file: File, variable: str, dimensions: Dimensions) -> bool:
         """Whether only names transpose it, and they may mislead: a curvilinear grid's rows are

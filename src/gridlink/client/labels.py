@@ -1,7 +1,7 @@
 """A put's labelled arrays as plain ones. What an array says about itself is used or checked."""
 
 import sys
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from functools import cache, partial
 from typing import TYPE_CHECKING, Any
 
@@ -10,15 +10,15 @@ from numpy.typing import ArrayLike
 
 from gridlink.client.frame import Frame
 from gridlink.client.gathering import gathered, is_sequence
-from gridlink.client.level_check import REORDERED, is_reordered, other_levels
+from gridlink.client.level_check import REORDERED, is_reordered, other_levels, own_coordinate
 from gridlink.client.stamps import Stamps
 from gridlink.config.coupling import Coupling
 from gridlink.config.directions import on_earth, on_grid
 from gridlink.config.meaning import component_of, disagreement, put_vectors
-from gridlink.config.spec import SCALARS, FieldSpec, RunSpec
+from gridlink.config.spec import SCALARS, FieldSpec, Levels, RunSpec
 from gridlink.config.units import same_units
 from gridlink.errors import UsageError
-from gridlink.grids.dimensions import role_of, tile_of
+from gridlink.grids.dimensions import tile_of
 from gridlink.grids.labelled import Arranger
 from gridlink.plan.registration import Registration
 
@@ -99,10 +99,11 @@ class Labels:
             return gathered(getattr(values, "magnitude", values), f'field "{name}"')
         if hasattr(quantity, "magnitude"):
             array = array.copy(data=quantity.magnitude)
+        check_levels = partial(_check_stack, spec, array)
         if self._outputs[output].grid == SCALARS:  # It has no place, wherever it was taken from.
             array = array.drop_vars([key for key, each in array.coords.items() if not each.ndim])
         try:
-            array = self._arrangers[output].arranged(array, levels, partial(_check_levels, spec))
+            array = self._arrangers[output].arranged(array, levels, check_levels)
             array = _decoded(array)
         except ValueError as error:
             raise UsageError(f'field "{name}" {error}') from None
@@ -125,47 +126,53 @@ class Labels:
                 )
 
 
-def _check_levels(spec: FieldSpec, axis: "xarray.DataArray") -> None:
-    units, positive = (str(axis.attrs.get(key, "")) for key in ("units", "positive"))
-    if spec.coordinate and is_reordered(spec.coordinate, axis, units, positive):
-        raise ValueError(REORDERED)
-    if not (spec.coordinate and _is_own(axis)):
+def _check_levels(levels: Levels, axes: Mapping[str, tuple[Any, Any]], dimension: str = "") -> None:
+    """`axes` has each coordinate's value at every level, and its attributes."""
+    labels = {name: each for name, (_, each) in axes.items()}
+    varying = {name: each for name, (values, each) in axes.items() if len(set(values)) > 1}
+    for name, each in varying.items():
+        units, positive = (str(each.get(key, "")) for key in ("units", "positive"))
+        if is_reordered(levels, axes[name][0], units, positive):
+            raise ValueError(REORDERED)
+    if not (own := own_coordinate(varying, dimension) or own_coordinate(labels, dimension)):
         return
-    if problem := other_levels(spec.coordinate, axis, units):
-        is_whole = any(not np.mod(each, 1).any() for each in (axis.values, spec.coordinate.values))
+    values, units = axes[own][0], str(labels[own]["units"])
+    if problem := other_levels(levels, values, units):
+        is_whole = any(not np.mod(each, 1).any() for each in (values, levels.values))
         if is_whole and same_units(units, "1"):
             return  # Either may only number the levels.
-        raise ValueError(f"{problem}. Interpolate it, or correct its coordinate or the run file.")
+        raise ValueError(
+            f"{problem}. Interpolate it, or correct its coordinate or the run file. If it is to "
+            f'stand for those levels as it is, put it with .drop_vars("{own}").'
+        )
 
 
-def _is_own(axis: "xarray.DataArray") -> bool:
-    """Whether it is its dimension's coordinate. Any other may be a thickness, or a layer's top."""
-    along = {name: each.attrs for name, each in axis.coords.items() if each.ndim}
-    marked = [name for name, labels in along.items() if str(labels.get("axis")) == "Z"]
-    stands_in = marked == [axis.name] and "units" not in along.get(axis.dims[0], {})
-    return axis.dims == (axis.name,) or stands_in
+def _check_stack(spec: FieldSpec, array: "xarray.DataArray", dimension: Hashable) -> None:
+    """A level that was repeated along the dimension may have kept its scalar coordinate."""
+    if spec.coordinate:
+        axes = {
+            str(name): (np.broadcast_to(each.values, spec.levels), each.attrs)
+            for name, each in array.coords.variables.items()
+            if each.dims in ((), (dimension,)) and each.dtype.kind in "fiu"
+        }
+        _check_levels(spec.coordinate, axes, str(dimension))
 
 
 def _check_listed_levels(name: str, spec: FieldSpec, levels: list[Any]) -> None:
     """Each may say which level it is, as one of an array's does once it is selected."""
-    if len(levels) != spec.levels or any(level is None for level in levels):
+    if not spec.coordinate or len(levels) != spec.levels or any(each is None for each in levels):
         return
-    import xarray
-
     axes = {}
     for key, first in levels[0].coords.items():
         found = [level.coords.variables.get(key) for level in levels]
         if all(c is not None and not c.ndim and c.dtype.kind in "fiu" for c in found):
             values, units = [c.item() for c in found], {str(c.attrs.get("units")) for c in found}
-            if len(set(values)) == len(levels) > 1 and len(units) == 1:
-                axes[key] = values, first.attrs
-    vertical = [key for key, (_, labels) in axes.items() if role_of(key, labels) == "z"]
-    for key, (values, labels) in axes.items():
-        along = [key] if vertical == [key] else None
-        try:
-            _check_levels(spec, xarray.DataArray(values, dims=along, name=key, attrs=labels))
-        except ValueError as error:
-            raise UsageError(f'field "{name}" {error}') from None
+            if len(units) == 1:
+                axes[str(key)] = values, first.attrs
+    try:
+        _check_levels(spec.coordinate, axes)
+    except ValueError as error:
+        raise UsageError(f'field "{name}" {error}') from None
 
 
 def _as_data_array(values: Any) -> "xarray.DataArray | None":

@@ -1,7 +1,9 @@
 """Whether labelled data is on the run file's levels, and has them in their order."""
 
 import re
+from collections.abc import Mapping
 from contextlib import suppress
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -9,10 +11,27 @@ from numpy.typing import ArrayLike
 from gridlink.config.spec import Levels
 from gridlink.config.units import conversion, same_units
 from gridlink.grids.arrays import Floats
+from gridlink.grids.dimensions import role_of
 
 REORDERED = "has the run file's levels in another order. Reorder it, or the run file's values."
 _ROUNDED = 0.02
 """The share of the largest level by which a run file may have rounded the others."""
+_VERTICAL = "depth", "height", "altitude", "air_pressure", "sea_water_pressure"
+
+
+def own_coordinate(labels: Mapping[str, Mapping[str, Any]], dimension: str = "") -> str:
+    """Which of these coordinates gives the levels, if any. Others may be thicknesses, or tops.
+
+    It has units, and is the dimension's, or else the only one that is marked as vertical.
+    """
+    labels = {name: each for name, each in labels.items() if "units" in each}
+    axes = [name for name, each in labels.items() if str(each.get("axis")) == "Z"]
+    marked = axes or [
+        name
+        for name, each in labels.items()
+        if role_of(name, each) == "z" or str(each.get("standard_name")) in _VERTICAL
+    ]
+    return dimension if dimension in labels else marked[0] if len(marked) == 1 else ""
 
 
 def is_reordered(levels: Levels, given: ArrayLike, units: str, positive: str) -> bool:

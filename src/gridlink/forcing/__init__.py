@@ -3,6 +3,15 @@
 from gridlink.forcing.cycle import Years, parse_cycle
 from gridlink.forcing.data import Forcing, ForcingData
 from gridlink.forcing.grid import HiddenValues
+from gridlink.forcing.time_axis import date_at
 from gridlink.regrid.mapfile import masks_any_source
 
-__all__ = ["Forcing", "ForcingData", "HiddenValues", "Years", "masks_any_source", "parse_cycle"]
+__all__ = [
+    "Forcing",
+    "ForcingData",
+    "HiddenValues",
+    "Years",
+    "date_at",
+    "masks_any_source",
+    "parse_cycle",
+]

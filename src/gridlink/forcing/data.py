@@ -28,6 +28,7 @@ from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for, turns
 from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, record_units
+from gridlink.forcing.time_axis import seconds_at
 from gridlink.forcing.zeros import ZeroCheck
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
@@ -56,6 +57,9 @@ class Forcing:
     max_gap: int = 0
     keep_mask: bool = False
     """Whether to leave out the values in cells that the run has masked."""
+    stamped_by_variable: Mapping[str, Stamped] = field(default_factory=dict)
+    origin: str = ""
+    """The files' date at time 0, in a run with no start."""
 
     def variable(self, name: str) -> str:
         return self.variables.get(name, name)
@@ -89,9 +93,16 @@ class ForcingData:
         names = [name for output in spec.outputs.values() for name in output.fields]
         for name in forcing.variables.keys() - names:
             raise ConfigError(f'--variable: {component} has no "{name}". {suggestion(name, names)}')
+        variables = list(map(forcing.variable, names))
+        for name in forcing.stamped_by_variable.keys() - variables:
+            raise ConfigError(
+                f'--stamped: no variable "{name}" is put. {suggestion(name, variables)}'
+            )
+        if forcing.origin and run.start:
+            raise ConfigError("--origin is for a run with no `start`. Leave it out.")
         rank = find_rank(component, spec.ranks)
         vectors = {key: put_vectors(run, component, key) for key in spec.outputs}
-        files = files_with(map(forcing.variable, names), forcing.files)
+        files = files_with(variables, forcing.files)
         narrow = narrow and not handle.begun_by_0_3
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
 
@@ -131,14 +142,15 @@ class ForcingData:
                     run, output, vectors[key], forcing, files, checks[output.grid]
                 )
         unplaced = [found for fields in records.values() for found in fields.values()]
-        in_place = iter(placed(unplaced, forcing.stamped, record_units(run, forcing.cycle)))
+        units = record_units(run, forcing.cycle)
+        in_place = iter(placed(unplaced, forcing.stamped, units, forcing.stamped_by_variable))
         records = {key: {name: next(in_place) for name in each} for key, each in records.items()}
         for key, fields in records.items():
             _refuse_totals(spec.outputs[key], fields)
         dated = [
             found for fields in records.values() for found in fields.values() if found[0].calendar
         ]
-        origin = 0 if run.start else _origin(dated)
+        origin = 0 if run.start else _origin(dated, forcing.origin)
         series = {
             key: {
                 name: Series(
@@ -177,8 +189,8 @@ class ForcingData:
             key: _eastward(records[key], grids[each.grid]) for key, each in spec.outputs.items()
         }
         """By output, the components that do not lie along their grid's axes."""
-        self.origin = origin if dated and not (run.start or forcing.cycle) else None
-        """Where the files' beginning sets time 0: that, in seconds from 1970."""
+        self.origin = (origin, dated[0][0].calendar) if dated and not run.start else None
+        """Where the files set time 0: that, in seconds from 1970, and their calendar."""
         self.last = last
         """The last time for which there is a put."""
         self._outputs, self._series, self._masked = spec.outputs, series, masked
@@ -267,10 +279,18 @@ def _refuse_totals(output: OutputSpec, records: Mapping[str, list[Record]]) -> N
             )
 
 
-def _origin(dated: list[list[Record]]) -> int:
-    """In a run with no start, time 0 is when all the series have begun."""
+def _origin(dated: list[list[Record]], stated: str) -> int:
+    """In a run with no start, time 0 is by default when all the series have begun."""
     refuse_mixed_calendars(chain.from_iterable(dated))
-    return max((found[0].begin for found in dated), default=0)
+    if not (stated and dated):
+        return max((found[0].begin for found in dated), default=0)
+    try:
+        return seconds_at(stated, calendar := dated[0][0].calendar)
+    except (ValueError, OverflowError):
+        raise ConfigError(
+            f'--origin: "{stated}" is no date of the files\' {calendar} calendar. Write it like '
+            "2030-01-01 or 2030-01-01T06:00."
+        ) from None
 
 
 def _last_time(run: RunSpec, series: Mapping[Series, int], forcing: Forcing) -> int:

@@ -1,8 +1,8 @@
 """The time for which each record stands, and whether a series of them is whole."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import Any, Literal
 
 import cftime
@@ -13,15 +13,14 @@ from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import any_year
 from gridlink.forcing.time_axis import TimeAxis
 
-Stamped = Literal["start", "middle", "end"]
+Stamped = Literal["start", "middle", "end", "instant"]
+"""Where in its interval a mean is dated; or that the record is a snapshot."""
 
 _DAY = 86400
 _ALIKE = 1.4
 """Steps within this ratio are of one frequency, as months are, or thirds of months."""
-_UNLIKE = 4.5
-"""Steps beyond this ratio are of two frequencies."""
 _FORECASTS = (3600, 3 * 3600, 6 * 3600, 12 * 3600, _DAY)
-"""The spacings to which forecasts widen. Lost records hardly ever mimic the first two."""
+"""The spacings to which forecasts widen."""
 
 
 @dataclass(frozen=True)
@@ -61,26 +60,67 @@ def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
     ]
 
 
-def placed(series: list[list[Record]], stamped: Stamped | None, units: str) -> list[list[Record]]:
+def placed(
+    series: list[list[Record]],
+    stamped: Stamped | None,
+    units: str,
+    by_variable: Mapping[str, Stamped] = {},
+) -> list[list[Record]]:
     """All of a component's series, with each mean at the middle of its interval.
 
-    `stamped` is for the means that lack bounds. If no variable says that it is one, it can only be
-    for those that say nothing. Otherwise they are snapshots, as in CF, if their files name means.
+    `stamped` is for the means that lack bounds, and are not named in `by_variable`.
     """
-    for records in series if not stamped else ():
-        _refuse_seasons(records, units)
-    bare = {r.field.path: r for s in series for r in s if r.is_statistic and r.begin == r.end}
-    if stamped and not bare:
-        series = [[_as_mean(r) if r.calendar and not r.method else r for r in s] for s in series]
-    elif stamped in ("start", "end"):
-        for record in (r for s in series for r in s if r.calendar and not r.method):
-            if record.field.path not in bare:
-                raise ConfigError(
-                    f"--stamped dates the mean {next(iter(bare.values())).field}, but "
-                    f"{record.field} does not say whether it is a mean too. Give it the "
-                    'cell_methods "time: mean" or "time: point".'
-                )
-    return [_with_intervals(records, stamped, units) for records in series]
+    if stamped:
+        rest = [r for s in series for r in s if r.calendar and r.field.variable not in by_variable]
+        by_variable = {**by_variable, **dict.fromkeys(_meant_by(stamped, rest), stamped)}
+    found = []
+    for records in series:
+        own = by_variable.get(records[0].field.variable)
+        if not (own or stamped):
+            _refuse_seasons(records, units)
+        records = [_as_stated(record, own) for record in records]
+        found.append(_with_intervals(records, own or stamped, units))
+    return found
+
+
+def _meant_by(stamped: Stamped, records: list[Record]) -> set[str]:
+    """The variables for which a `--stamped` that names none is given, if that is beyond doubt.
+
+    In a file whose `cell_methods` name means, a variable with none is a snapshot, as CF has it.
+    """
+    if stamped == "instant":
+        return {r.field.variable for r in records if r.begin == r.end}
+    bare = [r for r in records if r.begin == r.end]
+    means = {r.field.variable for r in bare if _as_stated(r, None).is_statistic}
+    by_cf = {r.field.path for r in bare if r.is_statistic}
+    fields = {r.field for r in records if not r.method and r.field.path not in by_cf}
+    unsaid = {field.variable for field in fields if not field.step_type}
+    if unsaid and len(means | unsaid) > 1:
+        raise ConfigError(
+            f'--stamped {stamped} may not be meant for every variable: "{min(unsaid)}" does not '
+            "say whether it is a mean. Name the means, as in --stamped "
+            f"{','.join(sorted(unsaid))}={stamped}, and snapshots with --stamped VARIABLE=instant."
+        )
+    if (bare or fields) and not means | unsaid:
+        raise ConfigError(
+            f"--stamped {stamped} would date nothing: by its cell_methods or GRIB_stepType, each "
+            "variable is a snapshot, or else has time bounds. Leave it out, or name those that "
+            f"are means after all, with --stamped VARIABLE={stamped}."
+        )
+    return unsaid
+
+
+def _as_stated(record: Record, stamped: Stamped | None) -> Record:
+    """The option overrules GRIB's label, which tools leave in place when they take means."""
+    is_mean = (stamped or record.field.step_type or "instant") != "instant"
+    if stamped and record.method and record.is_statistic != is_mean:
+        raise ConfigError(
+            f'--stamped {stamped} contradicts {record.field}, which is a "time: {record.method}". '
+            "Correct the option, or the variable's cell_methods."
+        )
+    if is_mean and record.calendar and not record.method:
+        return replace(record, time=(record.begin + record.end) // 2, method="mean")
+    return record
 
 
 def _refuse_seasons(records: list[Record], units: str) -> None:
@@ -96,10 +136,6 @@ def _refuse_seasons(records: list[Record], units: str) -> None:
             "each in its middle month. If they are dated rightly, say how: with --stamped for "
             'means, or with the cell_methods "time: point".'
         )
-
-
-def _as_mean(record: Record) -> Record:
-    return replace(record, time=(record.begin + record.end) // 2, method="mean")
 
 
 def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
@@ -124,6 +160,7 @@ def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) 
         around = np.array([_months_of(date, months, share) for date in dates])
         ends = cftime.date2num(around, units, bare[0].calendar)
     else:
+        steps[list(_odd_steps(bare))] = steps.min()
         ends = times[:, None] + _widths(steps, share)[:, None] * np.array([-share, 1 - share])
     moved = {
         record.time: replace(record, time=(a + b) // 2, begin=a, end=b)
@@ -163,7 +200,7 @@ def _months_of(date: Any, months: int, share: float) -> list[Any]:
 
 
 def _widths(steps: Any, share: float) -> Any:
-    """A record is as long as the step on its side, unless that step is a gap."""
+    """A record is as long as the step on its side, unless the spacing changes there."""
     before, after = np.append(steps[0], steps), np.append(steps, steps[-1])
     least = np.minimum(before, after)
     own = {0.0: after, 0.5: least, 1.0: before}[share]
@@ -202,44 +239,35 @@ def refuse_overlaps(records: Sequence[Record], running: bool) -> None:
             )
 
 
-def first_gap(records: Sequence[Record], allowed: int) -> tuple[Record, Record] | None:
-    """The first two neighbours with records missing between them, more than `allowed` apart."""
-    pairs = list(pairwise(records))
-    inside = {n for n, (one, other) in enumerate(pairs) if one.field is other.field}
-    steps = [other.time - one.time for one, other in pairs]
-    is_forecast = _FORECASTS[:2] in pairwise(steps) or records[0].field.is_forecast()
-    odd = _odd_steps(steps, inside, _FORECASTS if is_forecast else ())
-    for n, (one, other) in enumerate(pairs):
+def gaps(records: Sequence[Record]) -> list[tuple[Record, Record]]:
+    """The neighbours between which records may be missing."""
+    odd, found = _odd_steps(records), []
+    for n, (one, other) in enumerate(pairwise(records)):
         width = min(one.end - one.begin, other.end - other.begin)
-        is_gap = other.begin - one.end > width // 2 if width else n in odd
-        if is_gap and other.begin - one.end > allowed:
-            return one, other
-    return None
+        if other.begin - one.end > width // 2 if width else n in odd:
+            found.append((one, other))
+    return found
 
 
-def _odd_steps(steps: list[int], inside: set[int], widens_to: tuple[int, ...]) -> set[int]:
-    """Long steps, unless enough of them in a row show that the frequency has changed.
+def _odd_steps(records: Sequence[Record]) -> set[int]:
+    """Those that are longer than the shortest, unless a forecast has widened to them for good.
 
-    Between files, others may have been left out. So one must be `inside` a file, or if every file
-    has a single record, there must be more of them. Unless a forecast `widens_to` them, they
-    must differ from the frequency beside them by more than lost records would explain.
+    That takes a few in a row; more if they lie between files, since files may have been left out.
     """
-    runs: list[list[int]] = []
-    for n, step in enumerate(steps):
-        if not n or max(step, steps[n - 1]) > _ALIKE * min(step, steps[n - 1]):
-            runs.append([])
-        runs[-1].append(n)
-    odd = set()
-    for k, run in enumerate(runs):
-        around = runs[max(k - 1, 0) : k] + runs[k + 1 : k + 2]
-        shorter = [other for other in around if steps[other[0]] < steps[run[0]]]
-        is_frequency = len(run) >= 3 and not inside.isdisjoint(run) if inside else len(run) >= 6
-        if k and len(runs[k - 1]) > 1:
-            step, before = steps[run[0]], steps[run[0] - 1]
-            is_frequency &= step in widens_to or not before < step < _UNLIKE * before
-        if k + 1 < len(runs) and len(runs[k + 1]) > 1:
-            step, after = steps[run[-1]], steps[run[-1] + 1]
-            is_frequency &= not after < step < _UNLIKE * after
-        if (shorter and not is_frequency) or sum(len(other) > 1 for other in shorter) == 2:
-            odd.update(run)
+    steps = [other.time - one.time for one, other in pairwise(records)]
+    longest = _ALIKE * min(steps, default=0)
+    odd = {n for n, step in enumerate(steps) if step > longest}
+    if odd and _is_one_forecast(records[0], records[-1]):
+        for step, numbers in groupby(range(len(steps)), steps.__getitem__):
+            run = list(numbers)
+            is_inside = any(records[n].field is records[n + 1].field for n in run)
+            lasts = len(run) >= (3 if is_inside else 6) and step == min(steps[run[0] :])
+            if lasts and step in _FORECASTS:
+                odd.difference_update(run)
     return odd
+
+
+def _is_one_forecast(first: Record, last: Record) -> bool:
+    """Analyses from GRIB have a forecast's labels too, but each has a start of its own."""
+    (start, lead), (last_start, last_lead) = (r.field.forecast(r.number) for r in (first, last))
+    return start == last_start and (start is not None or lead != last_lead)

@@ -20,7 +20,7 @@ from gridlink.forcing.climatology import folded, in_their_leap_year, refuse_unfo
 from gridlink.forcing.cycle import FixedCycle, Marks, YearlyCycle, Years
 from gridlink.forcing.records import (
     Record,
-    first_gap,
+    gaps,
     records_of,
     refuse_mixed_calendars,
     refuse_overlaps,
@@ -137,7 +137,7 @@ class Series:
         if is_constant:
             return
         refuse_overlaps(records, running=not self._holds)
-        self._refuse_gap(records, max_gap, "Is a file left out?")
+        self._refuse_gaps(gaps(records), max_gap, "Is a file left out?")
         if isinstance(cycle, Years):
             self._cycle = YearlyCycle(marks, cycle, records[0].calendar, run)
         elif cycle:
@@ -148,11 +148,12 @@ class Series:
         period = self._cycle.length_from(marks[0])
         if marks[-1] - marks[0] >= period:
             raise ConfigError(f'The records of "{self.variable}" do not fit into one --cycle.')
-        again = [
-            replace(r, time=r.time + period, begin=r.begin + period, end=r.end + period)
-            for r in records[:3]
-        ]
-        self._refuse_gap(records + again, max_gap, "Do the files fill the --cycle?")
+        first, last = records[0], records[-1]
+        again = replace(
+            first, time=first.time + period, begin=first.begin + period, end=first.end + period
+        )
+        at_the_turn = [gap for gap in gaps([*records, again]) if gap[0] is last]
+        self._refuse_gaps(at_the_turn, max_gap, "Do the files fill the --cycle?")
 
     def at(self, t: int) -> "np.ma.MaskedArray[Any, Any]":
         """A cell is invalid if it is missing from a record that is used."""
@@ -180,11 +181,13 @@ class Series:
         share = (t - marks[before]) / (marks[before + 1] - marks[before])
         return [numbers[before], numbers[before + 1]], share
 
-    def _refuse_gap(self, records: list[Record], allowed: int, question: str) -> None:
-        if gap := first_gap(records, allowed):
-            one, other = gap
-            length = duration_text(other.begin - one.end)
+    def _refuse_gaps(self, found: list[tuple[Record, Record]], allowed: int, question: str) -> None:
+        lengths = {other.begin - one.end: (one, other) for one, other in reversed(found)}
+        if (longest := max(lengths, default=0)) > allowed:
+            (one, other), length = lengths[longest], duration_text(longest)
             raise ConfigError(
                 f'"{self.variable}" has a gap of {length} between {one} and {other}. {question} '
                 f"If the values in it are to be made up from those two, give --max-gap {length}."
+                + " Means of unequal lengths need time bounds."
+                * one.is_statistic
             )

@@ -85,6 +85,16 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
     )
 
 
+def seconds_at(date: str, calendar: str) -> int:
+    """From 1970. Raises ValueError if the calendar has no such date."""
+    found = cftime.num2date(0, _in_full(f"seconds since {date}"), calendar)
+    return round(float(cftime.date2num(found, time_units(UNDATED), calendar)))
+
+
+def date_at(seconds: int, calendar: str) -> str:
+    return str(cftime.num2date(seconds, time_units(UNDATED), calendar).isoformat())
+
+
 def own_or_shared(file: File, field: StoredField, own: TimeAxis, shared: TimeAxis) -> TimeAxis:
     """A variable's own time coordinate may date it elsewhere in its dimension's interval."""
     if np.array_equal(own.stamps, shared.stamps):

@@ -61,7 +61,7 @@ class Arranger:
         self,
         array: "DataArray",
         levels: int = 0,
-        check_levels: Callable[["DataArray"], None] = lambda _: None,
+        check_levels: Callable[[Hashable], None] = lambda _: None,
     ) -> "DataArray":
         """With any levels first. A ValueError ends a sentence that begins with the array's name."""
         shape = (levels,) * bool(levels) + self._places.shape
@@ -83,8 +83,7 @@ class Arranger:
         for dimension in order[bool(levels) :] if not located else ():
             self._hold_to_first(array, dimension, f'"{dimension}"')
         if levels:
-            for axis in (each for each in array.coords.values() if each.dims == order[:1]):
-                check_levels(axis)
+            check_levels(order[0])
             self._hold_to_first(array, order[0], "levels")
         return array if order == array.dims else array.transpose(*order)
 

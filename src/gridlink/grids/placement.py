@@ -78,7 +78,8 @@ def axis_of(name: str, standard_name: str) -> str:
 def is_elsewhere(cells: Cells, places: Ints, role: str, values: Floats) -> bool:
     """Whether an "x" or "y" with no units has a rectilinear grid's centres, reversed or shifted.
 
-    There is one value for each place. Any that may just number the rows or columns say nothing.
+    There is one value for each place. Those that may just number the rows or columns can begin
+    anywhere, so of their shifts only half a turn counts.
     """
     line = cells.centre_lines()[role == "y"]
     at, first = np.unique(cells.rows_and_columns()[role == "x"][places], return_index=True)
@@ -87,8 +88,7 @@ def is_elsewhere(cells: Cells, places: Ints, role: str, values: Floats) -> bool:
         return False
     steps = np.diff(theirs)
     counts = not steps.size or ((steps == 1) | (steps == np.diff(at))).any()
-    if counts and ((theirs % 1 == 0) & (theirs > -_WIDEST_HALO)).all():
-        return False
+    counts = counts and ((theirs % 1 == 0) & (theirs > -_WIDEST_HALO)).all()
 
     def same(one: Floats, other: Floats) -> Bools:
         return abs((one - other + 180) % 360 - 180) <= edges.SINGLE_PRECISION
@@ -96,7 +96,7 @@ def is_elsewhere(cells: Cells, places: Ints, role: str, values: Floats) -> bool:
     ours = line[at]
     if same(theirs, ours).all():
         return False
-    if same(theirs - ours, theirs[0] - ours[0]).all():
+    if same(theirs, ours + (180 if counts else theirs[0] - ours[0])).all():
         return all(same(value, line).any() for value in theirs)
     return bool(same(theirs, line[::-1][at]).all())
 

@@ -1,5 +1,6 @@
 """A field in a netCDF file, checked against the grid, the run file and the other fields."""
 
+import hashlib
 import re
 from collections.abc import Iterable
 from functools import partial
@@ -12,17 +13,23 @@ from numpy.typing import NDArray
 
 from gridlink.client.grid_check import GridCheck as GridCheck
 from gridlink.client.grid_check import role_in
-from gridlink.client.level_check import REORDERED, is_reordered, other_levels
+from gridlink.client.level_check import REORDERED, is_reordered, other_levels, own_coordinate
 from gridlink.config.meaning import component_of, disagreement
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.config.units import same_units
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
+from gridlink.grids.files.coordinates import Survey, bounds_of
 from gridlink.grids.files.missing import is_marked, is_out_of_range, with_its_sign
 from gridlink.grids.files.netcdf import File, open_file
 from gridlink.grids.files.values import data_on
 
 _STATES_OF_THE_SEA = r"sea_(surface|water)_(\w+_)?(temperature|salinity)"
+_LABELS = (
+    *("units", "calendar", "standard_name", "cell_methods", "axis", "positive", "GRIB_stepType"),
+    *("grid_north_pole_longitude", "grid_north_pole_latitude", "north_pole_grid_longitude"),
+)
+"""The attributes that say what a variable or its coordinates mean."""
 
 
 class StoredField:
@@ -35,6 +42,7 @@ class StoredField:
         if problem := disagreement(spec, self.units, self.standard_name):
             raise file.error(f'"{variable}" {problem}. Convert the file, or correct the run file.')
         self.component = stated_component(file, variable, spec)
+        self.step_type = file.text(variable, "GRIB_stepType")
         self.is_classes = _is_classes(file, variable)
         is_direction = self.standard_name.endswith(("_from_direction", "_to_direction"))
         self.is_bearing = is_direction and self.units.lower().startswith("deg")
@@ -51,6 +59,9 @@ class StoredField:
         self.time_coordinate, self.shared_time = _times(file, variable, self.time_dimension)
         """The second is the dimension's coordinate, if the variable names another."""
         self._labels, self._stamps = self._labels_in(file), self._stamps_in(file)
+        self._places = self._places_in(file)
+        self._compared: object = None
+        """The version of the file that was last seen to have those places."""
         self.records = sizes.get(self.time_dimension, 1)
         stacked = {d: sizes[d] for d in others if d != self.time_dimension and sizes[d] != 1}
         if list(stacked.values()) != ([spec.levels] if spec.levels > 1 else []):
@@ -72,9 +83,20 @@ class StoredField:
     def __str__(self) -> str:
         return f'"{self.variable}" in {self.path}'
 
-    def is_forecast(self) -> bool:
+    def forecast(self, record: int) -> tuple[object, object]:
+        """Its forecast's start and its lead, as CF or wgrib2 give them. They serve to compare."""
+        found: dict[str, object] = {}
         with open_file(self.path) as file:
-            return any(_is_of_a_forecast(file, name) for name in file.names)
+            for name in file.names:
+                kind = file.text(name, "standard_name")
+                if kind.startswith("forecast_") and file.is_numeric(name):
+                    values = file.numbers(name, {self.time_dimension: record})
+                    found[kind] = values.tolist(), file.text(name, "units")
+                start = file.attribute(name, "reference_time")
+                varies = "is variable" in file.text(name, "reference_time_description")
+                if start is not None and not varies:
+                    found["forecast_reference_time"] = str(start)
+        return found.get("forecast_reference_time"), found.get("forecast_period")
 
     def check_like(self, other: "StoredField") -> None:
         """Refuses another file of the same series, if it holds something else."""
@@ -89,12 +111,12 @@ class StoredField:
 
     def read(self, record: int, cells: NDArray[Any]) -> NDArray[np.float64]:
         """The values on these cells, after any levels, with NaN where the file has none."""
-        layers = []
+        layers, version = [], _version(self.path)
         with open_file(self.path) as file:
-            self._refuse_replaced(file, record)
+            self._refuse_replaced(file, record, version)
             for level in range(self.layers):
                 at = {self.time_dimension: record, self._level_dimension: level}
-                layers.append(data_on(file, self.variable, self._across, at, cells))
+                layers.append(data_on(file, self.variable, self._across, at, cells, as_field=True))
         return np.stack(layers) if self._levels else layers[0]
 
     def refuse_zeros_over_land(self, record: int, cells: NDArray[Any]) -> None:
@@ -122,22 +144,55 @@ class StoredField:
     def _labels_in(self, file: File) -> list[Any]:
         sizes = [(d, d == self.time_dimension or n) for d, n in file.sizes(self.variable).items()]
         names = filter(None, (self.variable, self.time_coordinate))
-        return [sizes, *(file.text(name, key) for name in names for key in ("units", "calendar"))]
+        return [sizes, *(_labels_of(file, name) for name in names)]
 
     def _stamps_in(self, file: File) -> Floats:
-        name = self.time_coordinate
-        return file.numbers(name).reshape(-1) if name and file.is_numeric(name) else np.empty(0)
+        """A row for each record: its time, and any bounds."""
+        name, dimension = self.time_coordinate, self.time_dimension
+        if not (name and file.is_numeric(name)):
+            return np.empty(0)
+        stamps, bounds = file.numbers(name).reshape(-1, 1), bounds_of(file, name)
+        if not bounds or (ends := file.numbers(bounds)).size != 2 * stamps.size:
+            return stamps
+        ends = ends.T if file.dimensions(bounds)[-1] == dimension else ends
+        return np.hstack([stamps, ends.reshape(-1, 2)])
 
-    def _refuse_replaced(self, file: File, record: int) -> None:
-        """Records are found by number, and the file is opened anew for each. It may grow."""
+    def _places_in(self, file: File) -> dict[str, object]:
+        """The labels and digests of the coordinates of its cells and levels."""
+        variable, first = self.variable, {self.time_dimension: 0}
+        space = set(file.dimensions(variable)) - {self.time_dimension}
+        names = {*space, *file.text(variable, "coordinates").split()}
+        names.update(n for pair in Survey(file).grids_of(variable) for n in (pair.lon, pair.lat))
+        names = {n for n in names if n in file and space.intersection(file.dimensions(n))}
+        found: dict[str, object] = {
+            n: (_labels_of(file, n), hashlib.sha256(file.numbers(n, first).tobytes()).digest())
+            for n in filter(file.is_numeric, names.union(_single_levels(file, variable)))
+        }
+        if (mapping := file.text(variable, "grid_mapping")) in file:
+            found[mapping] = _labels_of(file, mapping)
+        return found
+
+    def _refuse_replaced(self, file: File, record: int, version: object) -> None:
+        """Records are found by number, and the file is opened anew for each. It may grow.
+
+        Coordinates may be larger than a record, so they are read once for each `version`, which
+        is from before the file was opened.
+        """
         then, now = (
             stamps[record : record + 1] for stamps in (self._stamps, self._stamps_in(file))
         )
-        if self._labels_in(file) != self._labels or not np.array_equal(then, now, equal_nan=True):
+        is_compared = self._compared == version == _version(self.path)
+        if not (
+            self._labels_in(file) == self._labels
+            and np.array_equal(then, now, equal_nan=True)
+            and (is_compared or self._places_in(file) == self._places)
+        ):
             raise file.error(
                 f'it has changed since it was first read: record {record} of "{self.variable}" '
-                "has another time, shape or units. Start again, to read it as it is now."
+                "has another time, shape, coordinates or meaning. Start again, to read it as it "
+                "is now."
             )
+        self._compared = version
 
     def _other_levels(self, other: "StoredField") -> ConfigError:
         ours, theirs = (np.array2string(f._heights, threshold=6) for f in (self, other))
@@ -172,6 +227,19 @@ def stated_component(file: File, variable: str, spec: FieldSpec) -> str:
     if file.text(variable, "GRIB_gridType") and file.number(variable, "GRIB_uvRelativeToGrid", 0):
         return {"eastward": "x", "northward": "y"}.get(component, component)
     return component
+
+
+def _version(path: Path) -> object:
+    """It changes whenever the file does. If that cannot be told, it equals no other."""
+    try:
+        status = path.stat()
+    except OSError:
+        return object()
+    return status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def _labels_of(file: File, name: str) -> dict[str, str]:
+    return {key: str(value) for key in _LABELS if (value := file.attribute(name, key)) is not None}
 
 
 def _is_classes(file: File, variable: str) -> bool:
@@ -209,12 +277,6 @@ def _times(file: File, variable: str, dimension: str) -> tuple[str, str]:
     return first, ""
 
 
-def _is_of_a_forecast(file: File, name: str) -> bool:
-    """As CF marks one, or wgrib2."""
-    is_named = file.text(name, "standard_name") in ("forecast_reference_time", "forecast_period")
-    return is_named or file.attribute(name, "reference_time") is not None
-
-
 def _is_valid_time(file: File, name: str) -> bool:
     """Whether a coordinate says that it dates the values, and not, say, their forecast's start."""
     words = f"{name} {file.text(name, 'long_name')}".lower()
@@ -227,10 +289,12 @@ def _is_valid_time(file: File, name: str) -> bool:
 
 def _level_coordinate(file: File, variable: str, dimension: str) -> str:
     """Empty if the levels have none."""
-    for name in (dimension, *file.text(variable, "coordinates").split()):
-        if name in file and file.dimensions(name) == (dimension,) and file.is_numeric(name):
-            return name
-    return ""
+    along = {
+        name: _labels_of(file, name)
+        for name in (dimension, *file.text(variable, "coordinates").split())
+        if name in file and file.dimensions(name) == (dimension,) and file.is_numeric(name)
+    }
+    return own_coordinate(along, dimension) or next(iter(along), "")
 
 
 def _single_levels(file: File, variable: str) -> list[str]:

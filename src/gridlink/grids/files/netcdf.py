@@ -111,11 +111,17 @@ class File:
         return float(numbers[0])
 
     def numbers(
-        self, name: str, at: Mapping[str, int | slice] | None = None, *, valid_range: bool = False
+        self,
+        name: str,
+        at: Mapping[str, int | slice] | None = None,
+        *,
+        valid_range: bool = False,
+        as_field: bool = False,
     ) -> Floats:
         """A variable, unpacked, with NaN where it is missing. `at` picks from its dimensions.
 
         Valid ranges apply only on request: those of coordinates are often stale or rounded inwards.
+        Only a field is unpacked in single precision. A grid's digest depends on its every bit.
         """
         if not self.is_numeric(name):
             raise self.error(f'"{name}" does not hold numbers.')
@@ -125,10 +131,11 @@ class File:
         if valid_range:
             missing = missing | is_out_of_range(stored, attribute)
 
-        values = stored.astype(np.float64, copy=False)
         scale, offset = self.number(name, "scale_factor", 1), self.number(name, "add_offset", 0)
         if (scale, offset) != (1, 0):
-            values = np.asarray(values * scale + offset)
+            is_single = as_field and self._unpacks_to_single(name)
+            stored = np.asarray(stored.astype("f4" if is_single else "f8") * scale + offset)
+        values = stored.astype(np.float64, copy=False)
         if missing.any():
             values[missing] = np.nan
         return values
@@ -153,6 +160,12 @@ class File:
             raise self.error(f"the grid has {count:,} cells; the limit is {MAX_CELLS:,}.")
         if count == 0:
             raise self.error("the grid has no cells.")
+
+    def _unpacks_to_single(self, name: str) -> bool:
+        """In CF, values have the type of their `scale_factor`. Mixed types follow xarray."""
+        scale, offset = (self.attribute(name, key) for key in ("scale_factor", "add_offset"))
+        fits = isinstance(offset, np.float32) and np.can_cast(self.dtype(name), np.float32)
+        return isinstance(scale, np.float32) and (offset is None or fits)
 
     def _variable(self, name: str) -> Any:
         if name not in self:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping
+from functools import partial
 
 import numpy as np
 
@@ -23,6 +24,7 @@ def arranged(
     at: Mapping[str, int | slice] | None = None,
     *,
     valid_range: bool = False,
+    as_field: bool = False,
 ) -> Floats:
     """A variable with its axes in this order, at `at` or the first index of any other dimension."""
     own = file.dimensions(name)
@@ -30,24 +32,30 @@ def arranged(
         raise file.error(f'"{name}" has dimensions {own}, but the grid has {dimensions}.')
     picks = {d: (at or {}).get(d, 0) for d in own if d not in dimensions or d in (at or {})}
     kept = [dimension for dimension in own if dimension in dimensions]
-    values = file.numbers(name, picks, valid_range=valid_range)
+    values = file.numbers(name, picks, valid_range=valid_range, as_field=as_field)
     return values.transpose([kept.index(dimension) for dimension in dimensions])
 
 
 def data_on(
-    file: File, name: str, dimensions: tuple[str, ...], at: Mapping[str, int], cells: Ints | None
+    file: File,
+    name: str,
+    dimensions: tuple[str, ...],
+    at: Mapping[str, int],
+    cells: Ints | None,
+    as_field: bool = False,
 ) -> Floats:
     """A field's values on some cells, or flat on all. For a few, only boxes round them are read."""
     shape = [file.sizes(name)[dimension] for dimension in dimensions]
+    read = partial(arranged, file, name, dimensions, valid_range=True, as_field=as_field)
     if cells is None or len(shape) != 2 or not 0 < 4 * cells.size < math.prod(shape):
-        whole = arranged(file, name, dimensions, at, valid_range=True).ravel()
+        whole = read(at).ravel()
         return whole if cells is None else whole[cells]
     values, (row, column) = np.empty(cells.shape), np.divmod(cells, shape[1])
     western = 2 * column < shape[1]  # A region may lie across the file's two ends.
     for half in (half for half in (western, ~western) if half.any()):
         y, x = row[half], column[half]
         box = {d: slice(k.min(), k.max() + 1) for d, k in zip(dimensions, (y, x), strict=True)}
-        found = arranged(file, name, dimensions, {**at, **box}, valid_range=True)
+        found = read({**at, **box})
         values[half] = found[y - y.min(), x - x.min()]
     return values
 
