@@ -102,6 +102,43 @@ def test_a_map_that_conserves_need_not_say_so(tmp_path):
     assert found.reshape(target.shape)[:, :40].sum() == pytest.approx(288, 1e-12)
 
 
+@pytest.mark.parametrize("share", [0, 0.75])
+def test_a_map_that_names_no_method_must_deliver_all_of_each_source(tmp_path, share):
+    source, target = globe(24, 12), globe(10, 7)
+    matrix = dense("conservative", source.cells(), target)
+    matrix[:, 100] *= share
+    path = saved(tmp_path, matrix, source, target)
+    with pytest.raises(ConfigError, match=f"only {share:.3f} of source cell 100.* map_method"):
+        Exchange(couple(RUNOFF, weights=path), source, target, targets=[np.arange(3)])
+    with netCDF4.Dataset(path, "a") as file:
+        file.map_method = "Conservative"
+    Exchange(couple(RUNOFF, weights=path), source, target)
+
+
+def test_a_map_that_names_no_method_need_not_deliver_what_it_masks(tmp_path):
+    source, target = globe(8, 1, ~RIVERS.mask[None]), globe(3, 1)
+    path = saved(tmp_path, dense("conservative", source.cells(), target), source, target)
+    with netCDF4.Dataset(path, "a") as file:
+        file.createVariable("mask_a", "i4", "n_a")[:] = source.mask.ravel()
+    found = Exchange(couple(RUNOFF, weights=path), source, target).read({"f": RIVERS})
+    assert found["f"][0].sum() == pytest.approx(RIVERS.sum(), 1e-12)
+
+
+def test_a_map_that_gives_each_source_to_its_nearest_target_adds_totals_up(tmp_path):
+    source, target, matrix = globe(9, 1), globe(3, 1), np.eye(3).repeat(3, axis=1)
+    said = {
+        "map_method": "Bilinear remapping",
+        "ESMF_regrid_method": "Nearest destination to source",
+    }
+    coupling = couple(RUNOFF, weights=saved(tmp_path, matrix, source, target, **said))
+    found = Exchange(coupling, source, target, dealt(source, 4)).read({"f": np.arange(9.0)})
+    assert found["f"][0].tolist() == [3, 12, 21]
+    matrix[1, 2] = 1
+    saved(tmp_path, matrix, source, target, **said)
+    with pytest.raises(ConfigError, match="would not keep the sum"):
+        Exchange(coupling, source, target)
+
+
 def second_order(path, **said):
     """Each half of a cell has that cell's value, and some of a centred slope."""
     matrix = np.zeros((16, 8))
@@ -168,6 +205,31 @@ def test_a_mean_through_a_second_order_map_needs_sources_that_were_valid_equally
     np.testing.assert_allclose(found.filled(np.nan), matrix @ whole["f"], 1e-12)
     with pytest.raises(ConfigError, match="are invalid"):
         exchange.read(whole, {"f": RIVERS})
+
+
+@pytest.mark.parametrize("delivery", ["direct", "bundled"])
+@pytest.mark.parametrize("valid", [[[1, 0]], [[0, 0]], [[1, 0], [1, 0]], [[1, 1], [1, 0]]])
+def test_a_second_order_map_refuses_a_read_at_ranks_far_from_the_invalid_cells(
+    tmp_path, valid, delivery
+):
+    """`valid` is of the first producer rank's two cells, at each put."""
+    (path, matrix), source, steps = second_order(tmp_path), globe(8, 1), len(valid)
+    reduce = "mean" if steps > 1 else "instant"
+    coupling = couple(weights=path, steps=steps, reduce=reduce, delivery=delivery)
+    exchange = Exchange(coupling, source, globe(16, 1), dealt(source, 4), [np.arange(8, 10)])
+    whole = [np.ma.arange(8.0), np.ma.array(np.arange(8.0), mask=True)][:steps]
+    found = exchange.read(*({"f": each} for each in whole))["f"][0]
+    np.testing.assert_allclose(found[8:10], (matrix @ np.arange(8.0))[8:10], 1e-12)
+    for put, flags in zip(whole, valid, strict=True):
+        put[:2] = np.ma.masked_equal(flags, 0)
+    with pytest.raises(ConfigError, match="are invalid"):
+        exchange.read(*({"f": each} for each in whole))
+
+
+def test_a_second_order_map_is_refused_by_shards_far_from_a_masked_source(tmp_path):
+    coupling, source = couple(weights=second_order(tmp_path)[0]), globe(8, 1, [np.arange(8) > 0])
+    with pytest.raises(ConfigError, match="uses source cell 0"):
+        Exchange(coupling, source, globe(16, 1), targets=[np.arange(8, 10)])
 
 
 def test_a_map_to_far_coarser_cells_is_of_second_order_though_its_weights_are_small(tmp_path):

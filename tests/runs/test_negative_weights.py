@@ -100,7 +100,7 @@ def test_a_read_that_a_second_order_map_refuses_is_made_after_the_advised_edit(
 
 
 def read_across_the_edit(story, tmp_path):
-    """What a rank that the map has stopped reads after the edit, and what the other read before."""
+    """What two ranks read after the edit. Only the first lies beside the invalid source."""
     by_map = f'weights = "{second_order(tmp_path)[0]}"'
     run = story(run_file('fields = ["x"]', one=by_map).replace("ranks = 1", "ranks = 2"))
     x, halves = np.ma.masked_equal(np.arange(8.0), 1), np.arange(16).reshape(2, 8)
@@ -111,19 +111,19 @@ def read_across_the_edit(story, tmp_path):
 
     (west, stopped), (east, other) = links(0), links(1)
     west.put("out", 0, {"x": x[:4]}), east.put("out", 0, {"x": x[4:]})
-    before = other.get("one", 0)["x"]
-    with pytest.raises(ConfigError, match="would not conserve"):
-        stopped.get("one", 0)
+    for link in other, stopped:
+        with pytest.raises(ConfigError, match="would not conserve"):
+            link.get("one", 0)
     west.close(), east.close(), stopped.close(), other.close(), run.down()
     run.file.write_text(run.file.read_text().replace(by_map, 'method = "conservative2"'))
     done = cli("up", run.file, "--dir", run.dir)
-    assert done.returncode == 0 and "by the old map" in done.stderr
-    (_, stopped), _ = links(0), links(1)
-    return stopped.get("one", 0)["x"], before
+    assert done.returncode == 0, done.stderr
+    return [reader.get("one", 0)["x"] for _, reader in (links(0), links(1))]
 
 
-def test_the_edit_is_taken_though_the_map_has_stopped_only_one_rank(story, tmp_path):
-    assert read_across_the_edit(story, tmp_path)[0].tolist() == [0, 0, None, None, 2, 2, 3, 3]
+def test_the_edit_is_taken_though_only_one_rank_lies_beside_the_invalid_source(story, tmp_path):
+    west, east = read_across_the_edit(story, tmp_path)
+    assert west.tolist() + east.tolist() == [0, 0, None, None, *np.arange(2, 8).repeat(2)]
 
 
 def test_the_edit_waits_for_a_rank_that_the_map_has_not_stopped(story, tmp_path):

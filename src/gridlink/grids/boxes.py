@@ -98,17 +98,23 @@ class Index:
         self._boxes = _from_greenwich(boxes)
         self._tree = BoxTree(_flat(self._boxes))
 
-    def meeting(self, boxes: Floats) -> tuple[Ints, Ints, Floats]:
-        """Places in these boxes and in the index, and the box that they have in common.
+    def meeting(self, boxes: Floats) -> tuple[Ints, Ints, Floats, Floats]:
+        """Places in these boxes and in the index, and those two boxes, at the turn where they meet.
 
         A pair comes twice if it meets at both ends, going round the sphere.
         """
         turns = np.array([[-360, -360, 0, 0], [0, 0, 0, 0], [360, 360, 0, 0]])
         turned = (_from_greenwich(boxes)[:, None] + turns).reshape(-1, 4)
         asked, met = self._tree.meeting(_flat(turned))
-        common = np.minimum(turned[asked], self._boxes[met])
-        common[:, ::2] = np.maximum(turned[asked, ::2], self._boxes[met, ::2])
-        return asked // len(turns), met, common
+        return asked // len(turns), met, turned[asked], self._boxes[met]
+
+
+def meet(ours: Floats, theirs: Floats) -> Bools:
+    """For each pair of boxes, whether they have more than round-off in common."""
+    apart = (ours[:, ::2] + ours[:, 1::2] - theirs[:, ::2] - theirs[:, 1::2]) / 2
+    apart[:, 0] -= 360 * np.rint(apart[:, 0] / 360)
+    reach = (ours[:, 1::2] - ours[:, ::2] + theirs[:, 1::2] - theirs[:, ::2]) / 2
+    return np.asarray((reach - np.abs(apart) > edges.ROUND_OFF).all(axis=1))
 
 
 def _from_greenwich(boxes: Floats) -> Floats:

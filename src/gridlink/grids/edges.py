@@ -12,6 +12,9 @@ ROUND_OFF = 1e-10
 SINGLE_PRECISION = 1e-4
 """How far, in degrees, a coordinate that was once a 32-bit number may be from its true value."""
 
+LAST_BIT = 3.1e-5
+"""The step, in degrees, from one 32-bit longitude near 360 to the next."""
+
 MOST_DEGREES = 1080
 """From the first edge of longitude to the last."""
 
@@ -96,6 +99,22 @@ def _require_monotonic(edges: Floats, name: str) -> None:
 def intervals(edges: Floats) -> tuple[Floats, Floats]:
     """The lower and upper end of each row or column, whichever way the edges run."""
     return np.minimum(edges[:-1], edges[1:]), np.maximum(edges[:-1], edges[1:])
+
+
+def onto(values: Floats, low: Floats, high: Floats, most: Floats | float) -> Floats:
+    """Each value, or else that end of its interval from which only rounding parts it.
+
+    Rounding is up to `most` degrees, and a thousandth of the interval.
+    """
+    end = np.where(values - low < high - values, low, high)
+    apart = np.abs(end - values)
+    is_rounded = (apart > ROUND_OFF) & (apart <= np.minimum(most, (high - low) / 1000))
+    return np.where(is_rounded, end, values)
+
+
+def leeway(widths: Floats, rounding: float) -> Floats:
+    """How far the edges of target cells may be moved. Fine cells must keep their shape."""
+    return np.minimum(rounding, widths / 100)
 
 
 def middles(edges: Floats) -> Floats:

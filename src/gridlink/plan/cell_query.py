@@ -73,8 +73,10 @@ def query(
         from gridlink.regrid import mapfile
 
         linked = mapfile.needed(read.weights, cells)
-        by_edges = mapfile.misstates_overlaps(read.weights) or mapfile.needs_negatives(read.weights)
-        if not (read.fills_nearest or by_edges):
+        has_slopes = mapfile.needs_negatives(read.weights)
+        if has_slopes and not mapfile.is_by_scrip(read.weights):
+            return _put_to(patches, Query())  # Any invalid source stops a read at every rank.
+        if not (read.fills_nearest or has_slopes or mapfile.misstates_overlaps(read.weights)):
             return _put_to(patches, Query(cells=linked))
 
     offered = {shard: expand(patch.cover) for shard, patch in patches.items()}

@@ -41,5 +41,6 @@ def coverage(
     cover = np.zeros(len(target))
     if source_cells:
         source, share = Sources(coupling, source_cells).cells, shares[min(shares)]
-        cover = weighting(coupling, field_groups(coupling)[0], source, target, share).cover
+        (only,) = field_groups(coupling)
+        cover = weighting(coupling, only, source, target, share, of_area=True).cover
     return {rank: cover[own] for rank, own in places.items()}

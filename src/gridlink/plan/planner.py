@@ -142,6 +142,7 @@ def _traffic(demands: list[_Demand], sources: Sources) -> path_choice.Traffic:
         for row, mine in zip(talks, cells.values(), strict=True):
             numbers = router.cells_used(mine)
             row[sources.piece[numbers]] = used[numbers] = True
+            row[router.witnessed] = len(numbers) > 0
         size += field_group.row_bytes * int(used.sum())
     shares = np.bincount(sources.piece[used], minlength=pieces) / np.maximum(sources.sizes, 1)
     lanes_out = max(talks.sum(axis=0).max(), talks.sum() / max(shares.sum(), 1e-9))

@@ -37,16 +37,18 @@ class Router:
     def __init__(
         self, field_group: FieldGroup, sources: Sources, target: Cells, weighting: Weighting
     ):
-        rows, self._cover, self._area_ratios, self._needs_all_sources = weighting
+        rows, self._cover, self._area_ratios, sloped = weighting
         self._field_group, self._sources, self._target, self._rows = (
             field_group,
             sources,
             target,
             rows,
         )
-        self._span = len(sources) + len(rows) + 1
+        self._witnesses = _witnesses(sources, sloped)
+        self._span = len(sources) + len(rows) + len(self._witnesses) + 1
         self.counts = np.diff(rows.starts)
-        self._signed = bool((rows.weights < 0).any()) and not field_group.budget
+        has_negatives = sloped is not None or bool((rows.weights < 0).any())
+        self._signed = has_negatives and not field_group.budget
         self._staged = field_group.staged or self._signed or self._area_ratios is not None
 
         # A cell with one source takes its value as it is: no rounding, and no arithmetic.
@@ -67,6 +69,11 @@ class Router:
         pieces, filled = sources.piece[numbers], self.counts > 0
         self._low[filled] = np.minimum.reduceat(pieces, rows.starts[:-1][filled])
         self._high[filled] = np.maximum.reduceat(pieces, rows.starts[:-1][filled])
+
+    @property
+    def witnessed(self) -> Ints:
+        """The piece of each witness."""
+        return self._sources.piece[self._witnesses.sources[self._witnesses.starts[:-1]]]
 
     def cells_used(self, cells: Ints) -> Ints:
         """The numbers of the sources of these cells."""
@@ -108,7 +115,8 @@ class Router:
         sources = self._sources
         item = keys % self._span
         finished = item >= len(sources)
-        done = self._operator.take(item[finished] - len(sources))
+        sums = self._witnesses or self._operator  # Beside witnesses, no row comes finished.
+        done = sums.take(item[finished] - len(sources))
         both = SparseOperator.moving(item[~finished]).followed_by(done)
         pieces = sources.piece[both.sources]
         own = slice(pieces.min(), pieces.max() + 1) if len(pieces) else slice(0, 0)
@@ -144,16 +152,24 @@ class Router:
             source = _axes(self._sources.cells, self._sources.place[numbers])
             target = np.repeat(_axes(self._target, cells), self.counts[cells], axis=0)
             turns = Turns.between(source, target, rows)
+        keys, witnesses = self._raw_keys(numbers), None
+        if self._witnesses and len(numbers):
+            raw, items = keys, len(self._sources) + np.arange(len(self._witnesses))
+            heard = self.witnessed * self._span + items
+            keys = np.sort(np.append(raw, heard))
+            rows, witnesses = (
+                np.searchsorted(keys, k).astype(np.int32) for k in (raw[rows], heard)
+            )
         operator = own.reading(np.arange(len(rows)))
         ratios = None if self._area_ratios is None else self._area_ratios[entries]
         signed = None
         if self._signed:
             by_cell, weighted = self._field_group.arithmetic.by_cell, self._field_group.weighted
             starts = np.unique(own.starts)
-            signed = Signed(starts, own.weights, by_cell, weighted, self._needs_all_sources)
-        stages = Stages(rows, stencil, turns, ratios, signed)
-        finish = AssemblyPlan(len(numbers), operator, self._cover[cells], stages)
-        return Inbox(self._raw_keys(numbers), self._pieces_of(numbers), finish)
+            signed = Signed(starts, own.weights, by_cell, weighted, bool(self._witnesses))
+        stages = Stages(rows, stencil, turns, ratios, signed, witnesses)
+        finish = AssemblyPlan(len(keys), operator, self._cover[cells], stages)
+        return Inbox(keys, distinct(keys // self._span), finish)
 
     def _stencil(self, used: Ints, offsets: Floats) -> tuple[Ints, Stencil]:
         """The used cells with their neighbours, and how slopes are taken among them."""
@@ -174,6 +190,19 @@ class Router:
         return numbers, Stencil(
             starts.astype(np.int32), near.astype(np.int32), slopes.gradient[links], corners, offsets
         )
+
+
+def _witnesses(sources: Sources, cells: Ints | None) -> SparseOperator:
+    """For each piece that has any of these cells, a row whose count tells if they count alike.
+
+    The weights are irregular, so that a mean of unlike counts is no whole number.
+    """
+    if cells is None:
+        return SparseOperator.moving([])
+    numbers = np.sort(sources.number(cells)).astype(np.int32)
+    starts = distinct(starts_of(np.bincount(sources.piece[numbers]))).astype(np.int32)
+    weights = np.random.default_rng(0).uniform(1, 2, len(numbers))
+    return SparseOperator(starts, numbers, weights, np.zeros(len(starts) - 1, bool))
 
 
 def _interleaved(second: Bools) -> Ints:

@@ -71,7 +71,8 @@ class AssemblyPlan(Struct, frozen=True, eq=False):
         """`size` may come off the wire, and with stages it says how much memory a rank takes."""
         if stages := self.stages:
             neighbours = len(stages.stencil.neighbours) if stages.stencil else 0
-            if self.size > len(stages.sources) + neighbours:
+            witnesses = 0 if stages.witnesses is None else len(stages.witnesses)
+            if self.size > len(stages.sources) + neighbours + witnesses:
                 raise ValueError("an inbox has rows that nothing reads")
 
 

@@ -11,7 +11,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
 from gridlink.errors import ConfigError
 from gridlink.grids import edges
-from gridlink.grids.arrays import Floats, locate, sums
+from gridlink.grids.arrays import Bools, Floats, Ints, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.plan.field_groups import CONSERVING, FieldGroup
 from gridlink.plan.registration import LocalCells
@@ -19,7 +19,7 @@ from gridlink.regrid.nearest import closest
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.strays import with_entries, with_strays
-from gridlink.regrid.weights import weights
+from gridlink.regrid.weights import weights, whole_but_for_rounding
 
 _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
@@ -39,8 +39,8 @@ class Weighting(NamedTuple):
     """
     area_ratios: Floats | None = None
     """For each entry of an extensive field, its target's area over its source's."""
-    needs_all_sources: bool = False
-    """Whether these are a second-order map's rows, which hold only while no source is invalid."""
+    sloped: Ints | None = None
+    """For a second-order map: the sources, in any shard, that must be valid equally often."""
 
 
 def weighting(
@@ -50,23 +50,32 @@ def weighting(
     target: Cells,
     share: LocalCells,
     excused: list[str] | None = None,
+    of_area: bool = False,
 ) -> Weighting:
     """`share` is that of any one of the target ranks.
 
     With a list for them, refusals that 0.4.0 did not make are `excused` and added to it.
+
+    Where rounding parts the two grids' edges, totals are kept, and the cover shows it. But one that
+    is `of_area` is 1 there, as is that of a merge's part, which must leave nothing to the rest.
     """
     read, method = coupling.input, field_group.method
-    ratios, areas_file, needs_all_sources = None, "", False
+    ratios, areas_file, sloped = None, "", None
     if field_group.extensive or (read.budget and method in CONSERVING):
         with _excusing(excused):
             _refuse_overruns(source, target, field_group.extensive)
+    rounded = np.zeros(len(target), bool)
     if read.weights:
-        rows, areas_file, needs_all_sources = _by_map(read, field_group, source, target, excused)
+        rows, areas_file, sloped = _by_map(read, field_group, source, target, excused)
     else:
         by_source_area = field_group.extensive or (method in CONSERVING and read.areas == "model")
         rows = weights(method, source, target, copies=not by_source_area)
         if method in CONSERVING:
             refuse_overlaps(source, rows.sources, f"{coupling.producer}'s grid")
+            rounded = whole_but_for_rounding(rows, source, target)
+    if rounded.any() and (of_area or read.merge_begins is not UNSET) and not field_group.extensive:
+        whole = rows.weights / np.where(rounded, rows.sums(), 1)[rows.targets()]
+        rows, rounded = structs.replace(rows, weights=whole), np.zeros_like(rounded)
     moves_strays = method in CONSERVING and read.strays == "nearest"
     in_model_areas = method in CONSERVING and read.areas == "model" and not field_group.extensive
     if moves_strays:
@@ -77,9 +86,9 @@ def weighting(
     cover = rows.sums()
     cover[np.abs(cover - 1) < _WHOLE] = 1
     if not (read.weights or moves_strays or in_model_areas):
-        cover = np.minimum(cover, 1)
+        cover = np.where(rounded, cover, np.minimum(cover, 1))
         if read.normalize == "cell" and not field_group.extensive:
-            rows = _at_most_whole(coupling, field_group, rows)
+            rows = _at_most_whole(coupling, field_group, rows, rounded)
     if field_group.extensive:
         ratios = _area_ratios(areas_file, rows, source, target)
     if field_group.filled and len(source):
@@ -89,7 +98,7 @@ def weighting(
         rows = with_entries(rows, bare, nearest, np.ones(len(bare)))
         if read.merge_begins is not UNSET:
             cover[bare] = -1 - degrees
-    return Weighting(rows, cover, ratios, needs_all_sources)
+    return Weighting(rows, cover, ratios, sloped)
 
 
 def _by_map(
@@ -98,8 +107,8 @@ def _by_map(
     source: Cells,
     target: Cells,
     excused: list[str] | None,
-) -> tuple[Rows, str, bool]:
-    """The rows, the file by whose areas they conserve if any, and `needs_all_sources`."""
+) -> tuple[Rows, str, Ints | None]:
+    """The rows, the file by whose areas they conserve if any, and `sloped`."""
     from gridlink.regrid import mapfile
 
     path, extensive, by_cell = read.weights, field_group.extensive, field_group.arithmetic.by_cell
@@ -114,14 +123,13 @@ def _by_map(
         extensive or field_group.weighted or (by_cell and read.merge_begins is not UNSET)
     )
     if (needs_negatives and is_shared_out) or (extensive and mapfile.misstates_overlaps(path)):
-        return mapfile.true_overlaps(path, source, target), "", False
+        return mapfile.true_overlaps(path, source, target), "", None
     is_second_order = needs_negatives and not mapfile.is_by_scrip(path)
     if is_second_order and excused is not None:
         excused.append(_NEEDS_ALL_SOURCES)
-        return rows, path, False
-    if is_second_order:
-        mapfile.refuse_absent_sources(path, source, target)
-    return rows, path, is_second_order
+    elif is_second_order:
+        return rows, path, mapfile.sloped_sources(path, source)
+    return rows, path, None
 
 
 def budget_areas(coupling: Coupling, share: LocalCells) -> Floats | None:
@@ -161,8 +169,8 @@ def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
             )
 
 
-def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows) -> Rows:
-    """Shrinks rows that rounding has made too large, so that a full cover never gives more.
+def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows, exempt: Bools) -> Rows:
+    """Shrinks rows that round-off has made too large, so that a full cover never gives more.
 
     These are the kernel's own products and sums for that cover, and a lesser one cannot give more.
     """
@@ -171,6 +179,7 @@ def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows) -> R
     row, shrunk, margin = rows.targets(), rows.weights, 1.0
     while True:
         over = np.max([sums(row, shrunk * full, len(rows)) / full for full in fulls], axis=0)
+        over[exempt] = 1
         if not (over > 1).any():
             return structs.replace(rows, weights=shrunk)
         shrunk = shrunk / np.where(over > 1, over * margin, 1)[row]

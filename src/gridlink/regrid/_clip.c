@@ -80,18 +80,45 @@ static void overlap_polygons(const Polygon *p, const Window *w, Overlap sum, Ove
     if (!is_sliver(sum.area, perimeter)) record(found, sum);
 }
 
+static double width_of(const Polygon *p) { return 4 * area_of(p) / perimeter_of(p); }
+
+/* The window, with each corner on any of p's from which only rounding parts it: see edges.onto
+ * and edges.leeway. The result is w itself, or else `moved`. */
+static const Window *onto(const Window *w, const Polygon *p, double rounding, Window *moved) {
+    Vec corners[MAX_CORNERS];
+    int moves = 0;
+    for (int i = 0; i < w->shape.n; i++) {
+        Vec nearest = corners[i] = w->shape.at[i];
+        double least = INFINITY;
+        for (int j = 0; j < p->n; j++) {
+            Vec step = sub(p->at[j], corners[i]);
+            if (dot(step, step) < least) least = dot(step, step), nearest = p->at[j];
+        }
+        double apart = sqrt(least);
+        if (apart > ROUND_OFF * RADIAN && apart <= rounding * RADIAN &&
+            apart <= lesser(width_of(p) / 1000, width_of(&w->shape) / 100))
+            corners[i] = nearest, moves++;
+    }
+    if (!moves) return w;
+    load(&moved->shape, corners, w->shape.n);
+    open_window(moved);
+    return moved;
+}
+
 static PyObject *polygons(PyObject *self, PyObject *args) {
     Py_buffer b[4];
     int k, m;
+    double rounding;
     Overlaps found = {0};
-    if (!PyArg_ParseTuple(args, "y*iy*iy*y*p", b, &k, b + 1, &m, b + 2, b + 3, &found.moments))
+    if (!PyArg_ParseTuple(args, "y*iy*iy*y*pd", b, &k, b + 1, &m, b + 2, b + 3, &found.moments,
+                          &rounding))
         return NULL;
     const Vec *subjects = b[0].buf, *windows = b[1].buf;
     const int64_t *first = b[2].buf, *second = b[3].buf;
     int fits = k > 0 && k <= MAX_CORNERS && m > 0 && m <= MAX_CORNERS && b[2].len == b[3].len;
     Py_BEGIN_ALLOW_THREADS
     Polygon subject;
-    Window window;
+    Window window, moved;
     for (Py_ssize_t i = 0; fits && i < COUNT(b[2], int64_t); i++) {
         fits = first[i] >= 0 && first[i] < COUNT(b[0], Vec) / k && second[i] >= 0 &&
                second[i] < COUNT(b[1], Vec) / m;
@@ -101,7 +128,8 @@ static PyObject *polygons(PyObject *self, PyObject *args) {
             load(&window.shape, windows + second[i] * m, m);
             open_window(&window);
         }
-        overlap_polygons(&subject, &window, (Overlap){first[i], second[i]}, &found);
+        const Window *fitted = onto(&window, &subject, rounding, &moved);
+        overlap_polygons(&subject, fitted, (Overlap){first[i], second[i]}, &found);
     }
     Py_END_ALLOW_THREADS
     return as_bytes(&found.list, finish(fits, b, 4));

@@ -8,6 +8,7 @@ def polygons(
     subject: Ints,
     window: Ints,
     moments: bool,
+    rounding: float,
     /,
 ) -> bytes: ...
 def lattice(

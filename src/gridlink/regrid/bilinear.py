@@ -5,7 +5,7 @@ import numpy as np
 from gridlink.grids import edges, polygons
 from gridlink.grids.arrays import Floats, Ints, distinct, dot, locate, sums, unit
 from gridlink.grids.cells import Cells
-from gridlink.grids.search import BoxTree, coinciding, enclose
+from gridlink.grids.search import BoxTree, enclose
 from gridlink.regrid.adjacency import Vertices
 from gridlink.regrid.nearest import closest
 from gridlink.regrid.rows import Rows, collect
@@ -80,7 +80,7 @@ def _bracket(line: Floats, x: Floats) -> tuple[Ints, Floats]:
     """The two ascending values round each x, and their shares. Beyond the ends, the end has all."""
     low = np.clip(np.searchsorted(line, x, "right") - 1, 0, len(line) - 1)
     high = np.minimum(low + 1, len(line) - 1)
-    gap = line[high] - line[low]
+    x, gap = edges.onto(x, line[low], line[high], edges.LAST_BIT), line[high] - line[low]
     share = np.clip((x - line[low]) / np.where(gap > 0, gap, np.inf), 0, 1)
     return np.stack([low, high], axis=-1), np.stack([1 - share, share], axis=-1)
 
@@ -91,7 +91,7 @@ def _on_mesh(source: Cells, target: Cells) -> _Entries:
     ordering = centres + _NUDGE * unit(source.moments())
     lon, lat = target.centres()
     points, (east, north) = polygons.vectors(lon, lat), polygons.tangents(lon, lat)
-    found = [_on_shared_centres(source, target)]
+    found = [_on_centres(source, target)]
     left = np.setdiff1d(np.arange(len(target)), found[0][0], assume_unique=True)
     for count in distinct(vertices.counts[vertices.counts >= 3]):
         rings = vertices.rings(count)
@@ -118,14 +118,13 @@ def _on_mesh(source: Cells, target: Cells) -> _Entries:
     return cell, place, weight
 
 
-def _on_shared_centres(source: Cells, target: Cells) -> _Entries:
-    """A target on a centre that several sources have, as a pole may be, takes the nearest."""
-    points = source.points()
-    first = coinciding(points, np.full(len(source), _NEGLIGIBLE))
-    shared = source.take(np.bincount(first, minlength=len(source))[first] > 1)
-    index, degrees = closest(target, shared)
-    cell = np.flatnonzero(np.radians(degrees) <= _NEGLIGIBLE)
-    return cell, np.searchsorted(source.index, index[cell]), np.ones(len(cell))
+def _on_centres(source: Cells, target: Cells) -> _Entries:
+    """A target that is on a source's centre, but for rounding, takes that source alone."""
+    index, degrees = closest(target, source)
+    cell = np.flatnonzero(degrees <= edges.LAST_BIT)
+    place = np.searchsorted(source.index, index[cell])
+    on = np.radians(degrees[cell]) <= np.sqrt(source.area()[place]) / 1000
+    return cell[on], place[on], np.ones(on.sum())
 
 
 def _wachspress(x: Floats, y: Floats) -> Floats:

@@ -24,9 +24,9 @@ class _Overlaps(NamedTuple):
     records: NDArray[Any]
 
 
-def conservative(source: Cells, target: Cells, moments: bool) -> Rows:
+def conservative(source: Cells, target: Cells, moments: bool, rounding: float = 0) -> Rows:
     if source.boxed and target.boxed:
-        count, work = len(target), _between_boxes(source, target, moments)
+        count, work = len(target), _between_boxes(source, target, moments, rounding)
     elif source.parallels:
         count, work = len(target), _against_boxes(target, source, False, moments)
     elif target.parallels:
@@ -36,7 +36,8 @@ def conservative(source: Cells, target: Cells, moments: bool) -> Rows:
     elif target.rectilinear:
         count, work = len(source), _against_lattice(source, target, True, moments)
     else:
-        count, work = max(len(source), len(target)), _against_polygons(source, target, moments)
+        count = max(len(source), len(target))
+        work = _against_polygons(source, target, moments, rounding)
     area = target.area()
 
     def weigh(batch: slice) -> tuple[Ints, Rows]:
@@ -61,7 +62,9 @@ def _corners(cells: Cells, batch: slice) -> Floats:
     return polygons.vectors(cells.lon[batch], cells.lat[batch])
 
 
-def _against_polygons(source: Cells, target: Cells, moments: bool) -> Callable[[slice], _Overlaps]:
+def _against_polygons(
+    source: Cells, target: Cells, moments: bool, rounding: float
+) -> Callable[[slice], _Overlaps]:
     """The smaller side goes in a tree, and the larger in batches. The target always cuts."""
     by_source = len(source) > len(target)
     many, few = (source, target) if by_source else (target, source)
@@ -69,10 +72,10 @@ def _against_polygons(source: Cells, target: Cells, moments: bool) -> Callable[[
 
     def prepare(batch: slice) -> None:
         known[batch] = _corners(few, batch)
-        extents[batch] = enclose(known[batch])
+        extents[batch] = enclose(known[batch]) + np.radians([[-rounding], [rounding]])
 
     in_batches(prepare, len(few))
-    tree = BoxTree(extents)
+    tree, source_boxes, target_boxes = BoxTree(extents), source.boxes(), target.boxes()
 
     def work(batch: slice) -> _Overlaps:
         corners = _corners(many, batch)
@@ -81,14 +84,19 @@ def _against_polygons(source: Cells, target: Cells, moments: bool) -> Callable[[
             sides = (corners, corners.shape[1], known, known.shape[1], asked, met)
         else:
             sides = (known, known.shape[1], corners, corners.shape[1], met, asked)
-        records = _records(_clip.polygons(*sides, moments), moments)
+        records = _records(_clip.polygons(*sides, moments, rounding), moments)
         first, second = (batch.start, 0) if by_source else (0, batch.start)
-        return _Overlaps(records["first"] + first, records["second"] + second, records)
+        there, here = records["first"] + first, records["second"] + second
+        # A moved corner must reach no source of which a shard with fewer cells would not know.
+        near = boxes.meet(source_boxes[there], target_boxes[here])
+        return _Overlaps(there[near], here[near], records[near])
 
     return work
 
 
-def _between_boxes(source: Cells, target: Cells, moments: bool) -> Callable[[slice], _Overlaps]:
+def _between_boxes(
+    source: Cells, target: Cells, moments: bool, rounding: float
+) -> Callable[[slice], _Overlaps]:
     sources, targets = source.boxes(), target.boxes()
     if source.rectilinear:
         column = source.rows_and_columns()[1]
@@ -96,7 +104,10 @@ def _between_boxes(source: Cells, target: Cells, moments: bool) -> Callable[[sli
     index = boxes.Index(sources)
 
     def work(batch: slice) -> _Overlaps:
-        asked, met, common = index.meeting(targets[batch])
+        asked, met, ours, theirs = index.meeting(targets[batch])
+        low, high = theirs[:, [0, 0, 2, 2]], theirs[:, [1, 1, 3, 3]]
+        most = edges.leeway((ours[:, 1::2] - ours[:, ::2]).repeat(2, axis=1), rounding)
+        common = edges.onto(ours, low, high, most).clip(low, high)
         real = (common[:, 1::2] - common[:, ::2] > edges.ROUND_OFF).all(axis=1)
         records = np.zeros(real.sum(), OVERLAP)
         records["area"] = boxes.area(common[real])
@@ -114,7 +125,7 @@ def _against_boxes(
     index, count = boxes.Index(sides), max(len(boxed), 1)
 
     def work(batch: slice) -> _Overlaps:
-        asked, met, _ = index.meeting(cells.boxes()[batch])
+        asked, met, *_ = index.meeting(cells.boxes()[batch])
         asked, met = np.divmod(distinct(asked * count + met), count)
         corners = _corners(cells, batch)
         found = _clip.boxes(corners, corners.shape[1], table[batch], asked, sides[met], moments)

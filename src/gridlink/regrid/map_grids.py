@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridlink.grids import polygons
-from gridlink.grids.arrays import Bools, Floats, dot, unit
+from gridlink.grids.arrays import Bools, Floats, Ints, dot, unit
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.netcdf import File
@@ -51,15 +51,20 @@ def per_cell(file: File, name: str, cells: int) -> Floats:
     return values.reshape(cells, -1)
 
 
-def check_grid(file: File, side: Side, cells: Cells) -> None:
-    size = math.prod(cells.shape)
-    described = [name for name in (side.centres[0], side.corners[0], side.area) if name in file]
+def _dims(file: File, side: Side) -> tuple[int, ...]:
     dims = tuple(map(int, file.integers(side.dims).ravel()[::-1])) if side.dims in file else ()
-    if not dims and (length := file.length(side.size)) is not None:
-        dims = (length,)
-    if not described and not dims:
+    return (length,) if not dims and (length := file.length(side.size)) is not None else dims
+
+
+def size_of(file: File, side: Side) -> int:
+    described = [name for name in (side.centres[0], side.corners[0], side.area) if name in file]
+    if not described and not _dims(file, side):
         raise file.error(f"this map does not describe its {side.role} grid. {REMAKE}")
-    stated = math.prod(file.shape(described[0])[:1] if described else dims)
+    return math.prod(file.shape(described[0])[:1] if described else _dims(file, side))
+
+
+def check_grid(file: File, side: Side, cells: Cells) -> None:
+    size, dims, stated = math.prod(cells.shape), _dims(file, side), size_of(file, side)
     if stated != size or (
         len(dims) == len(cells.shape) == 2 and min(dims) > 1 and dims != cells.shape
     ):
@@ -88,6 +93,23 @@ def coincide(file: File, side: Side, cells: int) -> Bools:
     points = polygons.vectors(*(_degrees(file, name, cells)[:, 0] for name in side.centres))
     first = coinciding(np.nan_to_num(points), np.full(cells, np.radians(SINGLE_PRECISION)))
     return np.asarray(first != np.arange(cells))
+
+
+def lie_apart(file: File, sources: Ints, targets: Ints) -> Bools:
+    """For each pair of cells: do the map's corners show that they cannot overlap?"""
+    sides, balls = (side_of(file, "source"), side_of(file, "target")), []
+    if not len(sources) or any(side.corners[0] not in file for side in sides):
+        return np.zeros(len(sources), bool)
+    for side, cells in zip(sides, (sources, targets), strict=True):
+        lon, lat = (_degrees(file, name, size_of(file, side))[cells] for name in side.corners)
+        polygons.tidy(lon, lat)
+        corners = polygons.vectors(lon, lat)
+        spokes = corners - corners.mean(axis=1, keepdims=True)
+        balls.append((corners.mean(axis=1), np.sqrt(dot(spokes, spokes).max(axis=1))))
+    (there, their_radius), (here, radius) = balls
+    # Edges that follow parallels may leave a large cell's ball, by less than its radius squared.
+    reach = their_radius * (1 + their_radius) + radius * (1 + radius)
+    return np.asarray(dot(there - here, there - here) > reach**2)
 
 
 def has_places(file: File, side: Side) -> bool:

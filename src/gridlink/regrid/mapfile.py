@@ -17,8 +17,10 @@ from gridlink.regrid.map_grids import (
     check_grid,
     coincide,
     has_places,
+    lie_apart,
     per_cell,
     side_of,
+    size_of,
 )
 from gridlink.regrid.overlaps import TWICE
 from gridlink.regrid.rows import Rows, collect
@@ -88,7 +90,7 @@ def is_by_scrip(path: str | os.PathLike[str]) -> bool:
 def misstates_areas(path: str | os.PathLike[str]) -> bool:
     """CDO's conservative maps give a source a sum of overlaps, which may be far from its area."""
     with open_file(path) as file:
-        return "conserv" in file.text(None, "map_method").lower() and _is_by_cdo(file)
+        return _says_conservative(file) and _is_by_cdo(file)
 
 
 def misstates_overlaps(path: str | os.PathLike[str]) -> bool:
@@ -133,17 +135,23 @@ def _is_unmasked(file: File, role: str, cells: Cells) -> Bools:
     return np.asarray(unmasked[cells.index])
 
 
-def refuse_absent_sources(path: str | os.PathLike[str], source: Cells, target: Cells) -> None:
-    """For a second-order map. Its slopes cannot be taken out of it where they lack a source."""
+def sloped_sources(path: str | os.PathLike[str], source: Cells) -> Ints:
+    """The sources of all of a second-order map's rows that have slopes.
+
+    Those cannot be taken out of it, so it is refused if one is absent from `source`.
+    """
     with open_file(path) as file:
-        cell, index, weight = _entries(file, target)
-        is_sloped = np.isin(cell, cell[weight < -_ROUNDING])
-        for absent in index[is_sloped & ~locate(source.index[source.mask], index)[1]][:1]:
+        used = _is_used(weight := _weights(file))
+        row = _addresses(file, side_of(file, "target").address, used, math.inf)
+        column = _addresses(file, side_of(file, "source").address, used, math.prod(source.shape))
+        sloped = distinct(column[np.isin(row, row[weight[used] < -_ROUNDING])])
+        for absent in sloped[~locate(source.index[source.mask], sloped)[1]][:1]:
             raise file.error(
                 f"this second-order map uses source cell {absent}, which the producer masks or no "
                 "rank owns, and without it would not conserve. Make the map with the producer's "
                 'mask or of first order, or use method = "conservative2" and no map.'
             )
+    return sloped
 
 
 def refuse_local(path: str | os.PathLike[str]) -> None:
@@ -182,13 +190,59 @@ def _weights_name(file: File) -> str:
 
 
 def refuse_unconserving(path: str | os.PathLike[str]) -> None:
-    """For an extensive field."""
+    """For an extensive field. All of the map is judged, so that every shard agrees."""
     with open_file(path) as file:
+        if _adds_totals(file):
+            return
         if reason := _why_unconserving(file):
             raise file.error(
                 f"{reason} would not keep the sum of an extensive field. Use a conservative map, "
                 "or none."
             )
+        if not _says_conservative(file) and (share := _delivered(file)) is not None:
+            if (mask := side_of(file, "source").mask) in file:
+                share[(per_cell(file, mask, len(share))[:, 0] <= 0) & (share == 0)] = 1
+            if share.min() < 1 - TWICE:
+                raise file.error(
+                    f"this map names no method, and delivers only {share.min():.3f} of source cell "
+                    f"{share.argmin()}, and so would not keep the sum of an extensive field. If it "
+                    "is conservative, and the rest lies past a coast or a rim, give the file the "
+                    'attribute map_method = "Conservative".'
+                )
+
+
+def _says_conservative(file: File) -> bool:
+    return "conserv" in file.text(None, "map_method").lower()
+
+
+def _adds_totals(file: File) -> bool:
+    """Whether it hands each source whole to one target, whatever their areas."""
+    is_named = "destination to source" in file.text(None, "ESMF_regrid_method").lower()
+    if not is_named or not (used := _is_used(weight := _weights(file))).any():
+        return False
+    column = _addresses(file, side_of(file, "source").address, used, math.inf)
+    return bool((weight[used] == 1).all()) and len(distinct(column)) == len(column)
+
+
+def why_no_shares(path: str | os.PathLike[str]) -> str:
+    """What shows that its rows' sums are not the covered shares of cells, if anything does."""
+    with open_file(path) as file:
+        is_local = file.text(None, "map_method").lower().startswith("locally")
+        if is_local or not (used := _is_used(weight := _weights(file))).any():
+            return ""  # `refuse_local` leaves no choice.
+        source, target = side_of(file, "source"), side_of(file, "target")
+        row = _addresses(file, target.address, used, targets := size_of(file, target))
+        column = _addresses(file, source.address, used, size_of(file, source))
+        weight, (cells, place) = weight[used], np.unique(row, return_inverse=True)
+        if _normalization(file) in ("fracarea", "none"):
+            weight = weight * _rescaling(file, target, targets)[row]
+        total = sums(place, weight, len(cells))
+        if total.max() > 1 + TWICE:
+            return f"gives target cell {cells[total.argmax()]} a fraction of {total.max():.4g}"
+        partial = total[place] < 1 - TWICE
+        for link in np.flatnonzero(partial)[lie_apart(file, column[partial], row[partial])][:1]:
+            return f"moves source cell {column[link]} to target cell {row[link]}, which lies apart"
+    return ""
 
 
 def conserved_areas(
@@ -196,6 +250,8 @@ def conserved_areas(
 ) -> tuple[Floats, Floats]:
     """The areas of these cells by which the map conserves: its own, or else the grids'."""
     with open_file(path) as file:
+        if _adds_totals(file):
+            return np.ones(len(source)), np.ones(len(target))
         names = side_of(file, "source").area, side_of(file, "target").area
         if all(name in file for name in names):
             theirs, ours = (
@@ -209,27 +265,36 @@ def conserved_areas(
 
 
 def _why_unconserving(file: File) -> str:
-    """A map that names no method is judged by what its weights deliver of each source cell.
-
-    Less than all may be due to a coast or a rim, and more to a target that has copies of a cell.
-    """
+    """A map that names no method must deliver no source cell more than once."""
     if method := other_method(file):
         return f'a map of the method "{method}"'
-    if "conserv" in file.text(None, "map_method").lower() or not len(weight := _weights(file)):
+    if _says_conservative(file) or not len(_weights(file)):
         return ""
+    if (share := _delivered(file)) is None:
+        return "a map that names no method, and gives no areas by which to check it, perhaps"
+    if share.max() <= 1 + TWICE:
+        return ""
+    return f"this map delivers source cell {share.argmax()} {share.max():.3f} times, and so"
+
+
+def _delivered(file: File) -> Floats | None:
+    """The share of each source cell that arrives, if the map has links, and areas to tell by.
+
+    Copies of a target cell all get its share, which is not too much.
+    """
     source, target = side_of(file, "source"), side_of(file, "target")
     theirs, ours = areas_of(file, source), areas_of(file, target)
-    if theirs is None or ours is None:
-        return "a map that names no method, and gives no areas by which to check it, perhaps"
+    if theirs is None or ours is None or not len(weight := _weights(file)):
+        return None
     used = _is_used(weight)
     row = _addresses(file, target.address, used, len(ours))
     column = _addresses(file, source.address, used, len(theirs))
     delivered = sums(column, weight[used] * ours[row], len(theirs))
-    delivered[column[coincide(file, target, len(ours))[row]]] = 0
-    share = delivered / np.where(theirs > 0, theirs, np.inf)
-    if share.max() <= 1 + TWICE:
-        return ""
-    return f"this map delivers source cell {share.argmax()} {share.max():.3f} times, and so"
+    share: Floats = np.divide(delivered, theirs, out=np.ones(len(theirs)), where=theirs > 0)
+    repeated = column[coincide(file, target, len(ours))[row]]
+    share[repeated] = np.minimum(share[repeated], 1)
+    share[coincide(file, source, len(theirs)) & (share == 0)] = 1
+    return share
 
 
 def _bounded(file: File, rows: Rows, exists: Bools, target: Cells) -> Rows:

@@ -9,8 +9,9 @@ from gridlink.grids.cells import Cells
 from gridlink.regrid.rows import Rows, collect, combine
 
 
-def conservative(source: Cells, target: Cells, moments: bool) -> Rows:
-    rows, columns = _along_latitude(source, target), _along_longitude(source, target)
+def conservative(source: Cells, target: Cells, moments: bool, rounding: float) -> Rows:
+    rows = _along_latitude(source, target, rounding)
+    columns = _along_longitude(source, target, rounding)
     places = np.arange(len(target))
 
     def multiply(batch: slice) -> tuple[Ints, Rows]:
@@ -25,41 +26,52 @@ def conservative(source: Cells, target: Cells, moments: bool) -> Rows:
     return combine(len(target), in_batches(multiply, len(target)))
 
 
-def _along_latitude(source: Cells, target: Cells) -> Rows:
+def _along_latitude(source: Cells, target: Cells, rounding: float) -> Rows:
     south, north = edges.intervals(target.lat)
-    row, other, low, high = _overlaps(*edges.intervals(source.lat), south, north)
+    row, other, low, high = _overlaps(*edges.intervals(source.lat), target.lat, rounding)
     whole = edges.band(south, north)[row]
     moments = edges.upward(low, high) / whole[:, None]
     return collect(len(south), row, other, edges.band(low, high) / whole, moments)
 
 
-def _along_longitude(source: Cells, target: Cells) -> Rows:
+def _along_longitude(source: Cells, target: Cells, rounding: float) -> Rows:
     west, east = edges.intervals(target.lon)
-    column, other, low, high = _overlaps_round(source.lon, target.lon)
+    column, other, low, high = _overlaps_round(source.lon, target.lon, rounding)
     whole = (east - west)[column]
     moments = edges.across(low, high) / np.radians(whole)[:, None]
     return collect(len(west), column, other, (high - low) / whole, moments)
 
 
-def _overlaps_round(source: Floats, target: Floats) -> tuple[Ints, Ints, Floats, Floats]:
+def _overlaps_round(
+    source: Floats, target: Floats, rounding: float
+) -> tuple[Ints, Ints, Floats, Floats]:
     """As `_overlaps`, for longitude edges: the source's are tried at every turn that may fit."""
     low, high = edges.source_columns(source)
+    turn = np.full(len(target), 360.0)  # A ring's last edge is its first.
+    target = edges.onto(target, target[0] - turn, target[0] + turn, _leeway(target, rounding))
     turns = range(
         int((target.min() - high.max()) // 360), int((target.max() - low.min()) // 360) + 1
     )
-    found = [_overlaps(low + 360 * n, high + 360 * n, *edges.intervals(target)) for n in turns]
+    found = [_overlaps(low + 360 * n, high + 360 * n, target, rounding) for n in turns]
     column, other, begin, end = map(np.concatenate, zip(*found, strict=True))
     return column, other, begin, end
 
 
+def _leeway(lines: Floats, rounding: float) -> Floats:
+    """For each edge, so that the cells on both its sides move it alike."""
+    widths = np.pad(np.abs(np.diff(lines)), 1, "edge")
+    return edges.leeway(np.minimum(widths[:-1], widths[1:]), rounding)
+
+
 def _overlaps(
-    low: Floats, high: Floats, target_low: Floats, target_high: Floats
+    low: Floats, high: Floats, lines: Floats, rounding: float
 ) -> tuple[Ints, Ints, Floats, Floats]:
-    """Each overlap's target interval, source interval, beginning and end.
+    """Each overlap's target interval, source interval, beginning and end. `lines` are the target's.
 
     A source edge within round-off of a target edge is moved onto it, so that no sliver appears and
     none is lost: equal intervals overlap exactly.
     """
+    target_low, target_high = edges.intervals(lines)
     order = np.flatnonzero(high - low > edges.ROUND_OFF)
     order = order[np.argsort(low[order])]
     first = np.searchsorted(
@@ -68,7 +80,9 @@ def _overlaps(
     last = np.searchsorted(low[order], target_high - edges.ROUND_OFF)
     target, step = spread(np.maximum(last - first, 0))
     source = order[first[target] + step]
-    begin, end = target_low[target], target_high[target]
+    sides = np.stack([target, target + 1])
+    moved = edges.onto(lines[sides], low[source], high[source], _leeway(lines, rounding)[sides])
+    begin, end = moved.min(axis=0), moved.max(axis=0)
     begin = np.where(low[source] > begin + edges.ROUND_OFF, low[source], begin)
     end = np.where(high[source] < end - edges.ROUND_OFF, high[source], end)
     real = end > begin

@@ -13,6 +13,12 @@ from gridlink.regrid import _slopes
 from gridlink.regrid.blocks import Planes
 from gridlink.regrid.sparse_operator import Index
 
+_INVALID_SOURCES = (
+    "some sources of this read are invalid, and beside them the input's second-order map would not "
+    'conserve. Give the input method = "conservative2" in place of weights, or a map of first '
+    "order, or one that masks those cells."
+)
+
 
 class Stencil(Struct, frozen=True, eq=False):
     """`Slopes`, with rows of the inbox for cells. A row that is only a neighbour has none."""
@@ -75,11 +81,7 @@ class Signed(Struct, frozen=True, eq=False):
             counted = np.array([sums(row, weights * each, len(first)) for each in counts])
             holds |= (least > 0) & (counted > 0)
         if self.needs_all_sources and not holds[:, row[weights < 0]].all():
-            raise ConfigError(
-                "some sources of this read are invalid, and beside them the input's second-order "
-                'map would not conserve. Give the input method = "conservative2" in place of '
-                "weights, or a map of first order, or one that masks those cells."
-            )
+            raise ConfigError(_INVALID_SOURCES)
         kept = sums(row, weights, len(first)) / sums(row, np.maximum(weights, 0), len(first))
         scale = np.where(holds[:, row], 1, np.where(weights < 0, 0, kept[row]))
         # The kernel weighs an extreme by whether it counts at all, not by how much.
@@ -106,9 +108,18 @@ class Stages(Struct, frozen=True, eq=False):
     area_ratios: Floats | None = None
     """A factor for each entry's value, as `plan.weighting.Weighting` has it."""
     signed: Signed | None = None
+    witnesses: Index | None = None
+    """Rows of the inbox whose counts differ if those of any two of a second-order map's sources do.
+
+    Every rank has the same, so all refuse a read or none does.
+    """
 
     def apply(self, inbox: Planes, extremes: bool) -> Planes:
         """The values and counts of the entries. Unless `extremes`, a value is a sum over puts."""
+        if self.witnesses is not None and inbox.counts is not None:
+            counts = inbox.counts[:, self.witnesses]
+            if not np.allclose(counts, np.rint(counts[:, :1]), rtol=1e-12, atol=0):
+                raise ConfigError(_INVALID_SOURCES)
         if self.turns is not None:
             entries = self._turn(self.turns, _valid_together(inbox))
         else:

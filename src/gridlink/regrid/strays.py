@@ -3,8 +3,7 @@
 import numpy as np
 from msgspec import structs
 
-from gridlink.grids import edges
-from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
+from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of, sums
 from gridlink.grids.cells import Cells
 from gridlink.grids.polygons import EARTH_RADIUS
 from gridlink.regrid.nearest import closest
@@ -23,9 +22,9 @@ def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: 
     if not len(source) or not target.mask.any():
         return rows
     near = whole.take(whole.touching(source.cover(180)))
-    loose = _uncovered(source, near)
-    strays = source.take(loose > _STRAY)
-    lost = loose[loose > _STRAY] * strays.source_area()
+    lost = _uncovered(source, near.counted())
+    is_stray = lost > _STRAY * source.area()
+    strays, lost = source.take(is_stray), lost[is_stray]
     if rows.offsets is not None:  # With no slope, the parts of such a cell add up to its whole.
         level = locate(strays.index, rows.sources)[1]
         rows = structs.replace(rows, offsets=np.where(level[:, None], 0, rows.offsets))
@@ -42,18 +41,13 @@ def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: 
 
 
 def _uncovered(source: Cells, by: Cells) -> Floats:
-    """The share of each cell's source area."""
-    loose = 1 - weights("conservative", by, source).sums()
-    if source.rectilinear:
-        (west, east), column = edges.source_columns(source.lon), source.rows_and_columns()[1]
-        is_cut = east - west < np.abs(np.diff(source.lon))
-        loose[(east == west)[column]] = 0
-        for k in np.flatnonzero(is_cut & (east > west)):
-            lon = source.lon.copy()
-            lon[k : k + 2] = lon[k : k + 2].clip(west[k], east[k])
-            cut = structs.replace(source.take(column == k), lon=lon)
-            loose[column == k] = 1 - weights("conservative", by, cut).sums()
-    return loose
+    """Of each cell's source area, what the weights do not deliver."""
+    rows = weights("conservative", source, by)
+    place, overlaps = (
+        locate(source.index, rows.sources)[0],
+        rows.weights * by.area()[rows.targets()],
+    )
+    return source.source_area() - sums(place, overlaps, len(source))
 
 
 def with_entries(rows: Rows, row: Ints, source: Ints, weight: Floats) -> Rows:

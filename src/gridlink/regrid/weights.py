@@ -13,19 +13,29 @@ _SLIVER = 1e-3
 """The share of a cell by which a grid may overlap itself."""
 
 
-def weights(method: Method, source: Cells, target: Cells, copies: bool = False) -> Rows:
+def weights(
+    method: Method,
+    source: Cells,
+    target: Cells,
+    copies: bool = False,
+    rounding: float = edges.LAST_BIT,
+) -> Rows:
     """One row for each of `target`'s cells.
 
     Under every method, a row is empty exactly if its cell is masked or overlaps no unmasked source.
     A row has the same bits whichever other cells are given, as long as `source` holds every
     unmasked cell within `reach` of that target cell.
 
+    Against each source, a target's edges or corners are moved onto the source's, if they are within
+    `rounding` degrees of them. So single precision leaves no slivers, and each source is still
+    shared out whole. A row's sum then differs from the covered share by that rounding.
+
     With `copies`, equal grids copy even where they overlap themselves by rounding. Such rows do not
     conserve by `source_area`, which leaves that overlap out.
     """
     source, existing = source.counted(), target.unmasked()
     overlap = separable if source.rectilinear and existing.rectilinear else clipping
-    rows: Rows = overlap.conservative(source, existing, moments=method == "conservative2")
+    rows: Rows = overlap.conservative(source, existing, method == "conservative2", rounding)
     copied = np.zeros(len(existing), bool)
     if copies:
         rows, copied = _without_slivers(rows, source, existing)
@@ -46,6 +56,18 @@ def weights(method: Method, source: Cells, target: Cells, copies: bool = False) 
             rows = Rows(np.arange(count + 1), nearest.closest(existing, source)[0], np.ones(count))
         rows = rows.scattered(covered)
     return rows.scattered(target.mask)
+
+
+def whole_but_for_rounding(rows: Rows, source: Cells, target: Cells) -> Bools:
+    """For each conservative row: is it only by its moved edges that its sum is not 1?"""
+    total, across = rows.sums(), target.diameters()
+    rim = 4 * np.radians(edges.leeway(across, edges.LAST_BIT)) * np.radians(across)
+    excess = np.abs(total - 1)
+    found: Bools = (total > 0) & (excess > edges.ROUND_OFF) & (excess * target.area() < rim)
+    if found.any():
+        unmoved = weights("conservative", source, target.take(found), rounding=0)
+        found[found] = unmoved.sums() != total[found]
+    return found
 
 
 def _without_slivers(rows: Rows, source: Cells, target: Cells) -> tuple[Rows, Bools]:

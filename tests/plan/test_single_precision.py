@@ -1,0 +1,73 @@
+"""Edges that differ only by the rounding of single precision leave no slivers, and keep totals."""
+
+import numpy as np
+import pytest
+
+from gridlink.config.spec import FieldSpec, ReadField
+from gridlink.grids.grid import Grid
+from tests.grids.gridfiles import quads
+from tests.plan.exchange import Exchange, bits, couple, dealt
+
+LON, LAT = np.linspace(-0.4, 359.6, 151), np.linspace(-61.1, 70.3, 13)
+"""In single precision, the ring overlaps itself."""
+KINDS = {
+    "lattice": Grid.rectilinear,
+    "polygons": lambda *edges, mask: Grid.polygons(*map(quads, np.meshgrid(*edges)), mask=mask),
+    "boxes": lambda *edges, mask: Grid.polygons(
+        *map(quads, np.meshgrid(*edges)), mask=mask, parallels=True
+    ),
+}
+VALUES = 1 + np.random.default_rng(0).random(12 * 150)
+IS_SEA = np.random.default_rng(1).random((12, 150)) > 0.3
+
+pytestmark = [
+    pytest.mark.parametrize("kind", KINDS),
+    pytest.mark.parametrize("types", [("f8", "f4"), ("f4", "f8"), ("f4", "f4")], ids="-".join),
+]
+
+
+def grids(kind, types, masks=(None, None), stride=1):
+    return [
+        KINDS[kind](LON[::step].astype(dtype), LAT[::step].astype(dtype), mask=mask)
+        for dtype, mask, step in zip(types, masks, (1, stride), strict=True)
+    ]
+
+
+def read(coupling, source, target, values=VALUES):
+    found = Exchange(coupling, source, target).read({"f": values})
+    split = Exchange(coupling, source, target, dealt(source, 3, 1), dealt(target, 7), (1, 1))
+    assert bits(split.read({"f": values})) == bits(found)
+    return found["f"]
+
+
+@pytest.mark.parametrize("method", ["conservative", "conservative2", "bilinear", "nearest"])
+@pytest.mark.parametrize("mask", [None, IS_SEA], ids=["invalid", "masked"])
+def test_a_copy_of_a_grid_gets_each_cells_own_value_or_none(kind, types, method, mask):
+    field = np.ma.array(VALUES, mask=~IS_SEA.ravel())
+    coupling = couple(reads={"f": ReadField(source="f", method=method)})
+    assert read(coupling, *grids(kind, types, (mask, None)), field)[0].tolist() == field.tolist()
+
+
+@pytest.mark.parametrize("stride", [1, 3])
+def test_a_total_is_kept(kind, types, stride):
+    coupling = couple({"f": FieldSpec(extensive=True)})
+    values = VALUES.reshape(12, 150).copy()
+    if kind == "polygons" and stride > 1:
+        values[:, [0, -1]] = 0  # Between its corners, the target's own seam still overlaps.
+    found, _ = read(coupling, *grids(kind, types, stride=stride), values.ravel())
+    assert found.sum() == pytest.approx(values.sum(), 1e-13)
+
+
+@pytest.mark.parametrize("normalize", ["covered", "cell"])
+@pytest.mark.parametrize("strays", ["drop", "nearest"])
+def test_a_flux_is_conserved(kind, types, normalize, strays):
+    source, target = grids(kind, types, (None, IS_SEA if strays == "nearest" else None))
+    flux = VALUES * (np.arange(source.size) % 150 < 149)  # The last column has two areas.
+    values, fractions = read(couple(normalize=normalize, strays=strays), source, target, flux)
+    received = values.filled(0) * (fractions if normalize == "covered" else 1)
+    assert received @ target.area.ravel() == pytest.approx(flux @ source.area.ravel(), 1e-13)
+
+
+def test_a_part_of_a_merge_leaves_nothing_to_the_rest(kind, types):
+    _, fractions = read(couple(merge_begins=0), *grids(kind, types))
+    np.testing.assert_allclose(fractions, 1, 1e-10)
