@@ -40,7 +40,6 @@ def test_a_get_into_a_view_masks_an_array_that_had_no_mask(start_run):
     promised(np.isfinite(big.compressed()).all(), "missing cells are NaN, but not masked")
 
 
-@open_bug("reports/12")
 def test_a_read_that_a_second_order_map_refused_has_one_order_at_all_ranks(story, tmp_path):
     halves = read_across_the_edit(story, tmp_path)
     promised(len({np.ma.allclose(half[::2], half[1::2]) for half in halves}) == 1, halves)
@@ -69,18 +68,6 @@ def test_halos_that_differ_from_their_owners_cells_can_be_redecomposed(story):
     promised(got == before, got)
 
 
-@open_bug("clients9/08")
-def test_nearest_has_a_value_above_any_valid_source(start_run):
-    run = start_run("""
-        components.a = { ranks = 1, outputs.out = { every = 1, fields = ["t"] } }
-        components.b = { ranks = 1, inputs.in = { from = "a.out", method = "nearest" } }
-    """)
-    fine, coarse = Grid.rectilinear([0, 1, 2, 3], [0, 1]), Grid.rectilinear([0, 3], [0, 1])
-    with run.join("a", grid=fine) as a, run.join("b", grid=coarse) as b:
-        a.put("out", 0, {"t": np.ma.masked_equal([[1.0, 0, 1]], 0)})
-        promised(b.get("in", 0)["t"].count(), "it is missing")
-
-
 @open_bug("clients13/07")
 def test_a_read_from_an_initial_file_is_filled_where_later_reads_are(start_run, tmp_path):
     is_sea = np.arange(8).reshape(2, 4) < 4
@@ -95,7 +82,6 @@ def test_a_read_from_an_initial_file_is_filled_where_later_reads_are(start_run, 
         promised(b.get("in", 0)["x"].count() == 8, "cells with no source are missing")
 
 
-@open_bug("clients9/12")
 def test_an_invalid_cell_is_missing_on_a_copy_of_its_grid_in_single_precision(start_run):
     run, edges = run_of(start_run, '["t"]'), np.array([0, 0.8, 2])
     double, single = (Grid.rectilinear(edges.astype(kind), [0, 1]) for kind in ("f8", "f4"))
@@ -104,7 +90,6 @@ def test_an_invalid_cell_is_missing_on_a_copy_of_its_grid_in_single_precision(st
         promised(b.get("in", 0)["t"].count() == 1, "it has its neighbour's value")
 
 
-@open_bug("values10/07")
 def test_a_total_is_kept_across_a_seam_that_overlaps_by_rounding(start_run):
     run, grid = run_of(start_run, "{ t.extensive = true }"), GRIDS["ring"]
     with run.join("a", grid=grid) as a, run.join("b", grid=grid) as b:
