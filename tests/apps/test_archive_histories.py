@@ -14,7 +14,7 @@ import xarray
 import gridlink
 from gridlink import DataLost, RunHandle
 from gridlink.apps.archive.archiver import archive
-from gridlink.apps.archive.months import Month
+from gridlink.apps.archive.months import Month, drop_copies
 from gridlink.apps.archive.series import Series
 from gridlink.apps.consumer import Consumer
 from gridlink.config.coupling import couplings
@@ -275,9 +275,9 @@ def test_copies_of_totals_outlast_a_lead_over_the_latest_cut(tmp_path):
     for day in range(1, 31):
         frame = gridlink.Frame(day * DAY, (0, 0), fields, lambda name: 1.0 * ~fields[name].mask)
         month.add((day - 1) * DAY, day * DAY, frame)
-        month.copy_for_cut(day * DAY, lambda: [0, 3 * DAY, 4 * DAY])
+        drop_copies(run, tmp_path, lambda: [0, 3 * DAY, 4 * DAY])
     kept = sorted(int(file.name.split(".")[1]) // DAY for file in tmp_path.glob("*.cut"))
-    assert kept == list(range(3, 31))
+    assert kept == list(range(3, 30))  # The totals themselves reach to the last day.
 
 
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)], ids=["land first", "sea first"])

@@ -33,7 +33,7 @@ def job(run, days, later=0):
     ranks = [start_archiver(run, *options, rank=rank) for rank in range(3)]
     with run.join("ocean", grid=COAST) as link:
         for day in days:
-            if day * DAY % link.spec.checkpoint_every == 0:
+            if (interval := link.spec.checkpoint_every) and day * DAY % interval == 0:
                 link.checkpoint(day * DAY)
             values, chance = np.random.default_rng(day).uniform(1, 2, (2, 3, 6, 8))
             values = np.ma.array(values + later * (day >= 3), mask=chance < 1.5)
@@ -52,12 +52,15 @@ def rewound_to_a_new_cut(start_run, days=5, a="{}"):
 
 @pytest.mark.parametrize("days", [5, 30], ids=["within the month", "from the next month"])
 def test_the_month_is_that_of_a_run_which_never_went_back(start_run, days):
-    run = rewound_to_a_new_cut(start_run, days)
+    finish_and_compare(start_run, rewound_to_a_new_cut(start_run, days))
+
+
+def finish_and_compare(start_run, run):
     job(run, range(3, 28), later=100)
     job(straight := start_run(TEXT.format(interval=3, a="{}"), up=False), range(28), later=100)
     found, right = (xarray.load_dataset(each.dir / MONTH) for each in (run, straight))
     assert right.a.isnull().any() and right.a.mean() > 50
-    xarray.testing.assert_allclose(found, right, rtol=2 * np.finfo("f4").eps, atol=0)
+    xarray.testing.assert_equal(found, right)
 
 
 @pytest.mark.parametrize("harm", ["rounded", "cut short", "of another day"])
@@ -69,11 +72,25 @@ def test_a_file_that_has_changed_is_not_counted(start_run, harm):
     else:
         first = second.with_stem("sea_2030-02-01")
         second.write_bytes(second.read_bytes()[:99] if harm == "cut short" else first.read_bytes())
-    assert "no mean for 2030-02" in job(run, range(3, 28))
-    assert not (run.dir / MONTH).exists()
+    finish_and_compare(start_run, run)
 
 
 def test_nor_are_days_from_before_a_field_changed_its_meaning(start_run):
     run = rewound_to_a_new_cut(start_run, a="{ extensive = true }")
-    assert "no mean for 2030-02" in job(run, range(3, 28))
-    assert not (run.dir / MONTH).exists()
+    assert '"a" has changed its meaning' in job(run, range(3, 28))
+    month = xarray.load_dataset(run.dir / MONTH)
+    assert month.a.isnull().all() and month.b.notnull().any()
+
+
+def test_the_month_outlives_a_rewind_to_where_the_run_gained_checkpoints(start_run):
+    text = TEXT.format(interval=3, a="{}")
+    job(run := start_run(text.replace('checkpoint_every = "3d"', ""), up=False), range(3))
+    job(edit(run, text), range(3, 6))
+    rewind(run, "3d")
+    finish_and_compare(start_run, run)
+
+
+def test_copies_between_earlier_cuts_are_dropped(start_run):
+    job(run := start_run(TEXT.format(interval=3, a="{}"), up=False), range(28))
+    days = {int(file.name.split(".")[1]) // DAY for file in run.dir.rglob("*.cut")}
+    assert 27 in days and min(days) > 12

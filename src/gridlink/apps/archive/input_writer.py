@@ -21,7 +21,7 @@ from gridlink.apps.archive.forms import Forms
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.lives import Lives
 from gridlink.apps.archive.meaning import Meaning
-from gridlink.apps.archive.months import Month, months, stored_bands, take_back
+from gridlink.apps.archive.months import Month, drop_copies, months, take_back
 from gridlink.apps.archive.peers import Peers
 from gridlink.apps.archive.series import Extents, Series, order
 from gridlink.apps.archive.sourceless import has_no_source, without_sources
@@ -233,8 +233,6 @@ class InputWriter:
         before = self._name(month_around(self._run, begin)[0] - 1, "%Y-%m")
         series = self._month_series(self.cells)
         moved += series.take_back(self._pattern, before, month, to / "monthly")
-        for band in stored_bands(self._own):
-            self._recount(band, first)
         take_back(self._own, begin)
         forget_from(self._own, self._number(first))
         self._writers.go_back(run, last)
@@ -242,19 +240,6 @@ class InputWriter:
             log.warning(
                 "%s: the run was rewound. Files moved to %s: %d", self._coupling.key, to, moved
             )
-
-    def _recount(self, band: range, first: int) -> None:
-        """The month up to the read at `first`, from files that still have what was written."""
-        cut, digests = self.bounds(first)[0], Digests(self._own, band)
-
-        def archived(begin: int) -> Frame | None:
-            t = first + begin - cut
-            if (frame := self._layout.frame_in(self.out / self.file_of(t), t, band)) is None:
-                return None
-            extents = self._layout.extents(*self.bounds(t), frame, band)
-            return frame if digests.has(self._number(t), extents) else None
-
-        Month(self._run, self._coupling, self._own, band, band.start).recount(cut, archived)
 
     def _another_runs(self) -> ConfigError:
         return ConfigError(
@@ -264,8 +249,11 @@ class InputWriter:
         )
 
     def _ends_at_cuts(self) -> list[int]:
-        cuts = self._handle.cuts(self._run.lost)
-        return [self.bounds(self._coupling.first_forgotten(cut))[0] for cut in cuts]
+        """An edit may bring back the cut before the oldest, or one that a component skipped."""
+        if (period := cut_period(self._run)) and (cuts := self._handle.cuts(self._run.lost)):
+            cuts += range(cuts[0] - period, cuts[-1], period)
+            return [self.bounds(self._coupling.first_forgotten(cut))[0] for cut in cuts]
+        return []
 
     def store(self, read: Read) -> None:
         """Return once this rank's share of the read is on disk. Repeating it is harmless."""
@@ -345,6 +333,16 @@ class InputWriter:
         number = self._number(read.time)
         is_other = not (is_finished or self.sourceless) and digests.has_other(number, extents)
         is_counted = any(month.has_passed(end) for month, _ in self._months)
+        # With no digest, draft or file, nothing shows that the month has these very values.
+        is_doubtful = is_counted and (
+            is_other
+            or not (
+                self.sourceless
+                or digests.has(number, extents)
+                or self._steps.is_begun(name)
+                or (self.out / name).exists()  # Its draft may just have been finished.
+            )
+        )
         is_old = read.repeated or self._outlived_a_rewind(read)
         # A power cut may bring a read again. Only with other values is it of another history.
         if (
@@ -352,7 +350,7 @@ class InputWriter:
             and (
                 self._steps.contradicts(name, extents, layout.form, layout.length)
                 or self._steps.contradicts_abandoned(name, extents_of, layout.form)
-                or (is_other and is_counted and not self._steps.is_marked(name))
+                or (is_doubtful and not self._steps.is_marked(name))
             )
             and not (is_finished and digests.has(number, extents))
             and not layout.is_in(self.out / name, frame, self.cells)
@@ -380,10 +378,9 @@ class InputWriter:
                     series.write(self._month_of(read.time), means, layout.form)
             elif end == month_around(self._run, begin)[1]:  # Its totals may be of the next month.
                 series.adopt(self._name(begin, "%Y-%m"))
-            period, put = cut_period(self._run), self._coupling.window(read.time)[1]
-            if period and put % period + self._coupling.input.every >= period:
-                with suppress(Timeout):
-                    month.copy_for_cut(end, self._ends_at_cuts)
+        if self._months and 0 in self.cells:  # One writer does it for all.
+            with suppress(Timeout, RunStopped):
+                drop_copies(self._run, self._own, self._ends_at_cuts)
 
     def _number(self, t: int) -> int:
         return (t - self._run.begin) // self._coupling.input.every

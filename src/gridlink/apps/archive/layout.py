@@ -53,7 +53,6 @@ class Layout:
             name: read.sent(coupling.output).levels or 1
             for name, read in coupling.input.fields.items()
         }
-        self._with_levels = {name for name, spec in coupling.fields.items() if spec.levels}
         self._make_opening = partial(_opening, run, target, plain)
         opening = self._make_opening()
         self._record_at = _record_at(opening)
@@ -109,21 +108,6 @@ class Layout:
                     return False
             return True
         return False
-
-    def frame_in(self, path: Path, t: int, cells: range) -> Frame | None:
-        """What a finished file has in these cells, if it has all the fields and their fractions."""
-        fields, fractions = {}, {}
-        unreadable = OSError, RuntimeError, AttributeError, IndexError, ValueError
-        with suppress(*unreadable), netCDF4.Dataset(path) as file:
-            for name in self._dtypes:
-                shape = (self._levels[name], -1) if name in self._with_levels else -1
-                fields[name], fraction = (
-                    file[each][:].reshape(shape)[..., cells]
-                    for each in (name, file[name].ancillary_variables.split()[0])
-                )
-                fractions[name] = np.array(fraction, np.float64)
-            return Frame(t, (t, t), fields, fractions.__getitem__)
-        return None
 
     def _with_one_record(self, opening: bytes) -> bytes:
         return opening[:4] + struct.pack(">I", 1) + opening[8 : self._record_at]

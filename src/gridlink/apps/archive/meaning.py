@@ -86,7 +86,8 @@ class Meaning:
         first = (read.original or read).fields
         gains = tuple([n for n in names if n in first] for names in (totals, components))
         by_0_4 = hashlib.sha256(repr(gains).encode()).hexdigest()[:8] if any(gains) else ""
-        plain = dict.fromkeys([] if name == by_0_4 else totals + components, _Kind())
+        vouched = first if name == by_0_4 else {}  # That name says nothing of an added field.
+        plain = {field: _Kind() for field in totals + components if field not in vouched}
         return dict.fromkeys(self._kinds, plain)
 
     def _file(self, name: str) -> Path:

@@ -21,7 +21,7 @@ from gridlink import Frame
 from gridlink.apps.archive.meaning import Meaning, quantities
 from gridlink.dates import date_of, month_around
 from gridlink.geometry import Floats
-from gridlink.spec import PENDING, Coupling, RunSpec
+from gridlink.spec import PENDING, Coupling, RunSpec, cut_period
 from gridlink.util.durable import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -31,7 +31,7 @@ def months(
     run: RunSpec, coupling: Coupling, folder: Path, cells: range, meaning: Meaning | None = None
 ) -> list["Month"]:
     """For each band of a rank's cells, the totals in `folder` that reach furthest."""
-    stored = stored_bands(folder)
+    stored = _stored_bands(folder)
     cuts = {end for band in stored for end in (band.start, band.stop) if end in cells}
     found = []
     for start, stop in pairwise(sorted(cuts | {cells.start, cells.stop})):
@@ -42,7 +42,7 @@ def months(
     return found
 
 
-def stored_bands(folder: Path) -> list[range]:
+def _stored_bands(folder: Path) -> list[range]:
     names = (re.fullmatch(r"(\d+)-(\d+)\.totals", file.name) for file in folder.iterdir())
     return [range(int(name[1]), int(name[2])) for name in names if name]
 
@@ -61,6 +61,15 @@ def take_back(folder: Path, end: int) -> None:
         elif int(reach) > end:
             copy.unlink()
     sync_folder(folder)
+
+
+def drop_copies(run: RunSpec, folder: Path, at_cuts: Callable[[], Collection[int]]) -> None:
+    """Only those stay that reach to a cut, or past the last. The run is asked once some gather."""
+    copies = {file: int(file.name.split(".")[1]) for file in folder.glob("*.cut")}
+    if len(set(copies.values())) > run.keep_checkpoints + PENDING and (kept := at_cuts()):
+        for file, reach in copies.items():
+            if reach < max(kept) and reach not in kept:
+                file.unlink(missing_ok=True)
 
 
 def _unknown(levels: int, cells: int) -> Floats:
@@ -92,8 +101,8 @@ class Month:
         """For each field: the weighted sum, the sum of weights and that of fractions, stacked."""
         self._quantities: dict[str, str] = {}
         """What each total is a total of."""
-        self._since = 0
-        """From this model time on, all reads had that meaning and those quantities."""
+        self._is_saved = False
+        """Whether this band's file is known to have these totals."""
         self._read = coupling
         """With the fields of the latest frame, which may be from before an edit."""
 
@@ -150,7 +159,6 @@ class Month:
                         name: all_[[0, 1, -1], ..., own] for name, all_ in totals.items()
                     }
                     self._reach, self._meant = reach, str(saved.get("meaning", ""))
-                    self._since = int(saved.get("since", reach[1]))
                     self._quantities = quantities(replace(self._coupling, input=read))
                     if "quantities" in saved:
                         self._quantities = dict(saved["quantities"].tolist())
@@ -160,53 +168,15 @@ class Month:
     def keep(self) -> None:
         """Write the totals again, if they have been moved away with the archive."""
         if self._reach and not self._file(self.cells).exists():
-            self._save(self._reach, self._totals, self._meant, self._quantities, self._since)
+            self._save(self._reach, self._totals, self._meant, self._quantities)
 
-    def copy_for_cut(self, end: int, wanted: Callable[[], Collection[int]]) -> None:
-        """Keep the totals that reach to this time. Of older copies only those `wanted` stay.
-
-        A rank may be some reads ahead of the models, whose cuts will yet need those copies.
-        """
-        if self._reach and self._reach[1] == end:
-            self._save_copy(self._reach, self._totals)
-        copies = sorted((int(f.name.split(".")[1]), f) for f in self._folder.glob("*.cut"))
-        old = sorted({reach for reach, _ in copies})[:-PENDING]
-        if len(old) > self._run.keep_checkpoints + PENDING:
-            kept = wanted()
-            reads = (
-                read for each in self._run.components.values() for read in each.inputs.values()
-            )
-            lead = sum(read.max_behind * read.every for read in reads)
-            settled = max(*kept, old[-1] - lead, 0)
-            stale = {reach for reach in old if reach <= settled}.difference(kept)
-            for reach, file in copies:
-                if reach in stale:
-                    file.unlink(missing_ok=True)
-
-    def recount(self, end: int, archived: Callable[[int], Frame | None]) -> None:
-        """Make the copy for a time that became a cut only after the totals had passed it.
-
-        `archived` gives these cells of the read that begins at a time, or None if it is in doubt.
-        """
-        first, totals = month_around(self._run, end)[0], dict[str, Floats]()
-        if end == first or self._copy(end).exists():
-            return
-        self.restore(self.cells)
-        if not self._reach or self._reach[1] <= end:
-            return
-        if self._since > first or self._quantities != quantities(self._read):
-            return  # Files do not say all that an edit changes.
-        for begin in range(first, end, self._coupling.input.every):
-            if (frame := archived(begin)) is None:
-                return
-            totals = {n: self._share(frame, n) + totals.get(n, 0) for n in self._read.fields}
-        self._save_copy((first, end), totals)
-
-    def _copy(self, end: int) -> Path:
-        return self._file(self.cells).with_suffix(f".{end}.cut")
-
-    def _save_copy(self, reach: tuple[int, int], totals: Mapping[str, Floats]) -> None:
-        self._save(reach, totals, self._meant, self._quantities, self._since, self._copy(reach[1]))
+    def _keep_copy(self, reach: tuple[int, int]) -> None:
+        """Before the totals are replaced. An edit may yet make a cut of any time past the last."""
+        file = self._file(self.cells)
+        if not (self._is_saved and file.exists()):
+            self._save(reach, self._totals, self._meant, self._quantities)
+        (copy := file.with_suffix(f".{reach[1]}.cut")).unlink(missing_ok=True)
+        copy.hardlink_to(file)
 
     def _same_meaning(self) -> dict[str, Floats]:
         """The totals, with NaN for fields that have become something else since."""
@@ -250,10 +220,10 @@ class Month:
             totals[name] = self._share(frame, name) + before.get(name, 0)
         meant = self._meaning.name if self._meaning else ""
         counted = quantities(self._read)
-        is_same = self.has_passed(begin) and (meant, counted) == (self._meant, self._quantities)
-        since = self._since if is_same else begin
-        self._save((first, end), totals, meant, counted, since)
-        self._reach, self._totals, self._since = (first, end), totals, since
+        if self._reach and cut_period(self._run):
+            self._keep_copy(self._reach)
+        self._save((first, end), totals, meant, counted)
+        self._reach, self._totals, self._is_saved = (first, end), totals, True
         self._meant, self._quantities = meant, counted
 
     def _save(
@@ -262,16 +232,13 @@ class Month:
         totals: Mapping[str, Floats],
         meant: str,
         counted: Mapping[str, str],
-        since: int,
-        file: Path | None = None,
     ) -> None:
-        file, content = file or self._file(self.cells), io.BytesIO()
+        file, content, self._is_saved = self._file(self.cells), io.BytesIO(), False
         np.savez(
             content,
             *totals.values(),
             reach=np.array(reach),
             meaning=np.array(meant),
-            since=np.array(since),
             names=np.array(list(totals)),
             quantities=np.array(list(counted.items())),
         )
