@@ -411,3 +411,34 @@ def test_no_frames_are_added_once_the_models_mask_has_widened(story, tape):
     with pytest.raises(gridlink.ConfigError, match="Record into another folder"):
         tape.record(run.up())
     assert tape.replay(NORTHERN_SEA).get("ocean", 0)["x"].count() == 12
+
+
+def without_notes_of_sources(tape):
+    """As 0.4.0 recorded."""
+    for note in list(tape.path.rglob("*.sourceless")):
+        note.unlink()
+
+
+@pytest.mark.parametrize("source, end", [(NORTHERN_SEA, DataLost), (GRID, EndOfStream)])
+def test_without_notes_only_a_rank_that_had_fractions_ends_a_replay(story, tape, source, end):
+    run = story(pair(air={"ranks": 2}))
+    put(run.link("ocean", grid=source), 0, 10)
+    south, north = (tape.record(run, r, cells=cells) for r, cells in enumerate((SOUTH, NORTH)))
+    south.get("ocean", 0, timeout=PATIENCE)
+    read(north, 0, 10, cells=NORTH)
+    without_notes_of_sources(tape)
+    (whole := tape.replay()).get("ocean", 0)
+    with pytest.raises(end):
+        whole.get("ocean", 10)
+
+
+def test_without_notes_a_rank_has_sources_once_a_frame_shows_them(story, tape):
+    run = story(pair())
+    (ocean := run.link("ocean")).put("out", 0, {"x": np.ma.masked_all(GRID.shape)})
+    put(ocean, 10)
+    (air := tape.record(run)).get("ocean", 0, timeout=PATIENCE), read(air, 10)
+    without_notes_of_sources(tape)
+    link = tape.replay()
+    for t, answer in (0, None), (10, True):
+        link.get("ocean", t)
+        assert link.has_sources("ocean") is answer

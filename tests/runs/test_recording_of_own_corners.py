@@ -1,10 +1,13 @@
 """Replays of ranks that give only their own corners, and of budgets that fractions do not give."""
 
+import pickle
+
 import numpy as np
 import pytest
 import xarray
 
-from gridlink import ConfigError, Grid
+from gridlink import ConfigError, DataLost, Grid
+from gridlink.client.offline import reels
 from tests.harness import PATIENCE
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, put
 from tests.runs.test_recording_is_faithful import tape
@@ -51,6 +54,19 @@ def test_a_cell_that_another_rank_repeats_counts_once(story, tape):
     live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
     again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
     assert np.allclose([each.budget("x") for each in again], [each.budget("x") for each in live])
+
+
+def test_without_recorded_corners_only_a_lone_rank_has_a_budget(story, tape, monkeypatch):
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
+    live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
+    monkeypatch.setattr(reels, "_geometry", lambda _: None)
+    half, whole = first_frames(tape.replay(**c) for c in (halves[1], columns(0, 14, width=14)))
+    assert half["x"].tolist() == live[1]["x"].tolist()
+    with pytest.raises(DataLost, match="replay on one rank"):
+        pickle.loads(pickle.dumps(half)).budget("x")
+    assert np.sum([each.budget("x") for each in live], 0) == pytest.approx([*whole.budget("x")])
 
 
 def test_it_does_in_an_initial_read_too_which_waits_for_no_other_rank(story, tape, tmp_path):

@@ -1,14 +1,15 @@
 """Frames out of a recording, on any cells of the recorded grid."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.client.budgets import from_storage
-from gridlink.client.frame import Field, Frame, copy_of
+from gridlink.client.budgets import budgeted, from_storage
+from gridlink.client.frame import Budget, Field, Frame, copy_of
 from gridlink.client.offline.recording import read_label
 from gridlink.client.offline.reels import (
     PARTS,
@@ -26,12 +27,39 @@ from gridlink.plan.registration import LocalCells
 from gridlink.plan.weighting import budget_areas
 
 
+@dataclass
+class _UnknownBudgets(Mapping[str, Budget]):
+    """Those of a rank that cannot tell which of its cells another rank repeats."""
+
+    coupling: Coupling
+    time: int
+
+    def __getitem__(self, name: str) -> Budget:
+        if name not in budgeted(self.coupling):
+            raise KeyError(name)
+        raise DataLost(
+            f'The budget of "{name}" in {self.coupling.key} at t={self.time} could count a cell '
+            "twice: this rank gives only its own corners, and the recording lacks the others'. "
+            "Record it again, or replay on one rank.",
+            self.coupling.producer,
+            time=self.time,
+        )
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(budgeted(self.coupling))
+
+    def __len__(self) -> int:
+        return len(budgeted(self.coupling))
+
+
 class Playback:
     """One input. A cell may be in several tracks, as halo or from jobs that split the grid anew."""
 
     def __init__(self, root: Path, coupling: Coupling, share: LocalCells, rank: int) -> None:
         self._rank, self._sent = rank, Sent(root, coupling)
-        self._areas = budget_areas(coupling, with_recorded_repeats(root, coupling, share))
+        marked = with_recorded_repeats(root, coupling, share)
+        self._knows_repeats = marked is not None
+        self._areas = None if marked is None else budget_areas(coupling, marked)
         self.coupling, self._shape = coupling, share.places.shape
         self._layout = frame_layout(coupling, share.places.size)
         self._index = share.cells.index[share.places.ravel()]
@@ -40,21 +68,25 @@ class Playback:
         """Each track, which of our cells it has, and where."""
         self._of_idle_ranks = np.zeros_like(self._absent)
         """The cells that a rank with no sources at all has recorded."""
-        recorded, sourceless = self._absent.copy(), self._absent.copy()
+        recorded, noted, sourceless = (self._absent.copy() for _ in range(3))
         for track, gives in Track.find(root, coupling, share):
             order = track.index.argsort()
             place, found = locate(track.index[order], self._index)
             found &= gives[share.places.ravel()]
             self._sources.append((track, np.flatnonzero(found), order[place[found]]))
             recorded |= found
-            theirs = track.sourceless()
-            sourceless[found] |= theirs[order[place[found]]]
-            self._of_idle_ranks |= found & theirs.all()
+            if (theirs := track.sourceless()) is not None:
+                noted |= found
+                sourceless[found] |= theirs[order[place[found]]]
+                self._of_idle_ranks |= found & theirs.all()
         for track, _, _ in self._sources:  # Other splits may be from before an edit of `fill`.
-            if np.array_equal(track.index, self._index):
-                sourceless = self._absent | track.sourceless()
+            if np.array_equal(track.index, self._index) and (own := track.sourceless()) is not None:
+                sourceless = self._absent | own
         self._of_idle_ranks &= sourceless
-        self._sourceless, self.has_sources = sourceless, not sourceless.all()
+        self._sourceless = sourceless
+        is_known = sourceless.all() or (noted & ~sourceless).any()
+        self.has_sources = not sourceless.all() if is_known else None
+        """Where nothing was noted, None until a frame shows that it has."""
         if not recorded.all():
             raise ConfigError(
                 f'{root} never recorded cell {self._index[~recorded][0]} of "{coupling.name}". '
@@ -92,12 +124,15 @@ class Playback:
         if self._counted and (self._counts_all or self._counted.has(t)):
             counted = self._counted.frame(t)
             shares = fractions | {name: counted.fraction(name) for name in counted}
-        budgets = from_storage(
-            self.coupling, self._areas, self._unfilled(t, fields, fractions), shares, sent
-        )
+        budgets: Mapping[str, Budget] = _UnknownBudgets(self.coupling, t)
+        if self._knows_repeats:
+            unfilled = self._unfilled(t, fields, fractions)
+            budgets = from_storage(self.coupling, self._areas, unfilled, shares, sent)
         if t >= self.coupling.first:  # It may begin before an edit.
             specs |= self.coupling.at(t).fields
             fields = {name: f for name, f in fields.items() if not self._is_later(whole[name])}
+            if self.has_sources is None and any(fractions[name].any() for name in fields):
+                self.has_sources = True
         return Frame(
             t, self.coupling.window(t), fields, partial(copy_of, fractions), budgets, specs
         )
@@ -130,9 +165,12 @@ class Playback:
                 )
         idle = self._of_idle_ranks.copy()
         if (~wanted & ~self._sourceless).any():  # So the producer had put for this read.
+            earlier = range(self.coupling.first, t, self.coupling.input.every)
             for track, ours, _ in self._sources:
-                idle[ours] |= not track.reaches(self.coupling.first)
-        if self.has_sources and idle[wanted].all():
+                is_noted = track.reaches(earlier.start) and track.sourceless() is not None
+                if wanted[ours].any() and not (is_noted or track.has_fraction(earlier)):
+                    idle[ours] = True
+        if self.has_sources is not False and idle[wanted].all():
             return DataLost(
                 f'"{name}" at t={t} was not recorded for cell {self._index[wanted][0]}, whose rank '
                 "read nothing from the producer, or had no sources and had stopped reading. Replay "

@@ -265,13 +265,19 @@ class Track(Reel):
         found.sort(key=lambda each: -locate(own.index, each[0].index)[1].mean())
         return [(track, equal | (unmasked & ~equalled)) for track, equal, unmasked in found]
 
-    def sourceless(self) -> Bools:
-        """For each cell. 0.4.0 did not record this."""
+    def sourceless(self) -> Bools | None:
+        """For each cell, if that was noted. 0.4.0 did not."""
         try:
             bits = np.frombuffer(self.path.with_suffix(".sourceless").read_bytes(), np.uint8)
         except FileNotFoundError:
-            return np.zeros(self.index.size, bool)
+            return None
         return np.unpackbits(bits, count=self.index.size).astype(bool)
+
+    def has_fraction(self, times: Iterable[int]) -> bool:
+        """Whether any cell has one in any of these frames, which shows that it has sources."""
+        frames = (frame for frame in map(self.read, times) if frame is not None)
+        names = self.layout.names or ()
+        return any((frame[name]["fraction"] > 0).any() for frame in frames for name in names)
 
     def note_sources(self, reached: Bools) -> None:
         write_whole(self.path.with_suffix(".sourceless"), np.packbits(~reached).tobytes(), BY_UMASK)
@@ -310,13 +316,19 @@ class CountedTrack(Track):
         super().write(Frame(frame.time, frame.window, dict(frame), share))
 
 
-def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells:
-    """A rank that knows only its own cells learns from the others' which of them are copies."""
+def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells | None:
+    """A rank that knows only its own cells learns from the others' which of them are copies.
+
+    None if it would need corners that were not recorded, as none were by 0.4.0.
+    """
     if not (share.partial and coupling.input.budget):
         return share
-    others = (
-        _geometry(_read_cells(path)) for path in sorted((root / coupling.name).glob("*.cells"))
-    )
+    headers = [_read_cells(path) for path in sorted((root / coupling.name).glob("*.cells"))]
+    others = list(map(_geometry, headers))
+    for header, cells in zip(headers, others, strict=True):
+        index = np.frombuffer(header.index, "<i8")
+        if cells is None and not np.isin(index, share.cells.index).all():
+            return None
     unmasked = [each.unmasked() for each in (share.cells, *others) if each is not None]
     around = Cells.merge([*unmasked, share.cells])
     repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
