@@ -269,7 +269,8 @@ def test_a_guests_rank_over_land_holds_up_no_other_input_while_it_waits(start_ru
 
 
 def test_copies_of_totals_outlast_a_lead_over_the_latest_cut(tmp_path):
-    run = parse(with_archiver(1, "max_behind = 40").replace("2030-01-30", "2030-01-01"))
+    text = with_archiver(1, "max_behind = 40").replace("2030-01-30", "2030-01-01")
+    run = parse(text.replace("[components.ocean]", '[components.ocean]\ncheckpoint_every = "1d"'))
     month = Month(run, couplings(run.components)["archiver.sea"], tmp_path, range(72), 0)
     fields = {n: f.reshape(*f.shape[:-2], 72) for n, f in ocean.fields(0).items()}
     for day in range(1, 31):

@@ -36,6 +36,8 @@ every = "1d"
 reduce = "mean"
 """
 GAINED = TEXT.replace("flow = {}", 'flow = { extensive = true }\nvectors = [["u", "v"]]')
+NAMED = GAINED.replace("ranks = 2", 'ranks = 2\ncommand = "gridlink archive"')
+"""0.3.0 did not note which component archives, and a gain waits for any other's half-made read."""
 GRID = Grid.rectilinear([0, 10, 20], [0, 10, 20], centres=([4, 14], [3, 13]), angle=[[90] * 2] * 2)
 CELLS = np.arange(4.0).reshape(2, 2)
 
@@ -73,7 +75,7 @@ def resumed(start_run, text, *options):
     return run, results(ranks)
 
 
-@pytest.mark.parametrize("text", [TEXT, GAINED], ids=["as it was", "with new keys"])
+@pytest.mark.parametrize("text", [TEXT, NAMED], ids=["as it was", "with new keys"])
 def test_it_goes_on_as_one_dataset(start_run, text):
     run, said = resumed(start_run, text)
     assert "0.3.0 began these files" in said[0]
@@ -89,7 +91,7 @@ def test_it_goes_on_as_one_dataset(start_run, text):
 
 
 def test_another_folder_has_the_models_centres_and_vectors(start_run, tmp_path):
-    run, _ = resumed(start_run, GAINED, "--out", tmp_path / "new")
+    run, _ = resumed(start_run, NAMED, "--out", tmp_path / "new")
     assert (run.dir / "archive" / "sea_2030-02-04.nc").exists()
     found = xarray.load_dataset(tmp_path / "new" / "sea_2030-02-28.nc")
     assert found.lat.values.tolist() == [3, 13]

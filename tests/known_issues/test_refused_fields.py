@@ -3,12 +3,11 @@
 import pytest
 
 from gridlink import ConfigError
-from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.known_issues.verdict import outcome, promised
 from tests.runs.test_earlier_fields_under_later_settings import OVERLAPPING, by, job
 from tests.runs.test_redecompose import resume
 
 
-@open_bug("tools13/05")
 def test_a_method_that_was_refused_from_the_start_can_be_corrected(story):
     run = story(by("conservative"))
     with pytest.raises(ConfigError, match="overlap"):

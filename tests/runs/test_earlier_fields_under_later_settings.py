@@ -116,6 +116,38 @@ def test_a_method_that_cannot_be_planned_is_refused_before_it_has_steps(story):
     assert job(resume(run, by("nearest")), [2], [1, 2], OVERLAPPING) == [{"sst": 300}] * 2
 
 
+def test_saved_steps_take_the_first_method_that_can_be_planned(story):
+    run = story(by("conservative"))
+    for t, method in enumerate(["conservative2", "nearest"]):
+        with pytest.raises(ConfigError):
+            job(run, [t], [0], OVERLAPPING)
+        run.down(), resume(run, by(method))
+    assert job(run, [2], [0, 1, 2], OVERLAPPING) == [{"sst": 300}] * 3
+
+
+def test_so_do_those_of_a_method_that_came_unchecked_with_new_cells(story):
+    job(run := story(by("nearest")), [0, 1], [0], OVERLAPPING)
+    with pytest.raises(ConfigError, match="overlap"):
+        job(resume(run, by("conservative"), redecompose=True), [2], [1], OVERLAPPING)
+    run.down()
+    assert job(resume(run, by("nearest")), [], [1, 2], OVERLAPPING) == [{"sst": 300}] * 2
+
+
+@pytest.mark.parametrize("way", ["in two edits", "at once", "the vector was gained"])
+def test_one_component_becomes_a_total_once_no_frame_has_its_vector(story, way):
+    def edited(u="", vectors=""):
+        return text(f"{{ u = {{ {u} }}, v = {{}} }}", f'["u", "v"]{vectors}')
+
+    paired, total = edited(vectors=', vectors = [["u", "v"]]'), edited("extensive = true")
+    (run := story(edited() if "gained" in way else paired)).down()
+    assert job(resume(run, paired), [0, 1], [0]) == [{"u": 2, "v": -1}]
+    if way == "in two edits":
+        job(resume(run, edited()), [], [])
+    refused(run, total, 'the vector of "u" and "v"')
+    assert job(resume(run, edited()), [2], [1, 2]) == [{"u": 2, "v": -1}, {"u": 1, "v": 2}]
+    assert job(resume(run, total), [3], [3]) == [{"u": 1, "v": 2}]
+
+
 def test_a_total_that_cannot_be_planned_is_gained_once_no_frame_has_it(story):
     def edited(gain, read):
         return text(f'{{ sst = "K", bergs = {{ units = "1"{gain} }} }}', read)

@@ -9,6 +9,7 @@ import tempfile
 import pytest
 
 from gridlink import ConfigError
+from gridlink.launch import local
 from tests.harness import Run, cli
 from tests.runs import stored
 from tests.runs.mishaps import cut_power
@@ -54,9 +55,52 @@ def refused(start_run):
     return run
 
 
+def checkpointing_job(run, end):
+    ocean, air = (run.join(name, grid=GRID) for name in ("ocean", "air"))
+    for t in range(air.restart_time, end, 20):
+        exchange(ocean, air, t, t + 10)
+        ocean.checkpoint(t + 20), air.checkpoint(t + 20)
+    return ocean, air
+
+
+def assert_refused(run):
+    with pytest.raises(ConfigError, match="may have taken puts of ocean"):
+        edit(run, DOUBLED).up()
+
+
 def test_an_edit_waits_for_the_replay(refused):
+    """With the air's checkpoint at t=20, the lost job may have put up to t=80."""
     assert job(refused, TEXT, 40) == [20, 30]
-    assert job(refused, DOUBLED, 50) == [20, 30, 80]
+    assert_refused(refused)
+    for link in checkpointing_job(edit(refused, TEXT).up(), 80):
+        link.close()
+    refused.down(), assert_refused(refused)
+    assert job(refused, TEXT, 90) == [80]
+    assert job(refused, DOUBLED, 100) == [80, 180]
+
+
+def test_a_later_power_cut_whose_loss_is_known_does_not_end_that(refused):
+    ocean, air = checkpointing_job(edit(refused, TEXT).up(), 20)
+    exchange(ocean, air, 20)
+    cut_power(refused, [ocean, air]), refused.up().down()
+    assert_refused(refused)
+
+
+def test_the_user_may_vouch_for_the_replay(refused):
+    assert job(refused, TEXT, 40) == [20, 30]
+    vouched = DOUBLED.replace("[components.ocean]", '[components.ocean]\nreplay = "keep-first"')
+    assert job(refused, vouched, 50) == [20, 30, 80]
+    assert job(refused, TEXT, 60) == [20, 30, 80, 50]
+
+
+@pytest.mark.parametrize("first", [False, True], ids=["synced first", "synced last"])
+def test_a_power_cut_of_synced_copies_bars_no_edit(story, first):
+    run = story(TEXT, simulate_machines=first)
+    for end in (20, 40):
+        cut_power(run, checkpointing_job(run, end))
+        local.up(run.spec, run.folder, simulate_machines=not first)
+    run.down()
+    assert job(run, DOUBLED, 50) == [80]
 
 
 def test_or_for_a_rewind(refused):

@@ -136,8 +136,8 @@ def _own_outline(own: KeptStream, common: KeptStream, wired: Mapping[str, Coupli
         cuts = {
             put: copy
             for put, copy in feed.cuts.items()
-            if put in shared.cuts or copy.floor >= max(shared.floor, shared.whole_from)
-        }
+            if not copy.partial and copy.floor >= max(shared.floor, shared.whole_from)
+        } | shared.cuts
         feeds[key] = msgspec.structs.replace(feed, floor=max(feed.floor, shared.floor), cuts=cuts)
         if key in wired and wired[key].input.versions:
             feeds[key].reach_back(wired[key], shared.floor, own.next)
@@ -226,7 +226,7 @@ def _cut_feed(
         found = ((kept(old).get(time), cut) for old, cut in sources)
         return [(buffer(block), cut) for block, cut in found if block is not None]
 
-    feed = KeptFeed(wanted.floor, whole_from=wanted.whole_from)
+    feed = KeptFeed(wanted.floor, whole_from=wanted.whole_from, partial=wanted.partial)
     for read in wanted.reads:
         found = parts(lambda old: old.reads, read)
         if coupling.reduced:
@@ -242,7 +242,7 @@ def _cut_feed(
             feed.grafts[time] = cut_total(coupling, time, rows, found, was, graft=True).data
     for put, copy in wanted.cuts.items():
         feed.cuts[put] = _cut_feed(
-            was, coupling, copy, rows, [(f.cuts[put], c) for f, c in sources]
+            was, coupling, copy, rows, [(f.cuts[put], c) for f, c in sources if put in f.cuts]
         )
     return feed
 

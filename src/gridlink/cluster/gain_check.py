@@ -62,15 +62,10 @@ class GainCheck:
             is_open |= sources is None
             for broker in sources or ():
                 gain = broker.gains.get(shard, {}).get(coupling.key)
-                if gain is None or gain.may_be_stuck or (gain.taken_back and self._kept_weights()):
+                if gain is None:
                     return set()
                 unread.update(gain.unread)
         return None if is_open else unread
-
-    def _kept_weights(self) -> bool:
-        """Those of 0.4.0, in the last job. Gets then refuse a gain, and it has to be taken back."""
-        choices = (each for r in self._view.components.values() for each in r.weights.values())
-        return any(choice.verdict == "kept" for choice in choices)
 
     def _send_away(self) -> None:
         """The seeds go last, since no broker can be told without them."""

@@ -22,10 +22,14 @@ def cuts_with(gaps: Collection[Gap], schedules: Callable[[str], list[ShardSchedu
     found = set[int]()
     for key in {key for _, key, _ in gaps}:
         known = schedules(key)
-        tables = (table for schedule in known for table in schedule.tables.values())
-        needed = {rank for table in tables for ranks in table.needs.values() for rank in ranks}
+        needed = needed_ranks(known)
         found |= {cut for cut, each, rank in gaps if each == key and (rank in needed or not known)}
     return found
+
+
+def needed_ranks(schedules: list[ShardSchedule]) -> set[int]:
+    tables = (table for schedule in schedules for table in schedule.tables.values())
+    return {rank for table in tables for ranks in table.needs.values() for rank in ranks}
 
 
 def choose_cut(view: ClusterMetadata, wanted: int | None, lacking: Collection[int]) -> int:

@@ -21,6 +21,7 @@ from gridlink.config.spec import (
     Conversion,
     FieldSpec,
     InputSpec,
+    Method,
     OutputSpec,
     ReadField,
     RunSpec,
@@ -37,6 +38,8 @@ LATER = (
 )
 """When an edit no longer has to suit the fields from before the last one."""
 _UNCONVERTED = Conversion("", 1, 0)
+Corrections = Mapping[str, Method | None]
+"""By a field's name as it is served: the method that its saved steps take, or None if it goes."""
 
 
 class Reads(NamedTuple):
@@ -63,8 +66,8 @@ class Progress:
     cuts: Sequence[int]
     """The times up to now that are, or may become, cuts."""
     archivers: set[str]
-    refused: Mapping[str, set[str]]
-    """By `component.input`: fields, as they are served, for which no plan could be made."""
+    refused: Mapping[str, Corrections]
+    """By `component.input`: the fields for which no plan could be made."""
     former_archivers: frozenset[str] = frozenset()
     """They archived in the last job, and may go on under another command."""
 
@@ -74,15 +77,20 @@ class Progress:
 
 
 def with_versions(
-    old: Coupling, new: Coupling, progress: Progress
+    old: Coupling, new: Coupling, progress: Progress, stored: RunSpec
 ) -> Iterator[tuple[str, InputSpec]]:
-    """By name: the edited input, or each of its parts. Raises `ConfigError`."""
+    """By name: the edited input, or each of its parts. Raises `ConfigError`.
+
+    `old` is the `stored` run's, with what it gains.
+    """
+    ungained = couplings(stored.components, all_versions=False)
     by_name = {part.name: part for part in old.each_part()}
     parts = new.each_part()
     before, unput = [by_name[part.name] for part in parts], progress.unput_of(old)
     reads = [progress.reads.get(part.key, (old.first,) * 3) for part in before]
     oldest, unfinished, awaited = (old.window(min(each))[0] for each in zip(*reads, strict=True))
-    refused = set[str]().union(*(progress.refused.get(part.key, ()) for part in before))
+    refused = {part.key: progress.refused.get(part.key, {}) for part in before}
+    dropped = {name: None for each in refused.values() for name in each if not each[name]}
     archived = new.consumer in progress.archivers
     if archived or new.consumer in progress.former_archivers:
         _refuse_unarchived(old, new, unfinished, unput)
@@ -95,7 +103,10 @@ def with_versions(
         for name, field in now.input.fields.items()
         if was.input.fields.get(name) != field
     }
-    for versions in zip(*(_all_versions(part, unput, refused) for part in before), strict=True):
+    every = (
+        _all_versions(p, ungained[p.key], unput, {**refused[p.key], **dropped}) for p in before
+    )
+    for versions in zip(*every, strict=True):
         if (until := versions[0].until) > begin:
             fitted = _fitted(versions, new, edited, until > awaited, archived)
             kept.append(_named(fitted, parts, len(kept)))
@@ -164,6 +175,17 @@ def refuse_misfits(stored: Coupling, new: Coupling) -> None:
                     f'"{name}" {min(has - had)}, and the next job or a rewind may read them. Edit '
                     f"the field now, and that setting {LATER}"
                 )
+        for x, y in version.vectors:
+            were, are = (
+                {bool(version.fields[name].sent(each.output).extensive) for name in (x, y)}
+                for each in (stored, new)
+            )
+            if len(are) > len(were):
+                raise ConfigError(
+                    f"Frames of {new.key} whose windows begin before t={version.until} have the "
+                    f'vector of "{x}" and "{y}", and the next job or a rewind may read them. Make '
+                    f"both extensive, or only one of them {LATER}"
+                )
 
 
 def for_a_model(run: RunSpec, component: str) -> RunSpec:
@@ -195,9 +217,10 @@ def _for_a_model(version: Version, new: Coupling) -> Version:
     )
 
 
-def _all_versions(old: Coupling, unput: int, refused: set[str]) -> list[Version]:
-    """No frame ever had the `refused` fields, and with them none could be built."""
-
+def _all_versions(
+    old: Coupling, ungained: Coupling, unput: int, refused: Corrections
+) -> list[Version]:
+    """No frame ever had the `refused` fields, and with them as they were none could be built."""
     put = old.output.fields.keys()
     halves = {name for pair in old.output.vectors if not put >= {*pair} for name in pair}
 
@@ -207,14 +230,15 @@ def _all_versions(old: Coupling, unput: int, refused: set[str]) -> list[Version]
 
     def left(version: Version) -> Version:
         fields = {
-            n: marked(f)
+            n: replace(marked(f), method=method)
             for n, f in version.fields.items()
-            if version.served.get(n, n) not in refused
+            if (method := refused.get(version.served.get(n, n), f.method))
         }
         vectors = tuple(pair for pair in version.vectors if fields.keys() >= {*pair})
         return Version(min(version.until, unput), fields, vectors, archived=version.archived)
 
-    pairs = old.vectors  # One that is gained in the place of another is not for saved steps.
+    # One that is gained in the place of another is not for saved steps.
+    pairs = ungained.vectors + old.vectors
     had = tuple(pair for k, pair in enumerate(pairs) if set().union(*pairs[:k]).isdisjoint(pair))
     every = *(old.input.versions or ()), Version(unput, explicit_fields(old.input), had)
     return list(map(left, every))

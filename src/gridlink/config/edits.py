@@ -144,7 +144,7 @@ def edited(stored: RunSpec, run: RunSpec, progress: Progress) -> RunSpec:
         olds = inputs_of(before.components, consumer) if consumer in before.components else {}
         for name, new in inputs_of(run.components, consumer).items():
             if (old := olds.get(name)) and type(old) is type(new):
-                parts = dict(with_versions(old, new, progress))
+                parts = dict(with_versions(old, new, progress, stored))
                 for p in old.each_part():
                     parts[p.name] = with_scalars(parts[p.name], were[p.key].output, p.output)
             else:

@@ -44,6 +44,8 @@ class KeptFeed(Struct):
     """Reads before this lack the cells of some old rank, which had released them."""
     paired_from: dict[str, Time] = {}
     """For each vector that the input has gained, the first read whose window began with it."""
+    partial: bool = False
+    """Whether this copy for a cut has invalid cells in place of some that nobody read."""
 
     def release(self, floor: int, first_put: int) -> None:
         """Keep only the reads from `floor`, whose window begins at `first_put`."""

@@ -13,7 +13,7 @@ from gridlink.broker.storage.shard_file import Record
 from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.vectors_and_totals import last_plan, lone_components, undeclared
+from gridlink.plan.vectors_and_totals import last_plan
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 
@@ -51,15 +51,11 @@ def report(
 
     found = {}
     for old in gaining:
-        members, stuck = state.members.get(old.consumer, {}), False
-        if not (blob := last_plan(state.schedules, old)):
-            fields = old.input.fields
-            stuck = bool(undeclared(old, fields) or lone_components(old, fields))
-        elif plan := read(blob):
+        members = state.members.get(old.consumer, {})
+        if (blob := last_plan(state.schedules, old)) and (plan := read(blob)):
             members = {rank: each for rank, each in members.items() if plan.senders.get(rank)}
         unread = sorted({member.cursors[old.name].unread for member in members.values()})
-        taken_back = bool(_meanings(old) - _meanings(couplings[old.key]))
-        found[old.key] = m.UntakenGain(unread, stuck, taken_back)
+        found[old.key] = m.UntakenGain(unread)
     return found
 
 

@@ -43,13 +43,15 @@ def begin_epoch(
     if from_disk or state.generation < placement.generation:
         exact = not from_disk or state.disk_state().stamp >= placement.closed_at
         has_reads = exact or (placement.start == "disk" and state.syncs_reads)
-        if not exact:  # The donor takes this back unless the digests are whole.
-            none_unknown = state.loss_traced or not state.recovered
-            state.loss_traced = none_unknown and placement.start == "rollback"
         state.resume(placement.generation, context.view.run.fence, exact, has_reads)
         if placement.start == "rollback" and not exact:
-            state.recovered_in = len(state.rewinds)
+            # The donor takes this back unless the digests are whole.
+            state.loss_traced = not state.has_unknown_loss
+            state.recovered_in, state.checkpoints_at_loss = len(state.rewinds), {}
     state.follow(context.view.run.rewinds, context.view.couplings)
+    if state.recovered_in == len(state.rewinds) and not state.checkpoints_at_loss:
+        names, records = context.view.spec.components, context.view.components
+        state.checkpoints_at_loss = {name: records[name].checkpoint for name in names}
     state.cut_period = cut_period(context.view.spec)
     state.keep_only(context.view.cuts())
     state.stored |= from_disk or placement.durable

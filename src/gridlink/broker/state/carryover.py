@@ -59,4 +59,5 @@ def retention(kept: carryover.KeptFeed, blob: Callable[[memoryview], Blob]) -> R
     for time, view in kept.totals.items():
         feed.through, feed.total = time, blob(view)
     feed.cuts = {put: retention(copy, blob) for put, copy in kept.cuts.items()}
+    feed.partial = kept.partial
     return feed

@@ -101,14 +101,17 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
 def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
     """A consumer that was behind the cut keeps its earlier reads too."""
     first = coupling.first_after(cut)
+    whole_from = min(feed.whole_from, first)
     if _serves(feed, coupling, cut):
         new = _between(feed, coupling, feed.floor, cut)
     elif new_part := at_cut(feed, coupling, cut):
         earlier = {time: blob for time, blob in feed.reads.items() if time < first}
         new = replace(new_part, floor=min(feed.floor, first), reads=earlier | new_part.reads)
+        if feed.cuts.get(first_put(coupling, cut), feed).partial:
+            whole_from = coupling.first_from(cut)
     else:  # Its consumer is told that the reads are gone, and is never given a part of a window.
         new = Retention(coupling.first_from(cut))
-    new.whole_from = min(feed.whole_from, first)
+    new.whole_from = whole_from
     new.paired_from = {k: min(t, coupling.first_from(cut)) for k, t in feed.paired_from.items()}
     new.cuts = {put: copy for put, copy in feed.cuts.items() if put <= first_put(coupling, cut)}
     return new

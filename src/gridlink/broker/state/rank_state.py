@@ -36,6 +36,8 @@ class Retention(Struct):
     """Reads before this may lack cells or planes, which were gone when the run was edited."""
     paired_from: dict[str, int] = {}
     """For each vector that the input has gained, the first read whose window began with it."""
+    partial: bool = False
+    """Whether this copy for a cut has invalid cells in place of some that nobody read."""
 
     def folded(self, coupling: Coupling, times: list[int], total: Blob) -> int | None:
         """The total now holds these puts too. Gives its read, if they end that read's window."""

@@ -60,6 +60,13 @@ class ShardState(Struct):
     """Whether it may have taken others too, and whether a producer has been refused for that."""
     loss_traced: bool = False
     """Whether `lost` was given all the puts that each power cut took."""
+    checkpoints_at_loss: dict[str, int] = {}
+    """Each component's, as first seen after the last power cut. They bound the lost job's reads."""
+
+    @property
+    def has_unknown_loss(self) -> bool:
+        """Whether a power cut in this history may have taken puts that `lost` does not list."""
+        return self.recovered and self.recovered_in == len(self.rewinds) and not self.loss_traced
 
     def member(self, component: str, rank: int) -> RankState | None:
         ranks = self.members.get(component)

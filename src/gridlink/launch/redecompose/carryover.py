@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.broker.state.shard_state import output_name
+from gridlink.cluster.rewinding import needed_ranks
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.positions import Reading, position_of, slowest
@@ -36,6 +37,7 @@ from gridlink.wire.carryover import (
     RankPosition,
     save,
 )
+from gridlink.wire.messages import ANY
 
 _EMPTY = memoryview(b"")
 
@@ -175,19 +177,43 @@ def _drops_steps(stored_run: StoredRun, component: str) -> bool:
     return lost or any(len(set(_nexts(members, output))) > 1 for output in spec.outputs)
 
 
-def _common_cuts(
-    feeds: list[Retention], coupling: Coupling, times: list[int], end: int
-) -> dict[int, KeptFeed]:
-    """Those that all the ranks keep. A feed that an earlier release wrote may itself serve."""
+def fill_unread_cuts(stored_run: StoredRun, coupling: Coupling) -> None:
+    """In the open states: a rank that nobody reads gets an empty copy for each cut that it lacks.
+
+    Nothing holds it back, so it may have let them go. A rewind does without them too.
+    """
+    members, output = stored_run.members(coupling.producer), coupling.input.output
+    feeds = {rank: each.streams[output].feeds[coupling.key] for rank, each in members.items()}
+    _copy_for_cuts(list(feeds.values()), coupling, stored_run.view.cuts())
+    puts = {put for feed in feeds.values() for put in feed.cuts}
+    lacking = {rank for rank, feed in feeds.items() if puts - feed.cuts.keys()}
+    if lacking and (schedules := stored_run.schedules(coupling.key)):
+        for rank in lacking - needed_ranks(schedules):
+            grids = codec.decode(stored_run.read(members[rank].registration), Registration).grids
+            has_cells = len(grids[coupling.output.grid].piece_index) > 0
+            for put in puts - feeds[rank].cuts.keys():
+                if put <= members[rank].streams[output].next:
+                    feeds[rank].cuts[put] = Retention(ANY, partial=has_cells)
+
+
+def _copy_for_cuts(feeds: list[Retention], coupling: Coupling, times: list[int]) -> None:
+    """A feed that an earlier release wrote may itself serve."""
     for feed, time in product(feeds, times):
         if copy := cuts.at_cut(feed, coupling, time):
             feed.cuts.setdefault(cuts.first_put(coupling, time), copy)
-    puts = set.intersection(*(set(feed.cuts) for feed in feeds))
-    return {
-        put: KeptFeed(max(feed.cuts[put].floor for feed in feeds))
-        for put in sorted(puts)
-        if put <= end
-    }
+
+
+def _common_cuts(
+    feeds: list[Retention], coupling: Coupling, times: list[int], end: int
+) -> dict[int, KeptFeed]:
+    """Those that all the ranks keep, unless all their copies are empty ones."""
+    _copy_for_cuts(feeds, coupling, times)
+    found = {}
+    for put in sorted(set.intersection(*(set(feed.cuts) for feed in feeds))):
+        copies = [feed.cuts[put] for feed in feeds]
+        if put <= end and (floors := {copy.floor for copy in copies} - {ANY}):
+            found[put] = KeptFeed(max(floors), partial=any(copy.partial for copy in copies))
+    return found
 
 
 def _add(

@@ -15,7 +15,7 @@ from gridlink.config.edits import changes_values, edited, needs_more, with_setti
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
 from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_edit, refusals
-from gridlink.launch.redecompose.carryover import bequeath, refuse_uneven_puts
+from gridlink.launch.redecompose.carryover import bequeath, fill_unread_cuts, refuse_uneven_puts
 from gridlink.launch.redecompose.gained_sources import keep_their_reads
 from gridlink.launch.redecompose.gains import refuse_within_a_read
 from gridlink.launch.redecompose.positions import Reading, reading
@@ -77,7 +77,7 @@ class _Change:
         view = stored_run.view
         self._stored_run, self._view = stored_run, view
         view.couplings = {k: c for k, c in view.couplings.items() if not view.is_guest(c.consumer)}
-        self._lacking = {cut for cut, _, _ in stored_run.gaps()}
+        self._lacking = stored_run.lacking_cuts()
         reached = progress(stored_run, run)
         self._archivers = reached.archivers
         self._known = [name for name in run.components if name in view.spec.components]
@@ -106,6 +106,7 @@ class _Change:
         unedited = couplings(before.components)
         for old in view.couplings.values():
             earlier_carryovers.note_filled_in(stored_run, old)
+            fill_unread_cuts(stored_run, old)
         self._corrected = {
             key: _CORRECTION if earlier_plans.has_one(stored_run, old) else _GAIN
             for key, old in view.couplings.items()
@@ -116,7 +117,7 @@ class _Change:
         for key, old in view.couplings.items():
             new, consumer = staying[key], old.consumer
             earlier_carryovers.refuse_other_cells(stored_run, old, [unedited[key], new])
-            refuse_within_a_read(stored_run, old, unedited[key])
+            refuse_within_a_read(stored_run, run, old, unedited[key])
             if not new_cells:
                 earlier_plans.refuse_unplannable(stored_run, old, new)
             if earlier_plans.goes_by_one(stored_run, old):

@@ -16,7 +16,7 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.earlier_fields import LATER
 from gridlink.config.edits import OF_ALL_FIELDS, with_settings
-from gridlink.config.spec import InputSpec, RunSpec
+from gridlink.config.spec import InputSpec, Method, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.positions import needs_of
 from gridlink.launch.redecompose.stored_run import StoredRun
@@ -28,6 +28,7 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, needs_in, reads_other_cells
 from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
+from gridlink.wire.messages import ANY
 
 
 def excused(stored_run: StoredRun, run: RunSpec, component: str) -> dict[str, str]:
@@ -102,9 +103,39 @@ def refuse_unplannable(stored_run: StoredRun, old: Coupling, new: Coupling) -> N
 
 def unplannable_fields(stored_run: StoredRun, old: Coupling, new: Coupling) -> set[str]:
     """Those that leave the input, and that neither its old settings nor its new ones can serve."""
+    staying = {field.source for field in new.input.fields.values()}
+    leaving = (
+        name
+        for name, field in old.input.fields.items()
+        if field.source not in staying and name.partition(".")[0] not in new.input.fields
+    )
+    found = {name for name in leaving if _is_refused(stored_run, old, new, name)}
+    return found if found and not _refusal(stored_run, new) else set()
 
-    def is_refused(name: str, settings: InputSpec) -> bool:
-        alone = replace(
+
+def corrected_methods(stored_run: StoredRun, old: Coupling, new: Coupling) -> dict[str, Method]:
+    """For each field whose method has made no frame, and can make none, the one that it now has."""
+    by_source, found = {field.source: field for field in new.input.fields.values()}, {}
+    for name, field in old.input.fields.items():
+        now = new.input.fields.get(name.partition(".")[0]) or by_source.get(field.source, field)
+        if now.method != field.method and _is_refused(stored_run, old, new, name):
+            found[name] = now.method
+    return {} if not found or _is_half_read(stored_run, old) or _refusal(stored_run, new) else found
+
+
+def _is_half_read(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """Whether a rank whose shard could plan the input may have read past one that was refused."""
+    needs, members = needs_of(stored_run, coupling), stored_run.members(coupling.consumer)
+    cursors = {r: each.cursors[coupling.name] for r, each in members.items() if needs.get(r, True)}
+    forgotten = (cursor.reach == ANY for rank, cursor in cursors.items() if rank in needs)
+    return len({cursor.unread for cursor in cursors.values()}) > 1 or any(forgotten)
+
+
+def _is_refused(stored_run: StoredRun, old: Coupling, new: Coupling, name: str) -> bool:
+    """Whether that one of its old fields is, both under its old settings and under its new ones."""
+
+    def alone(settings: InputSpec) -> InputSpec:
+        return replace(
             old.input,
             fields={name: replace(old.input.fields[name], scalar=True)},
             vectors=(),
@@ -112,16 +143,8 @@ def unplannable_fields(stored_run: StoredRun, old: Coupling, new: Coupling) -> s
             budget=bool(settings.budget),
             **{key: getattr(settings, key) for key in OF_ALL_FIELDS},
         )
-        return bool(_refusal(stored_run, replace(old, input=alone)))
 
-    staying = {field.source for field in new.input.fields.values()}
-    leaving = (
-        name
-        for name, field in old.input.fields.items()
-        if field.source not in staying and name.partition(".")[0] not in new.input.fields
-    )
-    found = {name for name in leaving if all(is_refused(name, each.input) for each in (new, old))}
-    return found if found and not _refusal(stored_run, new) else set()
+    return all(_refusal(stored_run, replace(old, input=alone(each.input))) for each in (new, old))
 
 
 def _refusal(stored_run: StoredRun, coupling: Coupling) -> str:

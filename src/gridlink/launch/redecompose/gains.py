@@ -13,7 +13,6 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.earlier_carryovers import refuse_other_cells
 from gridlink.launch.redecompose.earlier_plans import (
-    has_one,
     lack_producers,
     last_ranks,
     may_be_refused,
@@ -53,46 +52,33 @@ def gains_lack_producers(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bo
     if any(lack_producers(stored_run, were[key], now[key], now[key]) for key in replanned):
         return True
     for key in divided:
-        refuse_within_a_read(stored_run, were[key], now[key])
+        refuse_within_a_read(stored_run, run, were[key], now[key])
     return False
 
 
-def refuse_within_a_read(stored_run: StoredRun, old: Coupling, gained: Coupling) -> None:
-    """Unless it changes no value, or the ranks that are behind cannot catch up without it.
-
-    The archiver finishes a file in the meaning that it began with.
-    """
-    if _may_be_archived(stored_run, old):
-        return
-    shards = stored_run.view.components[old.consumer].shards.keys()
-    plans = stored_run.plans(old)
-    if plan_name(old) == plan_name(gained) or (plans and shards - plans.keys()):
+def refuse_within_a_read(
+    stored_run: StoredRun, run: RunSpec, old: Coupling, gained: Coupling
+) -> None:
+    """Unless it is known to change no value. The archiver keeps a file's meaning by itself."""
+    if plan_name(old) == plan_name(gained) or is_archiver(stored_run, run, old.consumer):
         return
     try:
-        refuse_half_made_read(stored_run, old, archived=False, replaces_map=True)
-    except ConfigError:
-        if _are_planned_differently(stored_run, old, gained):
-            raise
+        refuse_half_made_read(stored_run, old, archived=False)
+    except ConfigError as error:
+        if not _are_planned_alike(stored_run, old, gained):
+            raise ConfigError(
+                f"{error} If its gets are refused as it was, let the release that began the read "
+                "finish it, or go back with `gridlink rewind`. An archiver need not wait, if the "
+                "run file has its command."
+            ) from None
 
 
-def _may_be_archived(stored_run: StoredRun, coupling: Coupling) -> bool:
-    """A run of 0.3.0 gains these keys as it is upgraded, before its archiver can say what it is."""
-    view, name = stored_run.view, plan_name(coupling)
-    return is_archiver(stored_run, view.spec, coupling.consumer) or (
-        stored_run.folder.manifest().begun_by_0_3
-        and not view.specs[coupling.consumer].outputs
-        and has_one(stored_run, coupling)
-        and not any(name in state.schedules for state in stored_run.states.values())
-    )
-
-
-def _are_planned_differently(stored_run: StoredRun, old: Coupling, gained: Coupling) -> bool:
-    """They are not if either is refused."""
+def _are_planned_alike(stored_run: StoredRun, old: Coupling, gained: Coupling) -> bool:
     sources, targets = (last_ranks(stored_run, name) for name in (old.producer, old.consumer))
     if sources and targets:
         with suppress(ConfigError):
             was, now = (next(planned(stored_run, c, sources, [targets])) for c in (old, gained))
-            return codec.encode(was) != codec.encode(now)
+            return codec.encode(was) == codec.encode(now)
     return False
 
 

@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from gridlink.broker.state.shard_state import output_name
 from gridlink.config.coupling import Coupling, couplings, inputs_of
 from gridlink.config.cuts import cut_period, own_program
-from gridlink.config.earlier_fields import Progress, Reads
+from gridlink.config.earlier_fields import Corrections, Progress, Reads
 from gridlink.config.edits import is_same_input
 from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
-from gridlink.launch.redecompose.earlier_plans import unplannable_fields
+from gridlink.launch.redecompose.earlier_plans import corrected_methods, unplannable_fields
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.plan.vectors_and_totals import last_plan, lone_components, undeclared
@@ -92,18 +92,22 @@ def _reads(stored_run: StoredRun) -> Iterator[tuple[str, Reads]]:
             yield key, Reads(*map(min, zip(*each, strict=True)))
 
 
-def _refused_fields(stored_run: StoredRun, run: RunSpec) -> Iterator[tuple[str, set[str]]]:
+def _refused_fields(stored_run: StoredRun, run: RunSpec) -> Iterator[tuple[str, Corrections]]:
     """Of each input that could not be planned, the refused fields that the edit mends or drops."""
     view, now = stored_run.view, couplings(run.components)
     gains = couplings(with_gains(view.spec, run).components)
     for key in view.couplings.keys() & now.keys():
         old, states = view.couplings[key], stored_run.states.values()
         planned = all(last_plan(s.schedules, old) for s in states if old.consumer in s.members)
-        if view.sealed(old) and not planned:
-            mended = (_doubtful(old) & _doubtful(gains[key])) - _doubtful(now[key])
-            if (old.producer, old.input.output) == (now[key].producer, now[key].input.output):
-                mended |= unplannable_fields(stored_run, old, now[key])
-            yield key, mended
+        if view.sealed(old) and planned:
+            continue
+        same_output = (old.producer, old.input.output) == (now[key].producer, now[key].input.output)
+        dropped = set[str]()
+        if view.sealed(old):
+            dropped = (_doubtful(old) & _doubtful(gains[key])) - _doubtful(now[key])
+            dropped |= unplannable_fields(stored_run, old, now[key]) if same_output else set()
+        methods = corrected_methods(stored_run, old, now[key]) if same_output else {}
+        yield key, methods | dict.fromkeys(dropped)
 
 
 def _doubtful(coupling: Coupling) -> set[str]:

@@ -6,10 +6,10 @@ one read two versions, is checked against what is really there, before anything 
 
 import logging
 from collections.abc import Collection
+from itertools import product
 
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import RankState
-from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
@@ -23,6 +23,7 @@ from gridlink.launch.redecompose.progress import next_puts
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.regrid.blocks import columns
 from gridlink.wire.carryover import ComponentCarryover, uncomparable
+from gridlink.wire.messages import ANY
 
 log = logging.getLogger(__name__)
 
@@ -169,33 +170,25 @@ def refuse_untraced(stored_run: StoredRun, run: RunSpec) -> None:
 
 
 def refuse_unknown_loss(stored_run: StoredRun, run: RunSpec) -> None:
-    """0.4.0 kept no list of the puts that a power cut took, so no edit can begin past them.
+    """An edit begins past the puts that a power cut took, and 0.4.0 kept no list of them.
 
-    Nor is it known when they have all been made again, so any job ends this refusal.
+    All that is known is that no consumer has read a put which had to wait for its checkpoint.
     """
-    view, states = stored_run.view, stored_run.states.values()
-    exact = {n for n, spec in run.components.items() if spec.outputs and spec.replay == "exact"}
-    struck = set[str]()
-    for state in states:
-        joins = (member.generation for name, _, member in state.everyone() if name in exact)
-        if state.lost or state.generation in joins:
-            return
-        if state.recovered and state.recovered_in == view.run.history and not state.loss_traced:
-            struck |= exact & state.members.keys()
-    if struck and _can_rewind(stored_run):
-        raise ConfigError(
-            f"a power cut may have taken puts of {min(struck)} that others have read, and nothing "
-            "says which, so an edit could give those reads other values. First go back with "
-            "`gridlink rewind`, or run it as it was until it has made those steps again."
-        )
-
-
-def _can_rewind(stored_run: StoredRun) -> bool:
-    try:
-        choose_cut(stored_run.view, None, stored_run.lacking_cuts())
-    except ConfigError:
-        return False
-    return True
+    exact = {name for name, spec in run.components.items() if spec.replay == "exact"}
+    struck = (state for state in stored_run.states.values() if state.has_unknown_loss)
+    for state, coupling in product(struck, stored_run.view.couplings.values()):
+        name, output, unread = coupling.producer, coupling.input.output, ANY
+        if coupling.checkpoint_every and coupling.consumer in state.checkpoints_at_loss:
+            unread = coupling.overdue_from(state.checkpoints_at_loss[coupling.consumer])
+        members = state.members.get(name, {}).values()
+        if name in exact and any(member.streams[output].next < unread for member in members):
+            raise ConfigError(
+                f"a power cut may have taken puts of {name} that {coupling.consumer} has read, and "
+                "nothing says which, so an edit could give those reads other values. First go back "
+                "with `gridlink rewind`. Or, if all its readers take checkpoints, run it as it was "
+                "past the third checkpoint since. If you know that it has made those steps again, "
+                f'give {name} replay = "keep-first" for this one job.'
+            )
 
 
 def refuse_uncompared(name: str, carried: ComponentCarryover, run: RunSpec, history: int) -> None:
@@ -238,6 +231,7 @@ def keep_whole_reads(
         return
     feed, kept = member.streams[output].feeds[new.key], carried.streams[output].feeds[new.key]
     whole_from = max(feed.floor, feed.whole_from)
+    kept.cuts = {put: copy for put, copy in kept.cuts.items() if not copy.partial}
     nexts = next_puts(stored_run, new.producer)[output]
     if _needs_new_planes(old, new):
         whole_from, kept.cuts = max(whole_from, new.first_from(max(nexts))), {}

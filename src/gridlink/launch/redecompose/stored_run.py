@@ -57,7 +57,7 @@ class StoredRun:
 
     def lacking_cuts(self) -> set[int]:
         """Those from which a consumer could not go on."""
-        return cuts_with(self.gaps(), self._schedules)
+        return cuts_with(self.gaps(), self.schedules)
 
     def gaps(self) -> set[Gap]:
         """Of the newest copy of each shard. It reads no steps."""
@@ -68,7 +68,7 @@ class StoredRun:
             found |= self._replayed(log).lacking(cuts, view.readers()) if log else lost
         return found
 
-    def _schedules(self, key: str) -> list[ShardSchedule]:
+    def schedules(self, key: str) -> list[ShardSchedule]:
         """Those of 0.4.0 too. None, unless each of the consumer's shards has today's."""
         if not (coupling := self.view.couplings.get(key)):
             return []

@@ -61,10 +61,6 @@ class UntakenGain(Struct):
 
     unread: list[int]
     """The next reads of those that have sources."""
-    may_be_stuck: bool = False
-    """It has no plan there, and may need the gain to get one."""
-    taken_back: bool = False
-    """It is the disk that has more."""
 
 
 class RegisterBroker(Message):
