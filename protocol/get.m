@@ -6,7 +6,8 @@
 type Flaw: enum {
   none, no_wait_for_cursor, get_ignores_word, attach_keeps_words, close_commits_only, seal_drops_note,
   far_unasked, poll_keeps_answer, wordless_unlogged, get_before_okay, get_unfenced, no_advance,
-  trust_any_word, note_in_new_word, release_last_read, release_by_word };
+  trust_any_word, note_in_new_word, release_last_read, release_by_word,
+  confirms_no_offer, returns_unnoted, withdraws_any_offer, join_forgets_offer };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
 
@@ -16,12 +17,15 @@ type
     kept, unread: Count;
     reach: Count;        -- the last read at which a new life may begin
     advance: Count;      -- a read that the rank may have made with no message
+    offered: Count;      -- some life may have got the reads before this
+    offered_to: 0..LIVES;   -- the only life that may have got the last of them, or 0
   end;
   Holder: record cursor: Cursor; joined, attached: 0..LIVES; end;
   Kind: enum {EMPTY, JOIN, GET, READ_DONE};
   Entry: record
     kind: Kind; time: Count; notes: boolean;
-    caller: 0..LIVES;    -- 0 once that attachment is over
+    life: 0..LIVES;
+    caller: 0..LIVES;    -- the same, but 0 once that attachment is over
   end;
   Words: record
     takes_reads: boolean;
@@ -47,10 +51,11 @@ var
   words: array [Life] of Words;
   far, near: Holder;
   log: array [0..1] of Entry;
-  watched: record life: 0..LIVES; time, noted: Count; end;   -- `life` is 0 once it is closed
+  watched: record life, owner: 0..LIVES; time, noted: Count; end;   -- `life` is 0 once it is closed
   floor: Count;                        -- the producer has released the reads before this one
   returned, asked: Count;              -- the referee: how far the lives have got, up to their heirs' joins
   stopped_at: Count;                   -- and the latest to make a read
+  got: Count;                          -- and any life, even after its heir joined
   started: 0..LIVES;
   lives: Life;  failovers: 0..FAILOVERS;  retries: 0..RETRIES;  calm, finished: boolean;
 
@@ -59,6 +64,20 @@ function before(a: Count): Count; begin return a > 0 ? a - 1 : 0; end;
 function noted(): Count; begin return watched.life > 0 ? words[watched.life].noted : watched.noted; end;
 function may_call(l: Life): boolean; begin
   return rank[l].phase = ATTACHED & far.attached = l & log[1].kind = EMPTY;
+end;
+
+procedure offer(var c: Cursor; unread: Count; l: 0..LIVES); begin
+  if unread > c.offered then c.offered := unread; c.offered_to := l;
+  elsif unread = c.offered & l != c.offered_to then c.offered_to := 0;
+  end;
+end;
+
+-- Near's word is closed, so its life makes no read that it has not noted there.
+procedure heed_word(var c: Cursor); begin
+  if watched.owner = 0 then return; end;
+  offer(c, noted(), watched.owner);
+  if c.offered = most(watched.time, noted()) + 1 & (c.offered_to = watched.owner | FLAW = withdraws_any_offer)
+  then c.offered := c.offered - 1; c.offered_to := 0; end;
 end;
 
 procedure pass(var c: Cursor; unread: Count; notes: boolean); begin
@@ -70,15 +89,16 @@ procedure pass(var c: Cursor; unread: Count; notes: boolean); begin
 end;
 
 procedure apply(var c: Cursor; e: Entry); begin
-  if e.kind = READ_DONE then pass(c, e.time, e.notes);
+  if e.kind = READ_DONE then pass(c, e.time, e.notes); offer(c, e.time, e.life);
   elsif e.kind = GET then
+    offer(c, e.time + 1, e.life);
     c.kept := most(c.kept, e.time); c.unread := most(c.unread, e.time); c.reach := c.kept + 1;
   end;
 end;
 
 procedure order(kind: Kind; l: Life; time: Count); begin
   alias e: log[log[0].kind = EMPTY ? 0 : 1] do
-    e.kind := kind; e.caller := l; e.time := time;
+    e.kind := kind; e.life := l; e.caller := l; e.time := time;
     e.notes := kind != JOIN & rank[l].has_segment & (kind = GET | rank[l].has_read | FLAW = trust_any_word);
     apply(far.cursor, e);
   end;
@@ -86,7 +106,7 @@ end;
 
 -- This life's word will show whether it makes that read.
 procedure watch(l: Life; time: Count); begin
-  watched.life := l; watched.time := time; watched.noted := 0;
+  watched.life := l; watched.owner := l; watched.time := time; watched.noted := 0;
 end;
 
 procedure close_words(for_attachment: boolean); begin
@@ -107,7 +127,7 @@ end;
 
 procedure made_read(l: Life); begin alias r: rank[l] do
   r.next := r.next + 1; r.tells := r.next; r.has_read := true;
-  r.carrier := NONE; r.get := NOT_BEGUN;
+  r.carrier := NONE; r.get := NOT_BEGUN; got := most(got, r.next);
   if l = started then returned := most(returned, r.next); stopped_at := r.next; end;
 end; end;
 
@@ -119,7 +139,7 @@ end;
 
 startstate begin
   clear rank; clear words; clear far; clear near; clear log; clear watched;
-  floor := 0; returned := 0; asked := 0; stopped_at := 0; started := 0;
+  floor := 0; returned := 0; asked := 0; stopped_at := 0; got := 0; started := 0;
   rank[1].phase := DETACHED; lives := 1; failovers := FAILOVERS; retries := RETRIES;
   calm := false; finished := false;
 end;
@@ -170,7 +190,10 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
     r.has_read & r.get = NOT_BEGUN & r.next < READS & r.has_segment
     & (r.carrier = SAVED | FLAW = no_wait_for_cursor)
     & ((r.phase = ATTACHED & far.attached = l) | FLAW = far_unasked)
-  ==> begin r.get := CLEARED; r.too_late := l < started; end;
+  ==> begin
+    r.get := CLEARED; r.too_late := l < started;
+    if FLAW != confirms_no_offer then offer(far.cursor, r.next + 1, l); end;
+  end;
 
   rule "a poll times out, and the next begins" r.get = CLEARED | r.get = RECORDED ==> begin
     if FLAW = poll_keeps_answer then r.too_late := l < started; else r.get := NOT_BEGUN; end;
@@ -195,7 +218,7 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
     r.get = RECORDED | (FLAW = wordless_unlogged & r.phase = ATTACHED & !r.has_segment & r.next < READS)
   ==> begin
     if r.has_segment & w.takes_reads then note(l); end;
-    made_read(l);
+    if r.has_segment & !w.takes_reads & FLAW != returns_unnoted then r.get := NOT_BEGUN; else made_read(l); end;
   end;
 end; end;
 
@@ -204,10 +227,10 @@ end; end;
 -- A new life trusts next_time, or knows where it was, or had not yet used its last frame.
 ruleset start: enum {TRUSTS, KNOWS, REPEATS} do
   rule "near applies an entry" log[0].kind != EMPTY & (start != TRUSTS -> log[0].kind = JOIN)
-  ==> var e: Entry; heard: boolean; told, last: Count; begin
+  ==> var e: Entry; heard: boolean; told, last: Count; known: Cursor; begin
     e := log[0]; log[0] := log[1]; clear log[1];
     heard := e.caller > 0 & e.caller = near.attached;
-    if heard & e.notes then watch(e.caller, e.time); end;
+    if heard & e.notes then watch(e.caller, e.time); elsif heard & e.kind = GET then clear watched; end;
     apply(near.cursor, e);
     floor := most(floor, near.cursor.kept);
     if e.kind = JOIN then near.joined := e.caller; end;
@@ -223,6 +246,9 @@ ruleset start: enum {TRUSTS, KNOWS, REPEATS} do
         assert told <= returned "next_time skips a read";
         assert told + 1 >= returned "next_time repeats more than one read";
         assert last >= stopped_at "a life that knows its next read is refused";
+        if watched.owner > 0 & FLAW != join_forgets_offer then offer(c, noted(), watched.owner); end;
+        known := c; heed_word(known);
+        assert known.offered >= got "a read is repeated without its mark";
         r.next := start = TRUSTS ? told : (start = KNOWS ? most(stopped_at, asked) : most(before(returned), asked));
         r.phase := ATTACHED; r.started := true; r.tells := told; started := e.caller;
       end;
@@ -237,7 +263,7 @@ ruleset from_near: boolean do
       close_words(false);
       if FLAW != seal_drops_note then pass(near.cursor, noted(), false); end;
       assert near.cursor.unread >= noted() "a failover forgets a read that near has seen";
-      far := near;
+      heed_word(near.cursor); far := near;
     else   -- The old near may be only frozen, with its words open.
       near := far;
       for l: Life do words[l].at_near := false; end;

@@ -1,26 +1,34 @@
 -- A get that tells of its read, and is then interrupted or killed before it returns.
--- Lives do not overlap here, since get.m checks zombies. A failover is one step.
+-- A life that is replaced while it is frozen never wakes here, since get.m checks zombies.
+-- A failover is one step.
 
 type Flaw: enum {
   none, no_receipt, successor_silent, interrupt_untold, seal_keeps_note,
-  dead_rank_heard, credit_by_note };
+  dead_rank_heard, credit_by_note, cursor_is_receipt, note_is_receipt, receipt_unsent,
+  confirms_no_receipt, successor_unmarks };
 
 const FLAW: none; READS: 3; LIVES: 3; FAILOVERS: 1; INTERRUPTS: 1; POLLS: 1;
-  EXACT: false;   -- hold next_time to the truth even where no holder can know it
   DEPTH: 3;
 
 type
   Count: 0..READS + 1;  Life: 0..LIVES;  Attachment: 0..LIVES + FAILOVERS + INTERRUPTS;
-  Cursor: record kept, unread, reach: Count; end;
-  Kind: enum {EMPTY, JOIN, GET, READ_DONE, TAKE_BACK};
-  Entry: record kind: Kind; time: Count; notes: boolean; author: Attachment; end;
+  Cursor: record
+    kept, unread, reach: Count;
+    in_doubt: boolean;                 -- the get before `unread` is not known to have returned
+    offered: Count;  offered_to: Life; -- as in get.m
+  end;
+  Kind: enum {EMPTY, JOIN, GET, READ_DONE, TAKE_BACK, RECEIPT};
+  Entry: record
+    kind: Kind; time: Count; notes: boolean; author: Attachment; life: Life;
+    sure: boolean;                     -- that the get returned, or that no life's did if it is taken back
+  end;
   Queue: array [0..DEPTH] of Entry;
 
 var
   rank: record
     phase: enum {DEAD, JOINING, IDLE, ASKED, FETCHED, NOTED, TOLD};
     attached, cursor_saved: boolean;
-    next: Count;  has_read: boolean;
+    next, offered: Count;  has_read: boolean;
     taken_back: Count;                 -- that read plus one, or 0
   end;
   life: Life;  attachment: Attachment;
@@ -29,7 +37,8 @@ var
   far, near: Cursor;
   session, watched: Attachment;        -- near's
   ended: boolean;                      -- near has seen the watched attachment's connection end
-  heard: Life;
+  heard: Life;  heard_at: Count;
+  passed_on: boolean;                  -- near has sent far the receipt for its cursor
   returned: Count;                     -- the referee: how many reads have returned
   in_doubt: boolean;                   -- a read is told that has not returned, and is not yet taken back
   unknowable: boolean;                 -- and the word that showed so is lost, or there was none
@@ -66,24 +75,53 @@ end;
 
 procedure send(kind: Kind; time: Count; notes: boolean); var e: Entry; begin
   e.kind := kind; e.time := time; e.notes := notes; e.author := attachment;
+  e.life := kind = JOIN ? 0 : life;
+  e.sure := kind = TAKE_BACK ? (time >= rank.offered | FLAW = successor_unmarks) : (kind = READ_DONE & rank.phase != TOLD);
   if rank.attached then push(wire, e); end;
 end;
 
-procedure pass(var c: Cursor; unread: Count); begin
-  if unread > c.unread then c.unread := unread; c.kept := most(c.kept, unread - 1); c.reach := c.kept + 1; end;
+procedure offer(var c: Cursor; unread: Count; l: Life); begin
+  if unread > c.offered then c.offered := unread; c.offered_to := l;
+  elsif unread = c.offered & l != c.offered_to then c.offered_to := 0;
+  end;
+end;
+
+procedure withdraw(var c: Cursor; time: Count); begin
+  if c.offered = time + 1 then c.offered := time; c.offered_to := 0; end;
+end;
+
+procedure pass(var c: Cursor; unread: Count; l: Life); begin
+  if unread > c.unread then
+    c.unread := unread; c.kept := most(c.kept, unread - 1); c.reach := c.kept + 1;
+    c.in_doubt := FLAW != cursor_is_receipt; offer(c, unread, l);
+  end;
+end;
+
+procedure receipt(var c: Cursor; unread: Count); begin
+  if unread >= c.unread then c.in_doubt := false; end;
 end;
 
 procedure take_back(var c: Cursor; time: Count); begin
-  if c.kept <= time & time < c.unread then c.unread := time; end;
+  if c.kept <= time & time < c.unread then c.unread := time; c.in_doubt := false; end;
 end;
 
 procedure apply(var c: Cursor; e: Entry); begin
-  if e.kind = READ_DONE then pass(c, e.time);
-  elsif e.kind = TAKE_BACK then take_back(c, e.time);
+  if e.kind = READ_DONE then pass(c, e.time, e.life); if e.sure then receipt(c, e.time); end;
+  elsif e.kind = RECEIPT then receipt(c, e.time);
+  elsif e.kind = TAKE_BACK then take_back(c, e.time); if e.sure then withdraw(c, e.time); end;
   elsif e.kind = GET then
-    c.kept := most(c.kept, e.time); c.reach := c.kept + 1;
-    if e.time = c.kept then c.unread := e.time; end;
+    c.kept := most(c.kept, e.time); c.reach := c.kept + 1; offer(c, e.time + 1, e.life);
+    if e.time = c.kept then c.unread := e.time; c.in_doubt := false; end;
   end;
+end;
+
+-- What near's closed word adds to a cursor.
+procedure heed_word(var c: Cursor); var stopped: Count; begin
+  if watched = 0 then return; end;
+  pass(c, noted(), heard); receipt(c, words[watched].returned);
+  stopped := most(heard_at, noted());
+  if died_in_it() then stopped := noted() - 1; take_back(c, stopped); end;
+  if c.offered_to = heard then withdraw(c, stopped); end;
 end;
 
 procedure end_session(); begin ended := ended | (session > 0 & watched = session); session := 0; end;
@@ -91,7 +129,7 @@ procedure end_session(); begin ended := ended | (session > 0 & watched = session
 startstate begin
   clear rank; clear words; clear wire; clear log; clear far; clear near;
   life := 0; attachment := 0; session := 0; watched := 0; ended := false; heard := 0;
-  returned := 0; in_doubt := false; unknowable := false; finished := false;
+  heard_at := 0; passed_on := false; returned := 0; in_doubt := false; unknowable := false; finished := false;
   failovers := FAILOVERS; interrupts := INTERRUPTS; polls := POLLS;
 end;
 
@@ -99,7 +137,8 @@ end;
 
 ruleset beside_near: boolean do
   rule "the rank attaches" !rank.attached & (rank.phase = DEAD | rank.phase = IDLE) ==> begin
-    end_session(); clear wire;
+    if rank.phase != DEAD then end_session(); elsif !ended then unknowable := unknowable | in_doubt; end;
+    clear wire;
     attachment := attachment + 1; session := attachment;
     for a: Attachment do if a != watched then clear words[a]; end; end;
     rank.attached := true; words[attachment].shared := beside_near; rank.cursor_saved := false;
@@ -111,9 +150,12 @@ ruleset beside_near: boolean do
   end;
 end;
 
-rule "a get finds its cursor saved"
+rule "a get finds its cursor saved, and far confirms its life"
   rank.phase = IDLE & rank.attached & rank.next < READS & rank.cursor_saved & words[attachment].shared
-==> begin rank.phase := FETCHED; end;
+==> begin
+  rank.phase := FETCHED; offer(far, rank.next + 1, life);
+  if FLAW != confirms_no_receipt then receipt(far, rank.next); end;
+end;
 
 rule "a get is sent" rank.phase = IDLE & rank.attached & rank.next < READS & wire[DEPTH].kind = EMPTY
 ==> begin send(GET, rank.next, false); rank.phase := ASKED; end;
@@ -157,12 +199,25 @@ rule "far takes a call" wire[0].kind != EMPTY & log[DEPTH].kind = EMPTY ==> var 
   pop(wire, e); apply(far, e); push(log, e);
 end;
 
-procedure join(trusts: boolean); var kept, told, reach: Count; begin
+function has_receipt(): boolean; begin
+  return near.in_doubt & watched > 0 & !passed_on & FLAW != receipt_unsent
+    & (FLAW = note_is_receipt ? noted() : words[watched].returned) >= near.unread;
+end;
+
+rule "near's tick passes a receipt to far" has_receipt() & log[DEPTH].kind = EMPTY ==> var e: Entry; begin
+  clear e; e.kind := RECEIPT; e.time := near.unread; passed_on := true;
+  apply(far, e); push(log, e);
+end;
+
+procedure join(trusts: boolean); var c: Cursor; kept, told, reach: Count; begin
   life := life + 1;
-  told := most(near.unread, noted()); reach := most(near.reach, told); kept := most(near.kept, before(told));
-  if died_in_it() & noted() = kept + 1 then told := kept; end;
-  assert told <= returned | (unknowable & !EXACT) "next_time skips a read";
+  c := near; heed_word(c);
+  kept := c.kept; told := c.in_doubt ? kept : c.unread; reach := most(c.reach, c.unread);
+  assert told <= returned "next_time skips a read";
   assert told + 1 >= returned "next_time repeats more than one read";
+  assert c.offered >= returned "a read is repeated without its mark";
+  assert told >= words[watched].returned | heard < life - 1 "a read is repeated though near has its receipt";
+  rank.offered := c.offered;
   if told > 0 then send(READ_DONE, told, false); end;
   if kept = told & told < reach & FLAW != successor_silent then
     rank.taken_back := told + 1; send(TAKE_BACK, told, false);
@@ -180,8 +235,8 @@ ruleset trusts: boolean do
     if FLAW = dead_rank_heard & e.author = attachment & e.notes & died_in_it() then watched := 0; end;
     if e.author != session then return; end;
     if e.kind = GET | e.notes then
-      heard := life; ended := false;
-      if words[session].shared then watched := session; elsif unreturned() then watched := 0; end;
+      heard := life; heard_at := e.time; ended := false; passed_on := false;
+      watched := words[session].shared ? session : 0;
     end;
     if !rank.attached then return; end;
     if e.kind = JOIN then join(trusts);
@@ -196,13 +251,12 @@ ruleset from_near: boolean do
     failovers := failovers - 1;
     unknowable := unknowable | (in_doubt & !at_rest() & !(from_near & ended));
     if from_near then
-      pass(near, noted());
-      if died_in_it() & FLAW != seal_keeps_note then take_back(near, noted() - 1); end;
+      ended := ended & FLAW != seal_keeps_note; heed_word(near);
       far := near;
     else near := far;
     end;
     clear wire; clear log; session := 0; watched := 0; ended := false; heard := 0;
-    rank.attached := false;
+    heard_at := 0; passed_on := false; rank.attached := false;
     if rank.phase = JOINING then rank.phase := DEAD; end;
   end;
 end;
@@ -213,5 +267,8 @@ invariant "no put passes max_behind" awaited() <= returned | unknowable;
 
 invariant "no producer waits for a read that has returned"
   at_rest() & rank.has_read -> awaited() >= rank.next;
+
+invariant "doubt ends within a tick"
+  at_rest() & rank.has_read & !in_doubt & words[attachment].shared & far.in_doubt -> has_receipt();
 
 rule "the run is over" rank.phase = IDLE & rank.next = READS ==> begin finished := !finished; end;
