@@ -17,5 +17,5 @@ were recorded so, and gives `None` before its first get. The archiver and the vi
 
 A first fix noted whole ranks, which misled a replay on more ranks (`test_a_replay_on_more_ranks_knows_which_have_sources`).
 
-**Left.** A recording by 0.4.0 may still say true. No fix can be right there: a cell whose source was invalid at every step
-has the same bytes as a cell with none.
+**Recordings by 0.4.0** have no such note, and a cell whose source was invalid at every step has the same bytes as a cell with none.
+So the answer is `None` until a frame has a fraction.

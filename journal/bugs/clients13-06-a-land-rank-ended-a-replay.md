@@ -11,6 +11,6 @@
 **Fix.** If only cells of ranks with no sources lack the read, the get raises `DataLost`, and says to replay on the recorded decomposition. Making those cells up was not tried:
 their values depend on `fill`, merges and edits.
 
-**What is left.** A recording by 0.4.0 does not say which cells had sources, so its replay still ends there.
+**Recordings by 0.4.0** do not say which cells had sources. There a rank whose frames never had a fraction is taken to have none.
 
 **Test.** `test_a_rank_over_land_that_stopped_reading_is_not_the_end_of_a_replay`.

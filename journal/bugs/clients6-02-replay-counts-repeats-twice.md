@@ -14,10 +14,9 @@ A read from an `initial` file had the same fault in the run. It is answered befo
 when it is first asked for, from their registrations. Waiting in the get was rejected, as it would hold up programs that ask for no budget, and
 so was taking the areas from the plan, which needs the producer too.
 
-**Left.** Recordings of 0.4.0 have no corners, and a replayed rank runs alone. So nothing that it can see tells a cell which another rank repeats
-from one of its own, and no rule can be exact. A refusal would meet every such recording with a budget, though most have no repeats and replay rightly.
+**Recordings by 0.4.0** have no corners, so a replayed rank cannot tell a cell which another rank repeats from one of its own. Unless it has
+all the recorded cells, `frame.budget` raises `DataLost`. The frames still replay.
 
 **Cost.** Each such rank reads the whole grid once. The budget of such an `initial` read waits for the component's other ranks, and needs the brokers.
 
 **Test.** `tests/runs/test_recording_of_own_corners.py`.
-What is left has an expected failure in `tests/known_issues/test_recordings.py`, which hides the corners from the replay.

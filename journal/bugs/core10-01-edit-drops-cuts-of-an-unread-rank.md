@@ -8,10 +8,13 @@
 
 **Cause.** A carryover has only the cuts that every producer rank kept, since the next ranks may have other cells.
 
-**Fix.** Not fixed. Two ways were worked out on paper, and not built. Filling that rank's cells in as invalid would give wrong values after a later edit of
-`weights`, as a cut's copy has no mark for some of its cells. Leaving the cut out only at new ranks with those cells would let a rewind that comes
-before their join lose lagged reads, where today it is refused.
+**Fix.** A rank that no plan needs gets an empty copy for each cut that it lacks (`fill_unread_cuts`), and its cells are invalid in the
+carryover. That alone would give wrong values after a later edit of `weights`, so the copy is marked `partial`. An edit that needs more
+cells drops such a cut. A rewind to it sets the feed's `whole_from`, so that the edit is refused until those reads are made.
 
-**Cost.** None.
+`whole_from` could not be the mark itself: a copy that has it serves no rewind. Leaving the cut out only at the new ranks with those
+cells would let a rewind that comes before their join lose lagged reads.
 
-**Test.** `tests/known_issues/test_gains_and_upgrades.py`, which is expected to fail.
+**Cost.** One flag in each copy. After a rewind to such a cut, a later cut that needs the same puts is not kept.
+
+**Tests.** `tests/runs/test_cuts_that_an_unread_rank_lacks.py`.

@@ -9,21 +9,14 @@
 
 **Cause.** An edit begins past the puts in `ShardState.lost`. 0.4.0 kept no digests, so that is empty, and nothing seemed to lie past the restart.
 
-**Fix.** `refuse_unknown_loss` refuses an edit if a shard of an exact producer was rolled back in this history, its loss was not traced,
-and no exact producer has joined since the brokers last started. A rewind or one job ends the refusal.
+**A first fix** refused edits until a rewind or any job. A job that made only some lost steps again ended that too soon, and a run with no
+cut to rewind to was never refused. It also caused `last16/04`: a power cut of synced copies, which loses no put, marked the shard as untraced.
 
-**Options that were rejected.** Refusing on `recovered_in` alone: only a rewind clears it, so a cut of long ago would refuse every later edit.
-Refusing only edits of values: any other edit begins the shards anew, and forgets the cut. Refusing until the replay is whole: nothing
-records how far the lost job came.
+**Fix.** `refuse_unknown_loss` refuses until a rewind, or until every struck rank has put as far as `overdue_from` of its readers'
+checkpoints, which no put of the lost job can have passed. Today's checkpoints will not do, since no put ever passes that bound. So the
+shard notes them when it first starts after the cut. Only a rollback now changes `loss_traced`.
 
-**Cost.** One `rewind`, or one job of the unedited run. A run that had such a cut long ago pays it too, if its brokers were last
-started and stopped with no job.
+**Cost.** With a reader that takes no checkpoints, only a rewind ends the refusal, however long ago the cut was. So that no run is left
+without a way on, the message names `replay = "keep-first"`, by which the user vouches for the replay.
 
-**Still open.** The edit is taken after a job that made only some lost steps again, and in a run that `gridlink rewind` would refuse,
-since there the refusal might have no way forward. From the code, not tried: also if the cut came before the producer's first checkpoint.
-
-**Test.** `tests/runs/test_edit_after_a_power_cut_of_0_4_0.py`. The half-made replay is in `tests/known_issues/test_gains_and_upgrades.py`.
-
-**The refusal caused `last16/04`,** which an independent tester (a model) found, and which is open. A power cut of synced copies
-also marks a shard as untraced, so an edit after a later cut is refused without need. The refusal was kept, since one job
-ends it, and the old bug was a wrong answer. No fix was tried. `tests/known_issues/test_edit_after_two_power_cuts.py` shows it.
+**Tests.** `tests/runs/test_edit_after_a_power_cut_of_0_4_0.py`.

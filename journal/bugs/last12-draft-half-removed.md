@@ -17,5 +17,4 @@ nobody else ever would. Today's archiver failed alike if it was killed between t
 **Left.** 0.4.0 kept no such note. If it was killed between two marks, the draft is just like one that some ranks never wrote, so the error stays.
 It names the draft, and removing that goes on.
 
-**Tests.** The third case in `tests/apps/test_archive_of_a_land_rank_of_0_4_0.py`, `test_nor_is_a_day_lost_whose_draft_was_half_removed`, and
-`tests/known_issues/test_months.py` for what is left.
+**Tests.** The third case in `tests/apps/test_archive_of_a_land_rank_of_0_4_0.py`, and `test_nor_is_a_day_lost_whose_draft_was_half_removed`.

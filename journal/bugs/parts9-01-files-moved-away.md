@@ -15,8 +15,9 @@ it is noted before the write, so a crash between the two would have lost the day
 
 **Cost.** Digests are now synced, and each finished file has one more small synced write.
 
-**Left.** Without a digest, 01 stays: for days that 0.4.0 or another number of ranks wrote. The totals cannot give one day back, so the two histories
-cannot be told apart. A refusal was weighed, and not built: it would also take the month from a model that repeats its values, and could meet a plain
-change of ranks. Without the note, 06 stays: in the first job after 0.4.0, or if `.gridlink/` was moved too. That read may then never have been written.
+**A second fix of 01.** Days that 0.4.0 or another number of ranks wrote have no digest, and the totals cannot give one day back. So a new read
+that is already counted, and has no file, draft or digest, refuses the folder. A model that repeats its values is refused too.
+
+**Left.** Without the note, 06 stays: in the first job after 0.4.0, or if `.gridlink/` was moved too. That read may then never have been written.
 
 **Tests.** tests/apps/test_archive_files_moved_away.py, the last in tests/apps/test_archive_meanings.py, and tests/known_issues/test_months.py.

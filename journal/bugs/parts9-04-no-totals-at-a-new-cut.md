@@ -9,16 +9,15 @@ January got a warning and no file. Its days were all there.
 
 **Cause.** Totals are copied only at the cuts that the run file has when the read is made.
 
-**Fix.** Where a rewind finds no copy, it makes one from the daily files. Each must match the digest that was noted as it was written. The totals now
-also say since when their fields have meant the same, because a file does not, and that must be the month's beginning or earlier.
+**A first fix** made the missing copy from the daily files, to save room. It failed if a day was moved, changed, half written or by 0.4.0,
+or if the ranks or fields had changed, and it rounded the fractions. It is deleted.
 
-A copy at every read would give the same bits and need no files. We did not build it: every run with `--monthly` would pay up to three times the
-archive's room for a checkpoint interval or two.
+**Fix.** In a run with checkpoints, the totals are kept at every read past the newest cut. A copy is a hard link, made just before the
+totals are replaced, so it writes no more bytes. The month has the bits of a run that never went back.
 
-**Cost.** Files have fractions in single precision, so such a month may differ by that rounding from one that was never rewound. One rank reads
-the month's files once for each rank's cells. The totals have one more member, which older ones may lack.
+**Cost.** 24 bytes for each value and read, for about one checkpoint interval. Once copies gather, one rank asks for the cuts at each read.
 
-**Left.** The month still gets a warning and no file if one of those days is moved, changed, half written or by 0.4.0, or if the archiver's ranks or
-fields have changed since the month began.
+**Left.** No copy exists of a time that the archiver passed under 0.5.0, or while the run had no checkpoints, as it may with a stand-in's output.
+Keeping copies in every run without checkpoints was not thought worth that room.
 
-**Tests.** `tests/apps/test_archive_recounts_a_month.py`, and `tests/known_issues/test_months.py` for what is left.
+**Tests.** `tests/apps/test_archive_recounts_a_month.py`.

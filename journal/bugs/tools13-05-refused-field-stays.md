@@ -15,10 +15,10 @@ the new one cannot. Where a field was refused from the start, an edit that takes
 
 **Cost.** `up` and `check` make the input's plan once more, if an edit brings a new method, a first total or a new doubtful field.
 
-**Still open.** The check needs the cells of both sides. So it cannot help in a run's first job, or with `--redecompose`. If a `method`
-is refused then, and steps have been put, correcting it does not help. Dropping the field from those frames would lose its steps
-silently, so that was not done, and giving them today's method was not tried. The input can be added under a new name. See
-tests/known_issues/test_refused_fields.py.
+**A second fix.** The check needs the cells of both sides, so it cannot help in a run's first job, or with `--redecompose`. Steps that
+are saved under a refused `method` now take the corrected one (`corrected_methods`). Only the fields that the planner refuses change.
+If some shard could plan the input, and its ranks have read ahead, nothing changes, since one read would have two methods: that takes a
+rewind, or a new name for the input.
 
 **Test.** `test_a_method_that_cannot_be_planned_is_refused_before_it_has_steps` and
 `test_a_field_that_was_refused_from_the_start_goes_when_it_is_taken_out` in tests/runs/test_earlier_fields_under_later_settings.py.

@@ -18,8 +18,8 @@ parts would add turned values to unturned ones. That edit is refused.
 
 **Cost.** Such frames keep the scalars that they had. The merge takes two edits.
 
-**Not done.** If an input drops its own pair, and only one of the two fields then gains `extensive`, frames from before the edit are no
-longer turned. This follows from the rule, and was not tried on a run.
+**A second fix.** If an input dropped its own pair, and only one of the two fields gained `extensive`, earlier frames were no longer
+turned. `refuse_misfits` now refuses that gain while such a frame can be read.
 
 **Test.** `test_components_that_were_read_unlike_stay_scalars_in_their_frames` and
 `test_no_frame_of_a_merge_has_a_vector_in_only_some_parts` in tests/runs/test_earlier_fields_under_later_settings.py.

@@ -27,7 +27,6 @@ def test_a_half_planned_input_mixes_no_weights_without_a_shared_folder(start_run
     promised(isinstance(got, ConfigError) or got == [[], [25.71]], got)
 
 
-@open_bug("stored/01")
 def test_a_gain_in_the_upgrade_from_0_3_0_waits_for_a_consumer_that_is_no_archiver(start_run):
     text = archived.GAINED.replace("ranks = 2", 'ranks = 2\ncommand = "python analysis.py"')
     stored.unpack("archive_0.3.0.tar.gz", (run := start_run(text, up=False)).dir)
@@ -73,7 +72,6 @@ def test_a_new_input_has_its_initial_records_though_its_producer_is_a_put_ahead(
     promised(not isinstance(got, ConfigError), str(got))
 
 
-@open_bug("core10/01")
 def test_an_edit_keeps_a_cut_that_only_an_unread_rank_lacks(story):
     def text(delivery):
         cuts = {"checkpoint_every": 20}
@@ -104,7 +102,6 @@ def test_an_edit_that_is_taken_does_not_break_an_exact_replay(start_run, key):
     promised(not isinstance(got, ReplayMismatch), got)
 
 
-@open_bug("edits14/02")
 def test_an_edit_after_half_the_replay_of_a_power_cut_of_0_4_0_changes_no_read(start_run):
     power_cut.job(run := power_cut.unpacked(start_run), power_cut.TEXT, 30)
     got = outcome(power_cut.job, run, power_cut.DOUBLED, 40)

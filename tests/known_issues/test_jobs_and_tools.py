@@ -1,39 +1,15 @@
-"""Open bugs of the supervisor and the archiver."""
+"""Open bugs of the supervisor."""
 
 import os
 import signal
 from functools import partial
 
-from gridlink import Grid
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
-from tests.apps import ocean
-from tests.apps import test_archive_histories as archived
-from tests.apps.test_archive import start_archiver
-from tests.bindings.forced import DAY
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, results, wait_until
 from tests.known_issues.verdict import open_bug, promised
 from tests.launch.runs import coupled, free_seeds, start_machine
-
-
-@open_bug("experiments/06")
-def test_a_rank_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_path):
-    run = start_run(archived.DAILY.format(ranks=2, archiver=archived.SEA))
-    whole, halves = Grid.rectilinear(ocean.LON, ocean.LAT), archived.HALVES
-    oceans = [run.join("ocean", rank, grid=whole, cells=h) for rank, h in enumerate(halves)]
-    for link in oceans:
-        archived.put_daily(link, range(4))
-    for link in oceans:
-        link.close()
-    links = [run.join("archiver", r, grid=whole, cells=h.ravel()) for r, h in enumerate(halves)]
-    for day in range(4):
-        links[0].get("sea", day * DAY)
-    for link in links:
-        link.abort()
-    for rank in [start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in (0, 1)]:
-        rank.wait()
-    promised((days := archived.means(tmp_path / "new")) == [0, 1, 2, 3], f"it has only {days}")
 
 
 @open_bug("copies2/07")

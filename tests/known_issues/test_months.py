@@ -5,16 +5,12 @@ import pytest
 
 from tests.apps import test_archive_meanings as meanings
 from tests.apps import test_archive_recounts_a_month as recounts
-from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_files_moved_away import restored_in_mid_month
 from tests.apps.test_archive_histories import daily_job, means
-from tests.apps.test_archive_of_a_land_rank_of_0_4_0 import left_by_0_4_0
-from tests.harness import wait_until
 from tests.known_issues.verdict import open_bug, promised
 from tests.runs.test_edits import edit
 
 
-@open_bug("parts9/01")
 def test_a_month_of_0_4_0_has_no_days_of_an_abandoned_history(start_run, tmp_path):
     run, options = restored_in_mid_month(start_run, tmp_path)
     (digests,) = tmp_path.glob("a/.gridlink/*/*.digests")
@@ -24,21 +20,11 @@ def test_a_month_of_0_4_0_has_no_days_of_an_abandoned_history(start_run, tmp_pat
     promised((found := means(tmp_path / "a/monthly")) in ([], right), found)
 
 
-@open_bug("parts9/04")
 def test_a_month_outlives_a_rewind_to_a_new_cut_though_a_day_was_moved_away(start_run):
     run = recounts.rewound_to_a_new_cut(start_run)
     (run.dir / recounts.SECOND).unlink()
     recounts.job(run, range(3, 28))
     promised((run.dir / recounts.MONTH).exists(), "the month has no file")
-
-
-@open_bug("last12/draft")
-def test_a_day_is_not_lost_if_0_4_0_had_removed_only_some_of_its_marks(start_run):
-    run, draft = left_by_0_4_0(start_run, moved=[7])
-    (draft / "0-16.written").touch()
-    _, writer = (start_archiver(run.up(), "--monthly", rank=rank) for rank in range(2))
-    wait_until(lambda: "cannot be finished" in writer.output or not draft.exists())
-    promised(not draft.exists(), writer.output)
 
 
 @open_bug("parts9/06")
@@ -50,7 +36,6 @@ def test_the_last_day_of_0_4_0_does_not_come_back_with_another_meaning(start_run
     promised(not day.exists(), "it is written again, as a total")
 
 
-@open_bug("parts9/03")
 def test_a_month_of_0_4_0_mixes_no_meanings_of_an_added_field(start_run):
     plain = [
         meanings.text(b).replace(f"a = {meanings.TOTAL}", "a = {}")

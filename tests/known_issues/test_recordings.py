@@ -27,7 +27,6 @@ from tests.runs.test_recording_of_own_corners import columns, first_frames
 __all__ = ["tape"]
 
 
-@open_bug("clients1/10")
 def test_a_replay_of_0_4_0_knows_which_ranks_had_sources(story, tape):
     run = story(pair())
     put(run.link("ocean", grid=NORTHERN_SEA), 0)
@@ -112,7 +111,6 @@ def hide(run):
     run.dir.rename(far / "elsewhere")
 
 
-@open_bug("clients6/02")
 def test_a_replay_of_0_4_0_counts_a_cell_once_that_another_rank_repeats(story, tape, monkeypatch):
     run = story(pair(air={"ranks": 2}, budget=True))
     put(run.link("ocean"), 0)
@@ -120,5 +118,7 @@ def test_a_replay_of_0_4_0_counts_a_cell_once_that_another_rank_repeats(story, t
     live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
     monkeypatch.setattr(reels, "_geometry", lambda _: None)  # That release recorded no corners.
     again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
-    budgets = [[each.budget("x") for each in frames] for frames in (live, again)]
-    promised(np.allclose(*budgets), budgets)
+    for right, frame in zip(live, again, strict=True):
+        assert frame["x"].tolist() == right["x"].tolist()
+        got = outcome(frame.budget, "x")
+        promised(isinstance(got, gridlink.DataLost) or np.allclose(got, right.budget("x")), got)
