@@ -33,6 +33,8 @@ class Disk:
         self.full = self.tearing = False
         self.slowness = 1
         self.stuck = self.unreadable = False
+        self.flaky = False
+        """Whether half of its calls fail, as while a file server restarts."""
         self.room = 1 << 40
         self._removed = {}
 
@@ -46,6 +48,7 @@ class Disk:
         """A torn write leaves any of its blocks, in a file of any length."""
         content = b"".join(map(bytes, chunks))
         assert offset % self.block == len(content) % self.block == 0
+        self._may_fail()
         if len(content) > self.free():
             raise OSError(errno.ENOSPC, "No space left on device")
         before = self.content.get((shard, number), b"")[:offset] if offset else b""
@@ -63,8 +66,10 @@ class Disk:
         self.content[shard, number] = before.ljust(offset, b"\0") + content
         if torn:
             raise OSError(errno.EIO, "The power is off")
+        self._may_fail()
 
     def read(self, shard, number, offset, size):
+        self._may_fail()
         if self.unreadable:
             raise OSError(errno.EIO, "I/O error")
         if (shard, number) not in self.content:
@@ -80,8 +85,13 @@ class Disk:
 
     def remove(self, shard, numbers):
         for name in ((shard, number) for number in numbers):
+            self._may_fail()
             if name in self.content:
                 self._removed[name] = self.content.pop(name)
+
+    def _may_fail(self):
+        if self.flaky and self._random.random() < 0.5:
+            raise OSError(errno.ESTALE, "Stale file handle")
 
     def free(self):
         return 0 if self.full else self.room - sum(map(len, self.content.values()))

@@ -7,9 +7,11 @@ import os
 import shutil
 import threading
 import time
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -17,6 +19,7 @@ import numpy as np
 
 from gridlink.plan.disk_use import BLOCK, PREALLOCATED
 from gridlink.util.durable import sync_folder
+from gridlink.util.file_errors import confirmed
 from gridlink.wire.body import Buffer, SharedFile
 
 Chunk = Buffer | bytes
@@ -93,6 +96,8 @@ class FolderDisk:
         self._stages: list[mmap.mmap] = []
         self._steps: dict[int, Step] = {}
         """By thread."""
+        self._lacking: deque[tuple[str, int]] = deque(maxlen=64)
+        """The last files that were found gone or short. Each may have thousands of blobs."""
 
     @property
     def _path(self) -> Path:
@@ -101,16 +106,14 @@ class FolderDisk:
     def files(self) -> dict[str, dict[int, int]]:
         found: dict[str, dict[int, int]] = {}
         try:
-            files = list(
-                self._path.iterdir()
-            )  # `glob` takes a folder that it cannot read for empty.
+            files = confirmed(lambda: list(self._path.iterdir()))
         except FileNotFoundError:
             files = []
         for file in files:
             shard, _, number = file.stem.rpartition(".")
             if file.suffix == self._suffix and number.isdecimal():
                 with suppress(FileNotFoundError):  # Another thread may be removing it.
-                    found.setdefault(shard, {})[int(number)] = file.stat().st_size
+                    found.setdefault(shard, {})[int(number)] = confirmed(file.stat).st_size
         return found
 
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
@@ -139,6 +142,18 @@ class FolderDisk:
                 raise FileNotFoundError(errno.ENOENT, "the log is gone from its place", log.path)
 
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
+        look = partial(self._read, shard, number, offset, size)
+        if (shard, number) in self._lacking.copy():
+            return look()
+        try:
+            if len(data := confirmed(look, lambda data: len(data) < size)) < size:
+                self._lacking.append((shard, number))
+        except FileNotFoundError:
+            self._lacking.append((shard, number))
+            raise
+        return data
+
+    def _read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
         """Not by `np.fromfile`, which hides read errors."""
         data, filled = np.empty(size, np.uint8), 0
         with self._watched(), self._file(shard, number).open("rb", buffering=0) as file:

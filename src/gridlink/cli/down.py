@@ -9,6 +9,7 @@ def command(folder: Folder) -> None:
     from gridlink.wire.folder import RunFolder
 
     place = RunFolder(folder)
+    place.outwait_outages()
     place.hold()
     down(place)
     typer.echo(f"Stopped the run in {folder}.")

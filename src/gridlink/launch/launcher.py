@@ -41,6 +41,7 @@ class Launcher(ABC):
     def __init__(self, run: RunSpec, folder: RunFolder) -> None:
         self.run = run
         self.folder = folder
+        folder.outwait_outages()
         self.news: SimpleQueue[None] = SimpleQueue()
         """Any thread or signal handler may wake the supervisor by this."""
         self._id, self._numbers = 1 + secrets.randbits(62), count(1)

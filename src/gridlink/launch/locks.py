@@ -20,6 +20,7 @@ from typing import IO
 import psutil
 
 from gridlink.errors import ConfigError
+from gridlink.util.file_errors import outwaiting
 from gridlink.wire.folder import RunFolder, local_address
 
 FORK_SERVER = "gridlink-nurse"
@@ -41,8 +42,8 @@ _REMEDY = (
 def turn(folder: RunFolder) -> Iterator[int]:
     """Keep every other `up` and `down` of this folder waiting. Gives the lock's descriptor."""
     folder.path.mkdir(parents=True, exist_ok=True)
-    with open(folder.path / "launch.lock", "ab", opener=_private) as file:
-        _lock(file, fcntl.F_OFD_SETLKW)
+    with outwaiting(open)(folder.path / "launch.lock", "ab", opener=_private) as file:
+        outwaiting(_lock)(file, fcntl.F_OFD_SETLKW)
         yield file.fileno()
 
 
@@ -70,9 +71,10 @@ def claim(folder: RunFolder, broker: str) -> Iterator[None]:
         file.truncate(0)
         file.write(_boot())
         yield
-        file.truncate(0)
+        outwaiting(file.truncate)(0)
 
 
+@outwaiting
 def holder(folder: RunFolder, broker: str) -> int | None:
     """The broker's pid; 0 if it runs where it cannot be signalled; None if it does not run."""
     try:
@@ -96,6 +98,7 @@ def _listener(folder: RunFolder, broker: str) -> int | None:
     return None
 
 
+@outwaiting
 def supervised(folder: RunFolder) -> bool:
     with suppress(FileNotFoundError), open(folder.path / "run.lock", "rb") as file:
         return bool(_FLOCK.unpack(_lock(file, fcntl.F_GETLK))[0] != fcntl.F_UNLCK)

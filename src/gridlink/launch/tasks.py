@@ -154,7 +154,7 @@ class TaskProcess:
     def new_lines(self) -> list[str]:
         """The whole lines that it has written since the last call."""
         text = b""
-        with suppress(FileNotFoundError), open(self.log, "rb") as file:
+        with suppress(OSError), open(self.log, "rb") as file:
             file.seek(self._echoed)
             text = file.read()
         if not self._gone:

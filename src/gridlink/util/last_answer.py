@@ -1,7 +1,8 @@
-"""A look at a file system, for an event loop that must go on while the file server hangs."""
+"""A look at a file system, for an event loop that must go on while the server hangs or fails."""
 
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
@@ -13,7 +14,8 @@ class LastAnswer(Generic[T]):
 
     def __init__(self, question: Callable[[], T]) -> None:
         self._question, self._thread = question, ThreadPoolExecutor(1, "look")
-        self._asked: Future[None] = self._thread.submit(self._ask)
+        self._answer = question()
+        self._asked: Future[None] = self._thread.submit(lambda: None)
         self._asked.result()
 
     def __call__(self) -> T:
@@ -24,4 +26,5 @@ class LastAnswer(Generic[T]):
         return self._answer
 
     def _ask(self) -> None:
-        self._answer = self._question()
+        with suppress(OSError):
+            self._answer = self._question()

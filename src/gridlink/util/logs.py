@@ -7,6 +7,8 @@ from pathlib import Path
 from queue import SimpleQueue
 from threading import Event, Thread
 
+from gridlink.util.file_errors import outwaiting
+
 _PATIENCE = 0.1
 
 
@@ -64,11 +66,13 @@ def log_as_broker(file: Path | None = None) -> None:
     )
 
 
+@outwaiting
 def open_log(path: Path) -> int:
-    path.parent.mkdir(parents=True, exist_ok=True)
+    os.makedirs(path.parent, exist_ok=True)
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
 
+@outwaiting
 def tail(path: Path, start: int = 0, lines: int = 25, size: int = 16384) -> str:
     """The last lines written after the offset `start`, indented."""
     try:

@@ -1,6 +1,5 @@
 """The run folder: how a process finds the run, its token and its brokers."""
 
-import errno
 import os
 import weakref
 from contextlib import suppress
@@ -14,6 +13,7 @@ from msgspec.structs import replace
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
+from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, is_outage
 from gridlink.wire import stamp
 from gridlink.wire.identity import (
     UNNAMED,
@@ -123,6 +123,47 @@ class _Entry:
         return folder.path / self._name
 
 
+class _Anchor:
+    """Follows a folder by its token's file, which is never replaced.
+
+    Unlike the folder's own inode, that also tells when the folder has been emptied.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._given = self._place = StrictPath(folder)
+        self._real, self._device = self._given.resolve(), folder.stat().st_dev
+        self._token = (folder / "token").read_bytes()
+        self._descriptor = os.open(folder / "token", os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+
+    def place(self) -> Path:
+        """While the file system does not answer, it is where it was last seen."""
+        with suppress(OSError):
+            self._place = confirmed(self._look, lambda place: place != self._place)
+        return self._place
+
+    def _look(self) -> StrictPath:
+        if self._is_token(self._given / "token"):
+            return self._given
+        token = StrictPath(f"/proc/self/fd/{self._descriptor}").readlink()
+        if token.name == "token" and self._is_token(token):
+            return token.parent
+        remains = next(path for path in (self._real, *self._real.parents) if path.exists())
+        if remains.stat().st_dev != self._device:  # Its file system is not mounted just now.
+            return self._place
+        return StrictPath(_NOWHERE, self._given.relative_to("/"))
+
+    def _is_token(self, file: Path) -> bool:
+        try:
+            found = file.stat()
+        except GONE:
+            return False
+        try:
+            return os.path.samestat(found, os.fstat(self._descriptor))
+        except OSError:  # A descriptor may stay stale after the server has come back.
+            return file.read_bytes() == self._token
+
+
 class RunFolder:
     manifest_file = _Entry("run.json")
     token_file = _Entry("token")
@@ -137,30 +178,26 @@ class RunFolder:
     """Exists while a change of decomposition is decided, but not yet in place."""
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
-        self.given_path = Path(path).absolute()
+        self.given_path: Path = StrictPath(path).absolute()
         self._held = False
-        self._anchor: int | None = None
+        self._anchor: _Anchor | None = None
+
+    def outwait_outages(self) -> None:
+        """From now on, its files are waited for while the file system fails to answer."""
+        self.given_path = PatientPath(self.given_path)
 
     def hold(self) -> None:
-        """From now on, or from `create`, follow the folder: another run may take its name.
-
-        The anchor is the token's file, which is never replaced. Unlike the folder's own inode, it
-        also tells when the folder has been emptied.
-        """
+        """From now on, or from `create`, follow the folder: another run may take its name."""
         self._held = True
         if self._anchor is None and self.token_file.exists():
-            self._anchor = os.open(self.token_file, os.O_RDONLY)
-            weakref.finalize(self, os.close, self._anchor)
+            self._anchor = _Anchor(self.given_path)
 
     @property
     def path(self) -> Path:
         """Where the folder is now. Once a held folder is removed, every use of this fails."""
-        if self._anchor is None or self._is_anchor(self.given_path / "token"):
+        if self._anchor is None:
             return self.given_path
-        token = Path(f"/proc/self/fd/{self._anchor}").readlink()
-        if token.name == "token" and self._is_anchor(token):
-            return token.parent
-        return _NOWHERE / self.given_path.relative_to("/")
+        return type(self.given_path)(self._anchor.place())
 
     @property
     def removed(self) -> bool:
@@ -173,13 +210,6 @@ class RunFolder:
         if path.is_relative_to(_NOWHERE):
             return f"{self.given_path} was removed, or its token was"
         return f"{self.given_path} was moved to {path}"
-
-    def _is_anchor(self, file: Path) -> bool:
-        assert self._anchor is not None
-        try:
-            return os.path.samestat(file.stat(), os.fstat(self._anchor))
-        except OSError as error:  # A file server that is in trouble has removed nothing.
-            return error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ESTALE)
 
     def create(self, manifest: RunManifest, token: str | None = None, apart: bool = False) -> None:
         """Write the manifest, any TLS key, and the token unless the folder has one.
@@ -316,6 +346,8 @@ class RunFolder:
                 "run in a new folder."
             ) from None
         except OSError as error:
+            if is_outage(error):
+                raise
             raise ConfigError(
                 f"{self.path} holds no run ({error}). Start one with `gridlink up RUN.toml --dir`."
             ) from None
@@ -324,6 +356,8 @@ class RunFolder:
         try:
             token = self.token_file.read_text().strip()
         except (OSError, UnicodeDecodeError) as error:
+            if isinstance(error, OSError) and is_outage(error):
+                raise
             raise ConfigError(f"Cannot read the run's token in {self.path}: {error}") from None
         if not token:
             raise ConfigError(f"{self.token_file} is empty, which would let anyone in. Remove it.")
@@ -351,7 +385,9 @@ class RunFolder:
         try:
             text = (self.path / "brokers" / f"{broker}.json").read_bytes()
             return msgspec.json.decode(text, type=BrokerInfo)
-        except (OSError, ValueError, msgspec.DecodeError):
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            if isinstance(error, OSError) and is_outage(error):
+                raise
             return None
 
     def brokers(self) -> list[str]:

@@ -8,7 +8,6 @@ a sound disk.
 import logging
 import os
 import struct
-from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -29,7 +28,7 @@ class Marks(Protocol):
     """Calls block."""
 
     def read(self) -> dict[str, Mark]:
-        """By shard, those that can be read."""
+        """By shard, those that are sound."""
 
     def write(self, shard: str, mark: Mark, sync: bool) -> None: ...
 
@@ -59,12 +58,12 @@ class MarkFiles:
 
 
 def read_marks(data_dir: Path) -> dict[str, Mark]:
+    """Raises `OSError`: without a mark, an old copy of its log would pass for whole."""
     found = {}
     for file in data_dir.glob(f"*{_SUFFIX}"):
-        with suppress(OSError):
-            content = file.read_bytes()
-            if content == _with_digest(content[: _MARK.size]):
-                found[file.stem] = Mark(*_MARK.unpack_from(content))
+        content = file.read_bytes()
+        if content == _with_digest(content[: _MARK.size]):
+            found[file.stem] = Mark(*_MARK.unpack_from(content))
     return found
 
 

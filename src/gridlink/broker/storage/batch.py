@@ -8,6 +8,7 @@ from gridlink.broker.disk import Chunk, Disk
 from gridlink.broker.state.blob import Blob, Place
 from gridlink.broker.storage import shard_file
 from gridlink.broker.storage.shard_file import Record
+from gridlink.wire.body import Body
 from gridlink.wire.records import DiskState
 
 FILE_OF_BLOBS = 32 << 20
@@ -17,6 +18,14 @@ FILE_OF_BLOBS = 32 << 20
 class _Copy(NamedTuple):
     place: Place
     size: int
+    digest: bytes
+
+
+class Unmovable(OSError):
+    """A file that was to be emptied did not give a blob's bytes. It may yet have them."""
+
+    def __init__(self, file: int) -> None:
+        self.file = file
 
 
 class Batch:
@@ -88,19 +97,19 @@ class Batch:
         self.sizes[start.file] = end + -end % self._disk.block
         self.size += end - start.offset
 
-    def _read(self, place: Place, size: int) -> Chunk:
-        """Damage is copied as it is. The blob's next reader finds it, and has it repaired."""
+    def _read(self, place: Place, size: int, digest: bytes) -> Chunk:
+        """The old file is removed afterwards, so only bytes that match their digest are copied."""
         with suppress(FileNotFoundError):
-            if len(data := self._disk.read(self._shard, *place, size)) == size:
-                return data
-        return bytes(size)
+            if (body := Body(self._disk.read(self._shard, *place, size))).digest == digest:
+                return body.data
+        raise Unmovable(place.file)
 
 
 def _source(blob: Blob) -> Chunk | _Copy:
     if blob.data is not None:
         return blob.data
     assert blob.place
-    return _Copy(blob.place, blob.size)
+    return _Copy(blob.place, blob.size, blob.digest)
 
 
 def files_to_empty(sizes: Mapping[int, int], kept: Mapping[int, int], most_waste: int) -> set[int]:

@@ -9,13 +9,14 @@ import errno
 import logging
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.blob import Blob, MemoryBudget, Place
 from gridlink.broker.state.shard_state import ShardState, freeze
-from gridlink.broker.storage.batch import FILE_OF_BLOBS, Batch, files_to_empty
+from gridlink.broker.storage.batch import FILE_OF_BLOBS, Batch, Unmovable, files_to_empty
 from gridlink.broker.storage.changes import Changes, replay
 from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.plan import disk_use
@@ -76,6 +77,8 @@ class ShardStore:
         self._number = max(files, default=0)
         self._log: list[Record] = []
         self._places: dict[bytes, Place] = {}
+        self._unmovable: set[int] = set()
+        """The files that the next snapshot leaves as they are."""
         self._failure = 0.0, ""
         """Until when the last one counts, and what it was."""
         self._penalty = _FAILING
@@ -340,7 +343,7 @@ class ShardStore:
             self._files |= batch.sizes
             if snapshot:
                 self._log, self._places = batch.records, batch.records[0].places
-                self.unread = False
+                self.unread, self._unmovable = False, set()
             elif state:
                 self._log += batch.records
                 self._places |= batch.records[0].places
@@ -362,15 +365,19 @@ class ShardStore:
         def failed(error: Exception) -> None:
             if self._erased:
                 return abandon()
-            if not self.error:
-                log.error("cannot write %s's steps to disk: %s", self._shard, error)
-            self._busy, self.error = False, str(error)
-            self._full = isinstance(error, OSError) and error.errno == errno.ENOSPC
+            self._busy = False
+            if isinstance(error, Unmovable):
+                self._unmovable.add(error.file)
+            else:
+                if not self.error:
+                    log.error("cannot write %s's steps to disk: %s", self._shard, error)
+                self.error = str(error)
+                self._full = isinstance(error, OSError) and error.errno == errno.ENOSPC
             self.changes.forget()  # Nothing may follow a record that is torn.
             undo()
             self._state = self._state or state
             self._loose, self._waiting = loose + self._loose, waiting + self._waiting
-            self._timer.set(RETRY)
+            self._timer.set(RETRY if self.error else 0)
 
         self._busy, self._began = True, (self._env.now(), batch.size)
         self._env.work("disk", batch.write, written, failed)
@@ -415,7 +422,8 @@ class ShardStore:
         named = sum(kept.values()) + size
         slack = min(disk_use.slack(self.changes.step), self._memory.budget, self._disk.free() // 32)
         most_waste = disk_use.most_waste(named, slack)
-        emptied = files_to_empty(self._files, {n: kept[n] for n in files}, most_waste)
+        movable = {number: kept[number] for number in files - self._unmovable}
+        emptied = files_to_empty(self._files, movable, most_waste)
         batch.keeps = files - emptied
         renewed = {blob.digest for blob in fresh} | batch.places.keys()
         if emptied or renewed:
@@ -448,15 +456,23 @@ class ShardStore:
         return [blob for blob in blobs if not blob.place and blob.data is not None]
 
     def _remove(self, numbers: list[int]) -> None:
+        """It may be tried again at any time, since no number is used twice."""
+
+        def attempt(failed: Callable[[Exception], None]) -> None:
+            remove = partial(self._disk.remove, self._shard, numbers)
+            self._env.work("disk", remove, lambda _: None, failed)
+
+        def again(_: Exception) -> None:
+            self._env.later(RETRY, partial(attempt, again))
+
+        def warn(error: Exception) -> None:
+            log.warning("cannot remove old steps, and will keep trying: %s", error)
+            again(error)
+
+        for number in numbers:
+            del self._files[number]
         if numbers:
-            for number in numbers:
-                del self._files[number]
-            self._env.work(
-                "disk",
-                lambda: self._disk.remove(self._shard, numbers),
-                lambda _: None,
-                lambda error: log.warning("cannot remove old steps: %s", error),
-            )
+            attempt(warn)
 
 
 def _distinct(blobs: Iterable[Blob]) -> list[Blob]:

@@ -22,6 +22,7 @@ from gridlink.errors import ConfigError
 
 TIMEOUT = 10.0
 """Seconds for one call: long enough for a sync on a disk that is busy with a checkpoint."""
+_IO_ERROR = "disk I/O error"
 
 
 class _Worker:
@@ -90,6 +91,8 @@ class SqliteStore:
                 raise StoreUnavailable(f"{self._path}: the store is closed")
             self._worker = self._worker or _Worker(os.path.abspath(self._locate()))
             error, result = self._worker.ask((name, arguments))
+            if error == _IO_ERROR:  # Its descriptors may stay stale, so the next call opens anew.
+                raise OSError(error)
         except (OSError, EOFError) as failure:
             self._dismiss()
             raise StoreUnavailable(f"{self._path}: {failure}") from failure

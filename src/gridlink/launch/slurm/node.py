@@ -37,6 +37,7 @@ class Orders(Struct, kw_only=True):
 
 
 def keep_broker(folder: RunFolder, orders: Orders) -> None:
+    folder.outwait_outages()
     task = int(os.environ["SLURM_PROCID"])
     index = orders.heir_to[task] if orders.heir_to else task
     node = orders.node if orders.heir_to else int(os.environ["SLURM_NODEID"])

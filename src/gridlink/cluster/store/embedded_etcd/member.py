@@ -22,6 +22,7 @@ from gridlink.cluster.store.etcd_store import EtcdStore
 from gridlink.cluster.store.interface import RECOVERED, StoreUnavailable
 from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
+from gridlink.util.file_errors import StrictPath
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -76,7 +77,7 @@ class EtcdMember:
         *,
         listen: str = "127.0.0.1",
     ) -> None:
-        self._folder = Path(data_dir).absolute() / "etcd"
+        self._folder = StrictPath(data_dir).absolute() / "etcd"
         self._token = token
         self._orders = Orders(
             program=find_etcd(),

@@ -13,6 +13,7 @@ import msgspec
 from gridlink.cluster.store.embedded_etcd.bootstrap import Answer, Mark
 from gridlink.cluster.store.embedded_etcd.proxy import CLIENT_SOCKET, peer_socket
 from gridlink.util.durable import write_whole
+from gridlink.util.file_errors import StrictPath
 from gridlink.util.orphans import die_with
 from gridlink.wire import stamp
 
@@ -53,7 +54,7 @@ def peer_url(index: int) -> str:
 class EtcdProcess:
     def __init__(self, program: str, folder: Path, index: int) -> None:
         self._program = program
-        self._folder = folder
+        self._folder = folder = StrictPath(folder)
         self._index = index
         self._disk = folder / "disk"
         self._mark_file = self._disk / "mark.json"

@@ -1,0 +1,160 @@
+"""An error from the file system proves nothing: no step is given up for one, and no job ends."""
+
+import errno
+import os
+import shutil
+from unittest.mock import Mock, patch
+
+import pytest
+
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.state.blob import Blob, MemoryBudget, Place
+from gridlink.broker.storage.ack_mark import read_marks
+from gridlink.broker.storage.batch import Batch
+from gridlink.wire.body import Body
+from gridlink.wire.folder import RunManifest
+from tests.harness import gridlink_command, wait_until
+from tests.launch.runs import EVERY_STEP, coupled, reads
+from tests.runs.stories import pair, put, read
+
+STALE = OSError(errno.ESTALE, "Stale file handle")
+_FAILS = """
+import builtins, io, os
+
+here = os.path.dirname(__file__)
+
+def failing(real):
+    def call(path, *more, **keywords):
+        is_served = real.__name__ == "pwritev" or str(path).startswith(here + "/run0/run/")
+        if is_served and os.access(here + "/outage", os.F_OK):
+            os.write(failures := os.open(here + "/failures", os.O_WRONLY | os.O_APPEND), b".")
+            os.close(failures)
+            raise OSError({0}, os.strerror({0}), str(path))
+        return real(path, *more, **keywords)
+
+    return call
+
+os.pwritev, os.stat, os.statvfs, os.listdir, os.open, io.open, builtins.open = map(
+    failing, (os.pwritev, os.stat, os.statvfs, os.listdir, os.open, io.open, open)
+)
+"""
+
+
+@pytest.fixture(params=["ESTALE", "EIO"])
+def outage(request, tmp_path, monkeypatch):
+    """A call of this fails the next 300 requests of the run's processes, if they live so long."""
+    (tmp_path / "sitecustomize.py").write_text(_FAILS.format(getattr(errno, request.param)))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+
+    def fail(is_alive):
+        (failures := tmp_path / "failures").touch()
+        (switch := tmp_path / "outage").touch()
+        try:
+            wait_until(lambda: failures.stat().st_size > 300 or not is_alive())
+        finally:
+            switch.unlink()
+
+    return fail
+
+
+@pytest.fixture
+def held(start_run):
+    run = start_run(pair(), up=False)
+    run.folder.create(RunManifest(run=run.spec))
+    run.folder.hold()
+    return run.folder
+
+
+def test_brokers_keep_the_steps_in_their_memory(outage, story):
+    run = story(pair(max_behind=20))
+    put(run.link("ocean"), 0, 10)
+    brokers = run.broker_processes()
+    outage(lambda: run.broker_processes() == brokers)
+    assert run.broker_processes() == brokers
+    read(run.link("air"), 0, 10)
+
+
+def test_a_supervised_job_goes_on(outage, start_run, tmp_path):
+    run = start_run(coupled(), up=False)
+    (hold := run.path / "hold-ocean-5").touch()
+    command = gridlink_command("run", run.file, "--dir", run.dir)
+    supervisor = run.start(command, env={"PYTHONPATH": str(tmp_path)})
+    wait_until((run.path / "ocean.0.held").exists)
+    outage(lambda: supervisor.alive)
+    hold.unlink()
+    assert "Waiting up to 120 s for the file system" in supervisor.result()
+    assert reads(run, "atmosphere") == EVERY_STEP
+
+
+@pytest.mark.parametrize("call", ["stat", "fstat"])
+def test_a_stale_handle_is_no_removal(held, call):
+    with patch.object(os, call, Mock(side_effect=STALE)):
+        displacement = held.displacement()
+    assert not displacement
+
+
+def test_a_removal_is_seen_though_it_has_made_the_handle_stale(held):
+    shutil.rmtree(held.path)
+    with patch.object(os, "fstat", Mock(side_effect=STALE)):
+        assert held.removed
+
+
+def test_a_folder_that_seems_gone_at_one_look_is_not(held):
+    answers = [FileNotFoundError(errno.ENOENT, "")] * 2
+    real = os.stat
+
+    def stat(*arguments, **keywords):
+        if answers:
+            raise answers.pop()
+        return real(*arguments, **keywords)
+
+    with patch.object(os, "stat", stat):
+        assert not held.removed
+
+
+def test_a_folder_whose_file_system_is_unmounted_is_not_gone(held):
+    real, mount_point = os.stat, held.path.parent
+
+    def stat(path, **keywords):
+        if str(path).startswith(f"{mount_point}/"):
+            raise FileNotFoundError(errno.ENOENT, "")
+        return real("/proc" if path == mount_point else path, **keywords)
+
+    with patch.object(os, "stat", stat):
+        assert not held.removed
+
+
+@pytest.mark.parametrize("error", [STALE, PermissionError(errno.EACCES, "")])
+def test_a_folder_that_cannot_be_listed_is_not_empty(held, error):
+    (held.path / "brokers").mkdir()
+    failing = Mock(side_effect=error)
+    with patch.multiple(os, listdir=failing, scandir=failing), pytest.raises(type(error)):
+        held.brokers()
+
+
+def test_a_mark_that_cannot_be_read_is_not_passed_over(tmp_path):
+    (tmp_path / "b0.acked").symlink_to("/proc/self/mem")
+    with pytest.raises(OSError, match="Input/output"):
+        read_marks(tmp_path)
+
+
+@pytest.mark.parametrize("content", [None, b"pie", bytes(5)], ids=["gone", "short", "zeros"])
+def test_compaction_copies_nothing_in_place_of_a_blob(tmp_path, content):
+    if content:
+        (tmp_path / "s.000000001.shard").write_bytes(content)
+    blob = Blob(MemoryBudget(0), Body.of(b"piece").digest, 5)
+    blob.place = Place(1, 0)
+    batch = Batch(FolderDisk(tmp_path), "s", 1)
+    batch.add_blobs([blob])
+    with pytest.raises(OSError) as raised:
+        batch.write()
+    assert raised.value.file == 1 and not (tmp_path / "s.000000002.shard").exists()
+
+
+@pytest.mark.parametrize("content", [None, b"pie"], ids=["gone", "short"])
+def test_a_file_is_looked_at_twice_before_its_bytes_count_as_lost(tmp_path, content):
+    file = tmp_path / "s.000000001.shard"
+    if content:
+        file.write_bytes(content)
+    with patch("time.sleep", lambda _: file.write_bytes(b"piece")):
+        assert FolderDisk(tmp_path).read("s", 1, 0, 5).tobytes() == b"piece"
