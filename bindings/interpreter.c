@@ -10,7 +10,7 @@
 #include <pthread.h>
 #include <signal.h>
 
-#include "python_path.h" /* written at build time: GRIDLINK_PYTHON and GRIDLINK_FOLDERS */
+#include "python_path.h" /* written at build time: GRIDLINK_PYTHON, _FOLDERS and _CALLS */
 
 static pthread_once_t started = PTHREAD_ONCE_INIT;
 static PyObject *calls; /* NULL if the start failed */
@@ -88,7 +88,7 @@ static void import_calls(bool own_interpreter) {
     const char *variable = "OPENBLAS_NUM_THREADS";
     char *threads = getenv(variable) ? strdup(getenv(variable)) : NULL;
     setenv(variable, "1", 1);
-    calls = PyImport_ImportModule("gridlink.apps.embedding.calls");
+    calls = PyImport_ImportModule(GRIDLINK_CALLS);
     threads ? setenv(variable, threads, 1) : unsetenv(variable);
     free(threads);
 

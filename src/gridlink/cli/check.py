@@ -18,13 +18,17 @@ def command(
         ),
     ] = None,
 ) -> None:
-    """Validate a run file and show how it was understood, without starting anything."""
+    """Validate a run file or a namcouple and show how it was understood."""
     from gridlink.config.description import describe
     from gridlink.config.runfile import load
     from gridlink.errors import ConfigError
+    from gridlink.oasis import description, namcouple
     from gridlink.plan.file_check import check_files
     from gridlink.wire.folder import RunFolder
 
+    if namcouple.is_namcouple(run_file):
+        lines = description.describe(namcouple.load(run_file), run_file.parent)
+        return typer.echo("\n".join([*lines, f"{run_file} is valid."]))
     run = load(run_file)
     if not folder and (usual := os.environ.get("GRIDLINK_RUN")):
         folder = Path(usual) if RunFolder(usual).manifest_file.exists() else None

@@ -17,7 +17,7 @@ COMMANDS = {
     "Go back": ("rewind", "branch"),
     "Watch and steer": ("status", "report", "metrics", "plan", "detach", "drain", "recover"),
     "Components": ("archive", "view", "record", "replay", "stand-in"),
-    "Prepare": ("weights", "config", "doctor"),
+    "Prepare": ("weights", "config", "oasis", "doctor"),
 }
 
 

@@ -46,19 +46,25 @@ MAX_COUPLING_BYTES = 62 << 20
 
 
 def load(path: str | os.PathLike[str]) -> RunSpec:
+    return parse(read_text(path), path)
+
+
+def read_text(path: str | os.PathLike[str]) -> str:
     try:
         with open(path, encoding="utf-8-sig") as file:
-            text = file.read(MAX_BYTES + 1)
+            return file.read(MAX_BYTES + 1)
     except OSError as error:
         raise ConfigError(f"Cannot read the run file {path}: {error.strerror}.") from None
     except UnicodeDecodeError as error:
         raise ConfigError(f"{path} is not UTF-8 text ({error}). Save it as UTF-8.") from None
-    return parse(text, path)
 
 
 def parse(text: str, origin: str | os.PathLike[str] = "run.toml") -> RunSpec:
     """`origin` is the file's path: errors name it, and relative paths begin in its folder."""
-    root = Document(str(origin), Path(origin).absolute().parent, text).root()
+    return from_table(Document(str(origin), Path(origin).absolute().parent, text).root())
+
+
+def from_table(root: Table) -> RunSpec:
     root.allow("run", "timeouts", "storage", "network", "components")
     run, timeouts, storage = root.table("run"), root.table("timeouts"), root.table("storage")
     run.allow("name", "start", "calendar", "begin", "end")

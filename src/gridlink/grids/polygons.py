@@ -94,11 +94,17 @@ def tidy(lon: Floats, lat: Floats) -> None:
             np.copyto(values[:, corner], values[:, corner - 1], where=padding[:, corner])
 
 
+def faults(lon: Floats, lat: Floats) -> Ints:
+    """For each cell, 0 if it has a meaning as a polygon."""
+    found = np.empty(len(lon), np.uint8)
+    in_batches(lambda at: _geometry.faults(lon[at], lat[at], lon.shape[1], found[at]), len(lon))
+    return found.astype(np.int64)
+
+
 def check(lon: Floats, lat: Floats, mask: Bools, index: Ints, shape: tuple[int, ...]) -> None:
     """Refuses an unmasked cell that has no meaning as a polygon."""
-    faults = np.empty(len(lon), np.uint8)
-    in_batches(lambda at: _geometry.faults(lon[at], lat[at], lon.shape[1], faults[at]), len(lon))
-    wrong = np.flatnonzero(mask & (faults > 0))
+    found = faults(lon, lat)
+    wrong = np.flatnonzero(mask & (found > 0))
     if not len(wrong):
         return
     at = wrong[0]
@@ -109,7 +115,7 @@ def check(lon: Floats, lat: Floats, mask: Bools, index: Ints, shape: tuple[int, 
     others = f" {len(wrong)} unmasked cells are at fault in all." if len(wrong) > 1 else ""
     raise ConfigError(
         f"cell {index[at]}{place} of the grid of shape {shape}, with (lon, lat) corners {corners}, "
-        f"{_FAULTS[int(faults[at])]}; or mask the cell.{others}"
+        f"{_FAULTS[int(found[at])]}; or mask the cell.{others}"
     )
 
 

@@ -29,6 +29,8 @@ from gridlink.regrid.weights import weights
 log = logging.getLogger(__name__)
 
 
+AS_WRITTEN = "weighted sum"
+"""The `map_method` of a map that claims nothing of where its cells are, or of what rows sum to."""
 _ROUNDING = 1e-14
 """A negative weight that is no larger than this stands for 0."""
 _SLIVER = 1e-3
@@ -57,7 +59,10 @@ def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Row
         if note := _unused(file):
             log.warning("%s: %s", path, note)
         rows = collect(len(target), cell, index, weight)
-        rows = _bounded(file, rows, locate(source.index[source.mask], rows.sources)[1], target)
+        present = locate(source.index[source.mask], rows.sources)[1]
+        if file.text(None, "map_method") == AS_WRITTEN and present.all():
+            return rows
+        rows = _bounded(file, rows, present, target)
         if not all(has_places(file, side_of(file, role)) for role in ("source", "target")):
             refuse_far_links(file, rows, source, target)
         if _normalization(file) == _FRACTIONS_UNKNOWN:

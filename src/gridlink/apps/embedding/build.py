@@ -26,7 +26,7 @@ from gridlink.errors import ConfigError
 
 SOURCES = Path(__file__).with_name("sources")
 
-_FLAGS = "-c", "-O2", "-fPIC"
+FLAGS = "-c", "-O2", "-fPIC"
 _HEADER = "ISO_Fortran_binding.h"
 _STUBS = "void gridlink_check(int status) {}\n"
 """What the probe links in place of the library, so that it needs no Python."""
@@ -44,9 +44,9 @@ class Library:
         self.prefix = (prefix or cache / "gridlink" / self._key).absolute()
         self.pkg_config_path = self.prefix / "lib" / "pkgconfig"
         self.cflags = [f"-I{self.prefix}/include"]
-        self._static = _libpython().suffix == ".a"
+        self._static = libpython().suffix == ".a"
         # Extension modules find the symbols of a static libpython in the program itself.
-        python = [str(_libpython()), "-Wl,--export-dynamic"] if self._static else ["-lgridlink_py"]
+        python = [str(libpython()), "-Wl,--export-dynamic"] if self._static else ["-lgridlink_py"]
         self._needs = [*python, "-lm", "-lpthread", "-ldl", "-lutil"]
         self.libs = [f"-L{self.prefix}/lib", "-lgridlink", *self._needs]
 
@@ -72,7 +72,7 @@ class Library:
 
     def _hash_of_inputs(self) -> str:
         compilers = [
-            (command, _run([*command, "--version"])) for command in (self._cc, self._fc) if command
+            (command, run([*command, "--version"])) for command in (self._cc, self._fc) if command
         ]
         hasher = xxhash.xxh3_64(repr((_python(), _folders(), sys.version, compilers)).encode())
         for source in (Path(__file__), *sorted(SOURCES.glob("*.*"))):
@@ -80,32 +80,21 @@ class Library:
         return hasher.hexdigest()
 
     def _compile(self, scratch: Path) -> None:
-        headers = Path(sysconfig.get_path("include"))
-        if not (headers / "Python.h").exists():
-            raise ConfigError(
-                f"{headers} has no Python.h. Install Python's development files (python3-dev)."
-            )
-        path, *folders = (json.dumps(p, ensure_ascii=False) for p in (_python(), *_folders()))
-        (scratch / "python_path.h").write_text(
-            f"#define GRIDLINK_PYTHON {path}\n"
-            f"#define GRIDLINK_FOLDERS {''.join(f'{folder}, ' for folder in folders)}\n"
-        )
-        c_files = SOURCES / "gridlink.c", SOURCES / "interpreter.c"
-        _run([*self._cc, *_FLAGS, "-I.", f"-I{headers}", *c_files], scratch)
+        compile_embedded(self._cc, SOURCES / "gridlink.c", "apps.embedding.calls", scratch)
         if self._fc:
             self._compile_module(scratch)
             self._compile_descriptor(scratch)
-        _run(["ar", "rcs", "libgridlink.a", *sorted(scratch.glob("*.o"))], scratch)
+        run(["ar", "rcs", "libgridlink.a", *sorted(scratch.glob("*.o"))], scratch)
         shutil.copy(scratch / "libgridlink.a", self.prefix / "lib")
         for file in (SOURCES / "gridlink.h", *scratch.glob("*.mod")):
             shutil.copy(file, self.prefix / "include")
         if not self._static:
-            self._compile_signpost(scratch)
+            signpost(self._cc, scratch / "libgridlink.a", self.prefix / "lib/libgridlink_py.so")
 
     def _compile_module(self, scratch: Path) -> None:
         try:
-            _run([*self._fc, *_FLAGS, SOURCES / "gridlink_c.f90"], scratch)
-            _run([*self._fc, *_FLAGS, "-o", "module.o", SOURCES / "gridlink.f90"], scratch)
+            run([*self._fc, *FLAGS, SOURCES / "gridlink_c.f90"], scratch)
+            run([*self._fc, *FLAGS, "-o", "module.o", SOURCES / "gridlink.f90"], scratch)
         except ConfigError as error:
             raise ConfigError(
                 f"{shlex.join(self._fc)} cannot compile Gridlink's module, which needs the "
@@ -121,15 +110,15 @@ class Library:
         trial, failure = scratch / "trial", None
         trial.mkdir()
         (trial / "stubs.c").write_text(_STUBS)
-        _run([*self._cc, *_FLAGS, "stubs.c"], trial)
+        run([*self._cc, *FLAGS, "stubs.c"], trial)
         probe = "-I..", SOURCES / "probe.f90", "../gridlink_c.o", "../descriptor.o", "stubs.o"
         for header in (None, *_headers_of(self._fc)):
             try:
                 if header:
                     shutil.copyfile(header, trial / header.name)
-                _run([*self._cc, *_FLAGS, "-Itrial", SOURCES / "descriptor.c"], scratch)
-                _run([*self._fc, "-o", "probe", *probe], trial)
-                _run([trial / "probe"], trial)
+                run([*self._cc, *FLAGS, "-Itrial", SOURCES / "descriptor.c"], scratch)
+                run([*self._fc, "-o", "probe", *probe], trial)
+                run([trial / "probe"], trial)
                 return
             except ConfigError as error:
                 failure = error
@@ -137,18 +126,6 @@ class Library:
             f"Found no {_HEADER} by which C reads the arrays of {shlex.join(self._fc)} rightly. "
             f'Give the folder of that compiler\'s own, as in --cc "cc -I FOLDER".\n{failure}'
         )
-
-    def _compile_signpost(self, scratch: Path) -> None:
-        """A stand-in for libpython at link time, which makes the model load it by its full path.
-
-        With -L and -rpath instead, a conda environment's MPI, netCDF and libgfortran would take
-        the place of the model's own, since they lie in the same folder.
-        """
-        symbols = set(re.findall(r"\b_?Py\w+", _run(["nm", "-u", "libgridlink.a"], scratch)))
-        (scratch / "signpost.c").write_text("".join(f"void {s}(void) {{}}\n" for s in symbols))
-        made = self.prefix / "lib" / "libgridlink_py.so"
-        flags = ["-shared", "-fPIC", f"-Wl,-soname,{_libpython()}", "-o", str(made)]
-        _run([*self._cc, *flags, "signpost.c"], scratch)
 
     def _write_finders(self) -> None:
         version = importlib.metadata.version("gridlink")
@@ -172,6 +149,36 @@ class Library:
         )
 
 
+def compile_embedded(cc: list[str], source: Path, calls: str, scratch: Path) -> None:
+    """A C file, and the interpreter through which it calls the module `calls`."""
+    headers = Path(sysconfig.get_path("include"))
+    if not (headers / "Python.h").exists():
+        raise ConfigError(
+            f"{headers} has no Python.h. Install Python's development files (python3-dev)."
+        )
+    path, *folders = (json.dumps(p, ensure_ascii=False) for p in (_python(), *_folders()))
+    (scratch / "python_path.h").write_text(
+        f'#define GRIDLINK_CALLS "gridlink.{calls}"\n'
+        f"#define GRIDLINK_PYTHON {path}\n"
+        f"#define GRIDLINK_FOLDERS {''.join(f'{folder}, ' for folder in folders)}\n"
+    )
+    includes = "-I.", f"-I{SOURCES}", f"-I{headers}"
+    run([*cc, *FLAGS, *includes, source, SOURCES / "interpreter.c"], scratch)
+
+
+def signpost(cc: list[str], archive: Path, made: Path) -> Path:
+    """A stand-in for libpython at link time, which makes the model load it by its full path.
+
+    With -L and -rpath instead, a conda environment's MPI, netCDF and libgfortran would take
+    the place of the model's own, since they lie in the same folder.
+    """
+    symbols = set(re.findall(r"\b_?Py\w+", run(["nm", "-u", archive.name], archive.parent)))
+    source = archive.with_name("signpost.c")
+    source.write_text("".join(f"void {symbol}(void) {{}}\n" for symbol in symbols))
+    run([*cc, "-shared", "-fPIC", f"-Wl,-soname,{libpython()}", "-o", made, source])
+    return made
+
+
 def _python() -> str:
     """This interpreter, the same whether it was started as python or as python3."""
     return str(Path(sys.executable).with_name(f"python{sysconfig.get_python_version()}"))
@@ -187,17 +194,17 @@ def _folders() -> list[str]:
 def _headers_of(fc: list[str]) -> list[Path]:
     """Those installed with a Fortran compiler, which may stand behind a wrapper such as mpifort."""
     found = []
-    for folder in re.findall(r"InstalledDir: (.+)", _run([*fc, "--version"])):
+    for folder in re.findall(r"InstalledDir: (.+)", run([*fc, "--version"])):
         found.append(Path(folder).parent / "include/flang" / _HEADER)
     with suppress(ConfigError):
-        found.append(Path(_run([*fc, f"-print-file-name=include/{_HEADER}"]).strip()))
+        found.append(Path(run([*fc, f"-print-file-name=include/{_HEADER}"]).strip()))
     home = Path(shutil.which(fc[0]) or fc[0]).resolve().parents[1]
     for folder in ("include/flang", "include", "opt/compiler/include", "compiler/include"):
         found.append(home / folder / _HEADER)
     return [header for header in dict.fromkeys(found) if os.path.isfile(header)]
 
 
-def _libpython() -> Path:
+def libpython() -> Path:
     setting = sysconfig.get_config_vars()
     shared = Path(setting["LIBDIR"], f"libpython{setting['LDVERSION']}.so")
     return shared.resolve() if shared.exists() else Path(setting["LIBPL"], setting["LIBRARY"])
@@ -207,7 +214,7 @@ def _holds(stamp: Path, key: str) -> bool:
     return stamp.exists() and stamp.read_text() == key
 
 
-def _run(command: Sequence[str | Path], folder: Path | None = None) -> str:
+def run(command: Sequence[str | Path], folder: Path | None = None) -> str:
     try:
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
     except OSError as error:

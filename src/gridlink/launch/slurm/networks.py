@@ -96,7 +96,7 @@ def choose(networks: list[Network], interface: str = "") -> Network:
     return max(alike, key=lambda network: (network.link, network.rate))
 
 
-def _own_networks() -> list[Network]:
+def own_networks() -> list[Network]:
     """psutil's own link speeds end at 65 Gbit/s in some releases, and InfiniBand's go further."""
     found = []
     for name, addresses in psutil.net_if_addrs().items():
@@ -111,7 +111,7 @@ def _own_networks() -> list[Network]:
 
 def _listen() -> None:
     with socket.create_server(("", 0), backlog=4096) as listener:
-        offer = _Offer(_own_networks(), listener.getsockname()[1], secrets.token_hex(16))
+        offer = _Offer(own_networks(), listener.getsockname()[1], secrets.token_hex(16))
 
         def drain(connection: socket.socket) -> None:
             buffer = bytearray(_CHUNK)
@@ -132,7 +132,7 @@ def _listen() -> None:
 
 def _dial(timed: bool) -> None:
     offer = msgspec.json.decode(sys.stdin.readline(), type=_Offer)
-    links = {network.address: network.link for network in _own_networks()}
+    links = {network.address: network.link for network in own_networks()}
     for network in offer.networks:
         network.unreached_by = [socket.gethostname()]
         if network.address in links:  # as a container bridge's is, on every node

@@ -1,0 +1,194 @@
+"""One rank of an OASIS model, from `oasis_init_comp` to `oasis_terminate`."""
+
+import os
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.errors import UsageError
+from gridlink.grids.arrays import Floats
+from gridlink.oasis import namcouple, restarts
+from gridlink.oasis.connection import Connection, say
+from gridlink.oasis.definitions import BOTH, IN, OUT, Definitions, GridPart, Share, Variable
+from gridlink.oasis.entries import Info, Namcouple
+from gridlink.oasis.field_files import Site
+from gridlink.oasis.given_run import GivenRun
+from gridlink.oasis.own_run import OwnRun
+from gridlink.oasis.receiver import Receiver
+from gridlink.oasis.roles import Role, Store
+from gridlink.oasis.sender import Sender
+from gridlink.oasis.team import Team
+from gridlink.oasis.world import World
+
+UNCOUPLED = -1
+"""The id of a field that the namcouple lacks."""
+_WITH_OUTPUT = {Info.SENT: Info.SENT_AND_OUTPUT, Info.TO_RESTART: Info.TO_RESTART_AND_OUTPUT}
+
+
+class Field(NamedTuple):
+    """A variable, with the entries that it is in."""
+
+    name: str
+    shape: tuple[int, int]
+    """Levels, and this rank's cells."""
+    senders: list[Sender]
+    receivers: list[Receiver]
+
+    def put(self, time: int, arrays: list[NDArray[Any] | None], write_restart: bool) -> Info:
+        if not self.senders:
+            raise UsageError("the namcouple does not have this field as a source.")
+        code = Info.OK
+        for sender in self.senders:
+            done = sender.put(self.name, time, self._stacked(arrays, sender), write_restart)
+            if done is Info.OUTPUT:
+                code = _WITH_OUTPUT.get(code, done)
+            elif done is not Info.OK and (done is not Info.REDUCED or code is Info.OK):
+                code = done
+        return code
+
+    def get(self, time: int, array: NDArray[Any]) -> Info:
+        if not self.receivers:
+            raise UsageError("the namcouple does not have this field as a target.")
+        return self.receivers[0].get(self.name, time, self._shaped(array))
+
+    def inquire(self, time: int) -> Info:
+        due = [sender.entry for sender in self.senders if sender.is_due(time)]
+        if any(entry.is_written for entry in due):
+            return Info.SENT_AND_OUTPUT if any(entry.travels for entry in due) else Info.OUTPUT
+        return Info.SENT if due else Info.OK
+
+    def _stacked(self, arrays: list[NDArray[Any] | None], sender: Sender) -> Floats:
+        """As many of a put's arrays as the entry's map takes. An absent one is 0."""
+        each = [
+            np.zeros(self.shape) if a is None else self._shaped(a)
+            for a in arrays[: sender.port.sets]
+        ]
+        return np.asarray(each[0][None] if len(each) == 1 else each, np.float64)
+
+    def _shaped(self, array: NDArray[Any]) -> NDArray[Any]:
+        levels, cells = self.shape
+        if array.size != levels * cells and cells:
+            bundle = f", in each of {levels} fields of the bundle" * (levels > 1)
+            raise UsageError(
+                f"the array has {array.size} values, but this rank has {cells} cells{bundle}."
+            )
+        return array[: levels * cells].reshape(self.shape)
+
+
+class Component:
+    def __init__(self, world: World) -> None:
+        self.world, self._home = world, Path.cwd()
+        self.namcouple = world.everyone.from_root(self._read_namcouple, Namcouple)
+        ends = (end for entry in self.namcouple.entries for end in (entry.source, entry.target))
+        self._coupled_names = {name for end in ends for name in end.fields}
+        self._definitions = Definitions(world.name)
+        self._fields: list[Field] = []
+        self._senders: list[Sender] = []
+        self._receivers: list[Receiver] = []
+        self._connection: Connection | None = None
+        self._run: OwnRun | GivenRun | None = None
+        self._is_defined = self._has_ended = False
+
+    def define_partition(self, name: str, share: Share) -> int:
+        shares = self._open_definitions().shares
+        name = name or f"#{sum(key.startswith('#') for key in shares) + 1}"
+        if name in shares:
+            raise UsageError("this rank has a partition of this name already.")
+        shares[name] = share
+        return len(shares)
+
+    def define_variable(self, name: str, partition: int, levels: int, way: int) -> int:
+        own = self._open_definitions()
+        if name not in self._coupled_names:
+            return UNCOUPLED
+        if way not in (IN, OUT, BOTH):
+            raise UsageError(f"{way} is neither OASIS_In nor OASIS_Out.")
+        if name in own.variables:
+            raise UsageError("this rank has defined this field already.")
+        own.variables[name] = made = Variable(self._partition(partition), max(levels, 1), way)
+        cells = int(own.shares[made.partition].lengths.sum())
+        self._fields.append(Field(name, (made.levels, cells), [], []))
+        return len(self._fields)
+
+    def describe_grid(
+        self, name: str, shape: tuple[int, int, int], partition: int, values: Floats
+    ) -> None:
+        own, key = self._open_definitions(), self._partition(partition) if partition >= 0 else ""
+        cells = own.shares[key].lengths.sum() if key else shape[1] * shape[2]
+        if len(values) != shape[0] * cells:
+            raise UsageError(f"the array has {len(values)} values, and not {shape[0] * cells}.")
+        own.grid_parts.append(GridPart(name, shape, key, values.copy()))
+
+    def end_definitions(self) -> None:
+        if not self.world.is_coupled:
+            return
+        own, self._is_defined = self._open_definitions(), True
+        self.world.coupled.meet()
+        self.world.recount()
+        kind = GivenRun if "GRIDLINK_COMPONENT" in os.environ else OwnRun
+        self._run = kind(self.world.coupled, self.namcouple, self._home)
+        if role := self._run.begin(own).get(own.component):
+            self._take_up(role, self._run.folder)
+        own.grid_parts.clear()
+
+    def field(self, number: int) -> Field:
+        if not self._is_defined or self._has_ended:
+            raise UsageError("this call must come between oasis_enddef and oasis_terminate.")
+        if not 0 < number <= len(self._fields):
+            why = "is that of a field that the namcouple lacks" if number == UNCOUPLED else ""
+            raise UsageError(f"the id {number} {why or 'does not come from oasis_def_var'}.")
+        return self._fields[number - 1]
+
+    def terminate(self) -> None:
+        if self._has_ended:
+            raise UsageError("it has been called already.")
+        for sender in self._senders:
+            sender.finish()
+        if self._connection:
+            self._connection.close(any(each.has_gets_left for each in self._receivers))
+        if self._run:
+            self._run.end()
+        self._has_ended = True
+
+    def at_exit(self) -> None:
+        if self._run and not self._has_ended and self.world.rank == 0:
+            say(f"{self.world.name} ends without oasis_terminate, so no restart file changes.")
+
+    def _take_up(self, role: Role, folder: Path) -> None:
+        comm, store = self.world.component, Store(folder)
+        teams = {}
+        for key, ranks in role.teams.items():
+            share = self._definitions.shares.get(key)
+            cells = share.cells() if share else np.zeros(0, np.int64)
+            members = comm.split(0 if comm.rank in ranks else -1)
+            teams[key] = Team(members, cells, store[role.owners[key]], comm.rank)
+        site = Site(self.namcouple, self.world.name, self.world.number, self._home, store)
+        self._connection = link = Connection(folder, role, comm.rank, teams)
+        sends = sorted(role.sends, key=lambda port: port.entry.sequence)
+        self._senders = [Sender(port, teams[port.partition], site, link) for port in sends]
+        self._receivers = [
+            Receiver(port, teams[port.partition], site, link) for port in role.receives
+        ]
+        for field in self._fields:
+            field.senders.extend(each for each in self._senders if field.name in each.port.levels)
+            field.receivers.extend(
+                each for each in self._receivers if field.name in each.port.levels
+            )
+        for sender in self._senders:
+            sender.begin()
+
+    def _read_namcouple(self) -> Namcouple:
+        restarts.undo_unfinished(self._home)
+        return namcouple.load(Path(namcouple.NAME))
+
+    def _open_definitions(self) -> Definitions:
+        if self._is_defined:
+            raise UsageError("oasis_enddef has been called already.")
+        return self._definitions
+
+    def _partition(self, number: int) -> str:
+        if not 0 < number <= len(self._definitions.shares):
+            raise UsageError(f"the id {number} does not come from oasis_def_partition.")
+        return list(self._definitions.shares)[number - 1]

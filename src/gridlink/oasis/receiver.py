@@ -1,0 +1,66 @@
+"""The target's end of one entry: the get, which applies the map, then CONSERV and BLASNEW."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridlink.errors import UsageError
+from gridlink.oasis.clock import Clock
+from gridlink.oasis.connection import Connection
+from gridlink.oasis.entries import Info
+from gridlink.oasis.field_files import FieldFiles, Fields, Site
+from gridlink.oasis.roles import Port
+from gridlink.oasis.stages import Conservation, scaled
+from gridlink.oasis.team import Team
+
+
+class Receiver:
+    def __init__(self, port: Port, team: Team, site: Site, connection: Connection) -> None:
+        self.port, self.entry = port, (entry := port.entry)
+        self._team, self._connection = team, connection
+        self._files = FieldFiles(port, team, site)
+        self._conservation = Conservation(port, team, site.store) if port.sums_stream else None
+        self._clocks = {f: Clock(entry.period, 0, site.namcouple.runtime) for f in port.levels}
+        self._file_number = entry.number
+        if entry.source.fields == entry.target.fields:  # The sender may be this component too.
+            self._file_number += len(site.namcouple.entries)
+        self._time = -1
+        self._unread: dict[str, NDArray[Any]] = {}
+        """The fields of the group that arrived at that time."""
+
+    def get(self, field: str, time: int, into: NDArray[Any]) -> Info:
+        if not self._clocks[field].strikes(time):
+            return Info.OK
+        if time < self._time:
+            raise UsageError(f"another field of its group has been read at {self._time} already.")
+        if is_first := time > self._time:
+            self._time, self._unread = time, dict(self._receive(time))
+        into[...] = self._unread.pop(field)[0]
+        if self.entry.status == "INPUT":
+            return Info.INPUT
+        return Info.RECEIVED_AND_OUTPUT if self.entry.is_written and is_first else Info.RECEIVED
+
+    @property
+    def has_gets_left(self) -> bool:
+        return self._team.is_member and all(clock.is_running for clock in self._clocks.values())
+
+    def _receive(self, time: int) -> Fields:
+        entry = self.entry
+        if not self._team.is_member:
+            return {field: np.zeros((1, levels, 0)) for field, levels in self.port.levels.items()}
+        fields = self._get(time) if entry.travels else self._files.read_input(time)
+        fields = scaled(fields, entry.target.linear)
+        if entry.target.checked:
+            self._files.write_figures("CHECKOUT", time, fields)
+        if entry.is_written:
+            self._files.write_output(time, fields, self._file_number)
+        return fields
+
+    def _get(self, time: int) -> Fields:
+        frame = self._connection.get(self.port.stream, time)
+        fields = {field: frame[name][None] for field, name in self.port.names.items()}
+        if self._conservation:
+            sums = self._connection.get(self.port.sums_stream, time)["sums"]
+            self._conservation.impose(fields, sums)
+        return fields

@@ -1,0 +1,117 @@
+"""The source's end of one entry: LOCTRANS, the restart file, BLASOLD, and the put."""
+
+import numpy as np
+
+from gridlink.errors import UsageError
+from gridlink.grids.arrays import Floats
+from gridlink.oasis.clock import Clock
+from gridlink.oasis.connection import Connection, say
+from gridlink.oasis.entries import Info
+from gridlink.oasis.field_files import FieldFiles, Fields, Site
+from gridlink.oasis.restarts import Variables
+from gridlink.oasis.roles import Port
+from gridlink.oasis.stages import Conservation, Window, scaled
+from gridlink.oasis.team import Team
+
+
+class Sender:
+    def __init__(self, port: Port, team: Team, site: Site, connection: Connection) -> None:
+        self.port, self.entry = port, (entry := port.entry)
+        self._team, self._connection, self._runtime = team, connection, site.namcouple.runtime
+        self._files = FieldFiles(port, team, site)
+        self._conservation = Conservation(port, team, site.store) if port.sums_stream else None
+        self._reduces = entry.reduction != "INSTANT"
+        self._clocks = {f: Clock(entry.period, entry.lag, self._runtime) for f in port.levels}
+        self._windows = {
+            field: Window(entry.reduction, (port.sets, levels, len(team.cells)))
+            for field, levels in port.levels.items()
+        }
+        self._ready: dict[str, Floats] = {}
+        """The fields of the group that wait for the rest."""
+        self._for_next_job: Fields = {}
+
+    def begin(self) -> None:
+        """Go on from where the last job stopped."""
+        if self.entry.lag > 0:
+            self._send(-self.entry.lag, self._files.read_lagged())
+        if self._reduces:
+            totals, counts = self._files.read_window()
+            for field, count in counts.items():
+                self._windows[field].total, self._windows[field].count = totals[field], count
+
+    def is_due(self, time: int) -> bool:
+        return time + self.entry.lag >= 0 and (time + self.entry.lag) % self.entry.period == 0
+
+    def put(self, field: str, time: int, values: Floats, write_restart: bool) -> Info:
+        window, is_due = self._windows[field], self._clocks[field].strikes(time)
+        if field in self._ready:
+            raise self._left_behind(field)
+        if time + self.entry.lag < 0:
+            return Info.OK
+        is_last = len(self._ready) == len(self._windows) - 1
+        if self._reduces or (is_due and not is_last):
+            window.add(values)
+        if not is_due:
+            if write_restart and self._reduces:
+                self._files.write_restart_now(f"TA{time:09d}_", self._open_windows())
+            return Info.REDUCED if self._reduces else Info.OK
+        self._ready[field] = window.close() if window.count else values
+        if not is_last:
+            return Info.AWAITS_GROUP
+        fields, self._ready = self._ready, {}
+        if write_restart:
+            self._files.write_restart_now(f"TC{time:09d}_", self._files.lagged(fields))
+        if time + self.entry.lag < self._runtime:
+            return self._send(time, fields)
+        return self._keep(time, fields)
+
+    def finish(self) -> None:
+        """Stage what the next job goes on from."""
+        variables = self._files.lagged(self._for_next_job) if self._for_next_job else {}
+        if self._reduces and any(clock.latest is not None for clock in self._clocks.values()):
+            variables |= self._open_windows()
+        self._files.stage_restart(variables)
+        if self.entry.lag > 0 and not self._for_next_job and self._team.is_root:
+            say(f"{self.entry}: no put reached $RUNTIME, so {self.entry.file} keeps the old field.")
+
+    def _send(self, time: int, fields: Fields) -> Info:
+        entry = self.entry
+        fields = scaled(fields, entry.source.linear)
+        if entry.travels and self._team.is_member:
+            self._put(time + entry.lag, fields)
+        if entry.source.checked:
+            self._files.write_figures("CHECKIN", time, fields)
+        if not entry.is_written:
+            return Info.SENT
+        self._files.write_output(time, fields, entry.number)
+        return Info.SENT_AND_OUTPUT if entry.travels else Info.OUTPUT
+
+    def _put(self, arrival: int, fields: Fields) -> None:
+        port, put = self.port, self._connection.put
+        if port.raw_stream:
+            put(
+                port.raw_stream,
+                arrival,
+                {port.names[f]: np.hstack([*v]) for f, v in fields.items()},
+            )
+        put(port.stream, arrival, {port.names[f]: values[0] for f, values in fields.items()})
+        if self._conservation:
+            put(port.sums_stream, arrival, {"sums": self._conservation.measure(fields)[:, None]})
+
+    def _keep(self, time: int, fields: Fields) -> Info:
+        self._for_next_job = {field: values.copy() for field, values in fields.items()}
+        if not self.entry.is_written:
+            return Info.TO_RESTART
+        self._files.write_output(time, fields, self.entry.number)
+        return Info.TO_RESTART_AND_OUTPUT
+
+    def _open_windows(self) -> Variables:
+        totals = {field: window.so_far() for field, window in self._windows.items()}
+        return self._files.window(totals, {f: window.count for f, window in self._windows.items()})
+
+    def _left_behind(self, field: str) -> UsageError:
+        late = next(other for other in self._clocks if other not in self._ready)
+        return UsageError(
+            f"{late} was not put at {self._clocks[late].next_due}, and {field} cannot leave "
+            "without it: they are one group in the namcouple."
+        )

@@ -1,0 +1,60 @@
+"""Weights of a point's nearest neighbours: by inverse distance, or by a Gaussian of distance."""
+
+from itertools import combinations
+
+import numpy as np
+
+from gridlink.grids.arrays import Bools, Floats, Ints, dot
+
+_TIE = 1e-13
+"""Distances that differ by less than this, in radians, are equal."""
+
+
+def search(points: Floats, among: Floats, count: int) -> tuple[Ints, Floats]:
+    """For each unit vector, the places of the nearest `count` and their distances in radians.
+
+    Ties go to the lowest place. With fewer than `count` to choose from, all are given.
+    """
+    from scipy.spatial import KDTree
+
+    count = min(count, len(among))
+    found = np.zeros((len(points), count), np.int64)
+    tree = KDTree(among, leafsize=32, balanced_tree=False, compact_nodes=False)
+    unsettled, asked = np.arange(len(points) if count else 0), count + 1
+    while len(unsettled):
+        chords, places = tree.query(points[unsettled], asked)
+        tier = np.cumsum(np.diff(np.minimum(chords, 3), prepend=-1) > _TIE, axis=1)
+        found[unsettled] = np.take_along_axis(places, np.lexsort((places, tier))[:, :count], 1)
+        unsettled, asked = unsettled[tier[:, count - 1] == tier[:, -1]], asked * 2
+    return found, arcs(points[:, None], among[found])
+
+
+def arcs(a: Floats, b: Floats) -> Floats:
+    """The distances between unit vectors, in radians."""
+    return np.asarray(2 * np.arcsin(np.minimum(np.sqrt(dot(a - b, a - b)) / 2, 1)))
+
+
+def by_distance(distances: Floats, used: Bools) -> Floats:
+    """Shares that go by 1 / distance. A point that lies on a neighbour takes that alone."""
+    touches = used & (distances <= _TIE)
+    nearness = used / np.maximum(distances, _TIE)
+    return _shares(np.where(touches.any(axis=1, keepdims=True), touches, nearness))
+
+
+def by_gaussian(distances: Floats, used: Bools, neighbours: Floats, variance: float) -> Floats:
+    """Shares that go by exp(-d² / 2vD²). D is the mean distance between the used neighbours."""
+    total, pairs = np.zeros((2, len(used)))
+    for a, b in combinations(range(used.shape[1]), 2):
+        both = used[:, a] & used[:, b]
+        total += both * arcs(neighbours[:, a], neighbours[:, b])
+        pairs += both
+    width = 2 * variance * np.maximum(total / np.maximum(pairs, 1), _TIE) ** 2
+    squares = np.where(used, distances**2, np.inf)
+    # Taken from the nearest, so that a narrow bell does not round all of them to 0.
+    beyond = squares - squares.min(axis=1, keepdims=True, initial=np.pi**2)
+    return _shares(np.exp(-beyond / width[:, None]))
+
+
+def _shares(weights: Floats) -> Floats:
+    total = weights.sum(axis=1, keepdims=True)
+    return np.asarray(weights / np.where(total > 0, total, 1))

@@ -1,0 +1,127 @@
+"""Interpolation among centres that lie in rows, in the plane of longitude and latitude.
+
+It needs no corners. Each function gives the targets that it can serve, and their sources.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridlink.grids import polygons
+from gridlink.grids.arrays import Floats, Ints
+from gridlink.grids.search import BoxTree, enclose
+
+Centres = tuple[Floats, Floats]
+"""Longitudes and latitudes, in degrees."""
+
+_ON_EDGE = 1e-9
+_NEWTON_STEPS = 12
+
+
+class Quadrangles(NamedTuple):
+    """For each of some targets, the four centres round it, and its place between them."""
+
+    targets: Ints
+    corners: Ints
+    """(targets, 4), at (0, 0), (1, 0), (1, 1) and (0, 1) of `along` and `across`."""
+    along: Floats
+    across: Floats
+
+    def bilinear(self) -> Floats:
+        """(targets, 4)"""
+        return _products((1 - self.along, self.along), (1 - self.across, self.across))
+
+    def bicubic(self) -> Floats:
+        """(targets, 4, 4): Hermite's weights of a value, and of its ∂/∂i, ∂/∂j and ∂²/∂i∂j."""
+        (x, dx), (y, dy) = _hermite(self.along), _hermite(self.across)
+        return np.stack([_products(a, b) for b in (y, dy) for a in (x, dx)], axis=-1)
+
+
+def on_lattice(
+    source: Centres, shape: tuple[int, ...], periodic: bool, target: Centres
+) -> Quadrangles:
+    """For rows of equal length. Where quadrangles overlap the first stands, and a seam is last."""
+    index = np.arange(len(source[0])).reshape(shape)
+    strips = [index, index[:, [-1, 0]]] if periodic else [index]
+    rings = np.concatenate(
+        [
+            np.stack([s[:-1, :-1], s[:-1, 1:], s[1:, 1:], s[1:, :-1]], axis=-1).reshape(-1, 4)
+            for s in strips
+        ]
+    )
+    asked, ring = BoxTree(enclose(polygons.vectors(*source)[rings])).meeting(
+        enclose(polygons.vectors(*target)[:, None])
+    )
+    order = np.lexsort((ring, asked))
+    return _located(source, target, asked[order], rings[ring[order]])
+
+
+def on_reduced(source: Centres, target: Centres) -> Quadrangles:
+    """For rows along circles of latitude, each with its own number of cells."""
+    targets, cells = _from_rows(source, target, 2)
+    return _located(source, target, targets, cells.reshape(-1, 4)[:, [0, 1, 3, 2]])
+
+
+def cubic_on_reduced(source: Centres, target: Centres) -> tuple[Ints, Ints, Floats]:
+    """Targets, their 16 sources, and Lagrange's weights: along four rows, then across them."""
+    targets, cells = _from_rows(source, target, 4)
+    along = _lagrange(_turned(source[0][cells] - target[0][targets, None, None]))
+    across = _lagrange(source[1][cells[..., 0]] - target[1][targets, None])
+    weights = (along * across[..., None]).reshape(-1, 16)
+    sound = np.isfinite(weights).all(axis=1)  # A row may have fewer than four cells.
+    return targets[sound], cells.reshape(-1, 16)[sound], weights[sound]
+
+
+def _from_rows(source: Centres, target: Centres, width: int) -> tuple[Ints, Ints]:
+    """The targets that have `width` rows round them, and so many cells of each row."""
+    latitudes, row_of = np.unique(source[1], return_inverse=True)
+    keys = row_of * 512.0 + source[0] % 360
+    order, lengths = np.argsort(keys, kind="stable"), np.bincount(row_of)
+    steps = np.arange(width) - width // 2
+    rows = np.searchsorted(latitudes[:-1], target[1], "right")[:, None] + steps
+    targets = np.flatnonzero((rows[:, 0] >= 0) & (rows[:, -1] < len(latitudes)))
+    rows = rows[targets]
+    east = np.searchsorted(keys[order], rows * 512.0 + target[0][targets, None] % 360, "right")
+    first = (np.cumsum(lengths) - lengths)[rows][..., None]
+    return targets, order[first + (east[..., None] + steps - first) % lengths[rows][..., None]]
+
+
+@np.errstate(all="ignore")
+def _located(source: Centres, target: Centres, targets: Ints, corners: Ints) -> Quadrangles:
+    """Of candidates in ascending order of targets, each target's first that holds it."""
+    west = source[0][corners[:, 0]]
+    lon = _turned(source[0][corners] - west[:, None])
+    a, b, c, d = (lon + 1j * source[1][corners]).T
+    wanted = _turned(target[0][targets] - west) + 1j * target[1][targets]
+    twist, (u, v) = a - b + c - d, np.full((2, len(targets)), 0.5)
+    for _ in range(_NEWTON_STEPS):
+        miss = wanted - (a + (b - a) * u + (d - a) * v + twist * u * v)
+        by_u, by_v = b - a + twist * v, d - a + twist * u
+        area = (by_u.conj() * by_v).imag
+        u, v = u + (miss.conj() * by_v).imag / area, v + (by_u.conj() * miss).imag / area
+    holds = (np.maximum(abs(u - 0.5), abs(v - 0.5)) <= 0.5 + _ON_EDGE) & (abs(miss) <= _ON_EDGE)
+    kept = np.flatnonzero(holds & (np.ptp(lon, axis=1) <= 180))
+    kept = kept[np.diff(targets[kept], prepend=-1) > 0]
+    return Quadrangles(targets[kept], corners[kept], u[kept].clip(0, 1), v[kept].clip(0, 1))
+
+
+def _turned(degrees: Floats) -> Floats:
+    return np.asarray(degrees - 360 * np.round(degrees / 360))
+
+
+def _products(x: tuple[Floats, Floats], y: tuple[Floats, Floats]) -> Floats:
+    return np.stack([x[0] * y[0], x[1] * y[0], x[1] * y[1], x[0] * y[1]], axis=1)
+
+
+def _hermite(t: Floats) -> tuple[tuple[Floats, Floats], tuple[Floats, Floats]]:
+    """The weights of the values at 0 and 1, and of the slopes there."""
+    rise = t * t * (3 - 2 * t)
+    return (1 - rise, rise), (t * (t - 1) ** 2, t * t * (t - 1))
+
+
+@np.errstate(all="ignore")
+def _lagrange(nodes: Floats) -> Floats:
+    """The weights at 0 of a polynomial through the nodes of the last axis."""
+    others = nodes[..., None, :]
+    factors = others / (others - nodes[..., None])
+    return np.asarray(np.where(np.eye(nodes.shape[-1], dtype=bool), 1, factors).prod(axis=-1))
