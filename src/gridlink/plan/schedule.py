@@ -88,12 +88,6 @@ class Part(Struct, frozen=True, eq=False, omit_defaults=True):
     fault: str = ""
     """What is wrong with the weights of an input that an earlier release began."""
 
-    @property
-    def needs_all_sources(self) -> bool:
-        """Whether a second-order map refuses its reads where a source is invalid."""
-        stages = (finish.stages for finish in self.finishes if finish.stages)
-        return any(each.signed and each.signed.needs_all_sources for each in stages)
-
 
 class Gathering(Struct, frozen=True, eq=False):
     """Where one field group of a rank's inbox lies in its senders' bundles."""

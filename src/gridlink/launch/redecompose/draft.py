@@ -125,8 +125,7 @@ class _Change:
                 refusals.refuse_corrected_replay(stored_run, old, run, reached)
             if key in maps or changes_values(before, run, new):
                 archived = consumer in reached.archivers
-                replaces_map = key in maps or old.input.weights != new.input.weights
-                refusals.refuse_half_made_read(stored_run, old, archived, replaces_map)
+                refusals.refuse_half_made_read(stored_run, old, archived)
             if key in maps or needs_more(before.components[consumer].inputs[old.name], new.input):
                 refusals.recall_cut(stored_run, old)
                 self._needing_more.append(key)

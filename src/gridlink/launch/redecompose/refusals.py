@@ -4,7 +4,6 @@ The brokers keep only what the old run file needs. So each edit that needs more,
 one read two versions, is checked against what is really there, before anything has changed.
 """
 
-import logging
 from collections.abc import Collection
 from itertools import product
 
@@ -21,11 +20,8 @@ from gridlink.launch.redecompose.outline import outline
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.progress import next_puts
 from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.regrid.blocks import columns
 from gridlink.wire.carryover import ComponentCarryover, uncomparable
 from gridlink.wire.messages import ANY
-
-log = logging.getLogger(__name__)
 
 _CATCH_UP = "First run it as it was, until all its ranks have made the same reads and closed."
 
@@ -66,19 +62,14 @@ def refuse_other_rewind(
                 )
 
 
-def refuse_half_made_read(
-    stored_run: StoredRun, old: Coupling, archived: bool, replaces_map: bool = False
-) -> None:
+def refuse_half_made_read(stored_run: StoredRun, old: Coupling, archived: bool) -> None:
     """For an edit of an input's values. The archiver may not have written its last read yet."""
     readers = _readers(stored_run, old)
     if old.checkpoint_every or len(readers) < 2:
         return
     unread = [member.cursors[old.name].unread for member in readers]
     first = min(unfinished(member, old.name) for member in readers) if archived else min(unread)
-    if first < max(unread) and replaces_map and _may_refuse_reads(stored_run, old, max(unread)):
-        text = "Some ranks have read %s from t=%d by the old map. The rest get the new weights."
-        log.warning(text, old.key, first)
-    elif first < max(unread):
+    if first < max(unread):
         raise ConfigError(
             f"this edit changes the values of {old.key}, and only some ranks of {old.consumer} "
             f"are known to be done with the read at t={first}. {_CATCH_UP}"
@@ -92,34 +83,6 @@ def _readers(stored_run: StoredRun, old: Coupling) -> list[RankState]:
     if len(ranks) < stored_run.view.specs[old.consumer].ranks:
         readers = stored_run.ranks_of(old.consumer)
     return [member for member in readers if old.name in member.cursors]
-
-
-def _may_refuse_reads(stored_run: StoredRun, coupling: Coupling, end: int) -> bool:
-    """A rank that a second-order map has stopped, for an invalid source, can never catch up.
-
-    Nor can one whose plan it has refused, for a masked source.
-    """
-    needs, ranks = needs_of(stored_run, coupling), stored_run.members(coupling.consumer)
-    exacting = [
-        rank
-        for blob in stored_run.plans(coupling).values()
-        for rank, part in stored_run.schedule(blob).parts.items()
-        if part.needs_all_sources
-    ]
-    return bool(exacting and ranks.keys() - needs.keys()) or any(
-        _has_invalid_cells(stored_run, coupling, producer, read)
-        for rank in exacting
-        for read in range(ranks[rank].cursors[coupling.name].unread, end, coupling.input.every)
-        for producer in needs[rank]
-    )
-
-
-def _has_invalid_cells(stored_run: StoredRun, coupling: Coupling, producer: int, read: int) -> bool:
-    member = stored_run.members(coupling.producer).get(producer)
-    feed = member.streams[coupling.input.output].feeds[coupling.key] if member else None
-    if not (blob := feed.reads.get(read) if feed else None):
-        return bool(feed and coupling.window(read)[1] in feed.unfolded)  # It may have.
-    return any(plane.counts is not None for plane in columns(stored_run.read(blob)))
 
 
 def refuse_corrected_replay(
