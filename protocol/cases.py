@@ -40,6 +40,8 @@ CASES = [
     Case("mark", "mark_one_bad_disk", "BAD_DISKS=1 MARKS_LAG=true"),
     Case("roll", "roll", "FLAW=none"),
     Case("close", "close", "QUESTIONS=3"),
+    Case("detach", "detach", "GUEST=false"),
+    Case("detach", "guest_returns", "GUEST=true"),
     Case("trace", "trace", "BAD_DISKS=2"),
     Case("take_back", "take_back", "LIVES=3 INTERRUPTS=2"),
     # Rule 1
@@ -99,6 +101,10 @@ CASES = [
     flaw("close", "any_answer", ZOMBIE),
     flaw("close", "deposed_answers", ZOMBIE),
     flaw("close", "not_asked_again", STUCK),
+    flaw("detach", "close_drops", LOST),
+    flaw("detach", "detach_lapses", LOST),
+    flaw("detach", "attach_unheard", LOST, "GUEST=true"),
+    flaw("detach", "deposed_cursors", LOST, "GUEST=true"),
     # Rule 11
     flaw("put", "no_attach_drain", LOST, "RETRIES=1"),
     flaw("put", "close_any_word", STUCK, "CLOSES=true"),

@@ -1,5 +1,5 @@
--- A rank that has closed may join again, while a call in another shard is about to act on its close:
--- a put ends its subscription, or a get raises EndOfStream. Messages are late, and in any order.
+-- A producer rank that has closed may join again, while a get in another shard is about to raise
+-- EndOfStream. Messages are late, and in any order. detach.m has a reader's close.
 
 type Flaw: enum { none, unasked, any_answer, deposed_answers, not_asked_again };
 

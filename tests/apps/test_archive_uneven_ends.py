@@ -1,14 +1,11 @@
 """A model's ranks end their job at different steps."""
 
-from concurrent.futures import ThreadPoolExecutor
-
-import numpy as np
 import pytest
 
 from gridlink import PeerLost, RunStopped
-from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import DAILY, HALVES, NO_LAND, means, put_daily
+from tests.runs.stories import Pending, cause
 
 SEA = 'inputs.sea = { from = "ocean.surface", max_behind = 2 }'
 UNEVEN = DAILY.format(ranks=1, archiver=SEA).replace("ranks = 1", "ranks = 2", 1)
@@ -39,33 +36,12 @@ def test_ranks_may_end_as_far_apart_as_max_behind(start_run):
     assert days_after_an_even_job(run) == [0, 1, 2, 3]
 
 
-def test_a_rank_that_would_go_further_ends_the_job_and_no_day_is_lost(start_run):
+def test_a_rank_that_would_go_further_is_held_and_no_day_is_lost(start_run):
     archiver, south, north = begin_job(run := start_run(UNEVEN, up=False))
-    south.close(), put_daily(north, [1, 2])
-    with ThreadPoolExecutor() as pool:
-        held = pool.submit(put_daily, north, [3])
-        try:
-            archiver.wait()
-        finally:
-            run.down()
-    assert "rank 1 would put more than max_behind = 2" in archiver.output
+    south.close(), archiver.result(), put_daily(north, [1, 2])
+    held = Pending(put_daily, north, [3])
+    cause(run, "closed")
+    run.down()
     with pytest.raises((PeerLost, RunStopped)):
         held.result()
     assert days_after_an_even_job(run) == [0, 1, 2, 3]
-
-
-def test_an_archiver_of_a_merge_waits_for_nobody(start_run):
-    """Another part's puts would wait for it, and the ocean might wait for those."""
-    merge = """
-        inputs.sea.merge = { water = { from = "ocean.surface", rest = true }, ice.from = "ice.s" }
-        [components.ice]
-        ranks = 1
-        outputs.s = { every = "1d", fields = ["x"] }
-    """
-    run = start_run(UNEVEN.replace(SEA, merge), up=False)
-    archiver, south, north = begin_job(run, "--grid", "4x2")
-    with north, run.join("ice", grid=NO_LAND) as ice:
-        for day in range(2):
-            ice.put("s", day * DAY, {"x": np.ones(NO_LAND.shape)})
-        south.close()
-        archiver.result()

@@ -1,4 +1,4 @@
-"""Open bugs of closes from an earlier job, and of calls by a timer's handler."""
+"""Closes from an earlier job, and calls by a timer's handler."""
 
 import sys
 from concurrent.futures import wait
@@ -14,7 +14,6 @@ from tests.runs.test_closes_before_a_power_cut import TEXT, begin_supervised_job
 SOON_LOST = table("timeouts", lost=4)
 
 
-@open_bug("tools13/11")
 def test_brokers_that_are_started_one_by_one_end_a_supervised_jobs_closes(story):
     run = story(SOON_LOST + TEXT, simulate_machines=False)
     begin_supervised_job(run)

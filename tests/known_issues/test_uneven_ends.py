@@ -1,12 +1,11 @@
-"""Open bugs that show when a model's ranks end their job at different steps."""
+"""A model's ranks end their job at different steps, and one of them is dead just then."""
 
 from tests.apps.test_archive_histories import HALVES, NO_LAND, put_daily
 from tests.apps.test_archive_uneven_ends import UNEVEN, begin_job, days_after_an_even_job
 from tests.harness import wait_until
-from tests.known_issues.verdict import open_bug, promised
+from tests.known_issues.verdict import outcome, promised
 
 
-@open_bug("disks9/05")
 def test_an_archiver_keeps_the_days_of_a_rank_that_was_dead_as_it_ended(start_run):
     archiver, south, north = begin_job(run := start_run(UNEVEN, up=False))
     south.close()
@@ -14,6 +13,6 @@ def test_an_archiver_keeps_the_days_of_a_rank_that_was_dead_as_it_ended(start_ru
     north.abort()
     archiver.result()
     with run.join("ocean", 1, grid=NO_LAND, cells=HALVES[1]) as north:
-        put_daily(north, range(4))
+        outcome(put_daily, north, range(4))
     run.down()
     promised((days := days_after_an_even_job(run)) == [0, 1, 2, 3], days)

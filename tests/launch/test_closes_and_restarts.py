@@ -9,6 +9,7 @@ import pytest
 from tests.harness import results, wait_until
 from tests.launch.runs import free_seeds, reads, start_machine
 from tests.launch.test_run import supervise
+from tests.runs.stories import cause
 
 MODEL = f"python {shlex.quote(str(Path(__file__).with_name('closing_model.py')))}"
 STEPS = 24
@@ -77,7 +78,7 @@ def crash_after_the_reader_has_ended(run, how, other_rank_goes_on=False):
     await_files(run, "air.*.closed")
     if other_rank_goes_on:
         hold.unlink()
-        await_files(run, "ocean.0.closed", 1)
+        cause(run, "closed")
     linger.unlink()
     wait_until(lambda: any("status 1. Restarting" in each.output for each in launchers))
     if not other_rank_goes_on:
@@ -102,14 +103,14 @@ def test_if_that_reader_cannot_start_again_the_run_fails_and_keeps_its_steps(sta
     assert has_read_all(run)
 
 
-def test_if_that_reader_has_lost_steps_meanwhile_the_run_fails(start_run):
+def test_that_reader_loses_no_step_though_another_rank_goes_on_meanwhile(start_run):
     run = prepared(start_run, "plain")
-    (supervisor,) = crash_after_the_reader_has_ended(run, "run", other_rank_goes_on=True)
-    assert supervisor.wait() == 1 and "air may have lost steps" in supervisor.output
+    results(crash_after_the_reader_has_ended(run, "run", other_rank_goes_on=True))
+    assert has_read_all(run)
 
 
 def test_a_reader_that_chose_to_stop_is_left_alone(start_run):
-    run = prepared(start_run, "plain")
+    run = prepared(start_run, "plain", "detach_on_close = true")
     (run.path / "reads").write_text("3")
     assert "Restarting air" not in results(crash_after_the_reader_has_ended(run, "run"))[0]
 

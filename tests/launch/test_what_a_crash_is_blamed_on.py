@@ -13,7 +13,7 @@ from gridlink.launch.false_ends import FalseEnds
 from gridlink.launch.tasks import tasks_of
 from gridlink.wire.status import RankStatus, Status
 from tests.harness import gridlink_command
-from tests.runs.stories import pair, table
+from tests.runs.stories import pair
 
 
 @pytest.fixture
@@ -62,20 +62,34 @@ from tests.runs.stories import GRID, put, read
 link = gridlink.join(os.environ["GRIDLINK_COMPONENT"], grid=GRID)
 if link.component == "ocean":
     put(link, *range(0, 200, 10))
-    open("put", "w").close()
-elif not os.path.exists("put"):
+elif not os.path.exists("crashed"):
     read(link, 0)
     link.close()
-    while not os.path.exists("put"):
+    run = gridlink.RunHandle(os.environ["GRIDLINK_RUN"])
+    while (now := run.status()).inputs and "closed" not in [each.kind for each in now.causes]:
         time.sleep(0.05)
+    open("crashed", "w").close()
     raise SystemExit(3)
+else:
+    read(link, *range(10, 200, 10))
 link.close()
 """
 
 
-def test_a_reader_whose_steps_went_between_its_close_and_its_crash_fails_the_run(start_run):
+def crash_after_closing(start_run, **air):
     command = {"command": "python model.py"}
-    run = start_run(table("timeouts", lost=3) + pair(command, command), up=False)
+    run = start_run(pair(command, command | air), up=False)
     (run.path / "model.py").write_text(SLOW_TO_CRASH)
-    process = run.start(gridlink_command("run", run.file, "--dir", run.dir))
-    assert process.wait() == 1 and 'its reads of "ocean" are gone' in process.output
+    return run, run.start(gridlink_command("run", run.file, "--dir", run.dir))
+
+
+def test_a_reader_loses_no_step_between_its_close_and_its_crash(start_run):
+    _, process = crash_after_closing(start_run)
+    assert "Restarting it" in process.result()
+
+
+def test_if_it_had_detached_itself_its_crash_fails_that_job_and_not_the_next(start_run):
+    run, process = crash_after_closing(start_run, detach_on_close=True)
+    assert process.wait() == 1 and "air was detached" in process.output
+    again = run.start(gridlink_command("run", run.file, "--dir", run.dir))
+    assert "goes on without it" in again.result()

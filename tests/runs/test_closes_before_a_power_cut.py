@@ -59,10 +59,11 @@ def test_a_close_stands_while_its_supervised_job_goes_on(story):
         begin_supervised_job(run)
         ocean, air = run.link("ocean"), run.link("air")
         exchange(ocean, air, 0, 10)
-        air.close()
+        ocean.close()
         cut_power(run, [])
         run.up()
-        Pending(put, ocean, 20, 30, 40).result()
+        with pytest.raises(gridlink.EndOfStream):
+            read(air, 20)
 
 
 def test_a_model_that_joins_before_the_supervisor_has_spoken_passes_no_old_close(story):

@@ -145,19 +145,21 @@ def test_a_closed_consumer_holds_its_producer_until_its_next_life_has_read(begin
     assert [read(air, time) for time in range(9)] == pytest.approx(range(9))
 
 
-def test_a_consumer_that_has_closed_and_exited_well_holds_nobody(begin, pool):
-    _, supervisor, ocean, air = begin()
+def test_a_consumer_that_has_closed_and_exited_well_holds_until_it_is_detached(begin, pool):
+    run, supervisor, ocean, air = begin()
     air.close()
     supervisor.exited({"air": [0]})
-    pool.submit(put, ocean, *range(9)).result(PATIENCE)
-    assert ocean.next_time("surface") == 9
+    puts = pool.submit(put, ocean, *range(9))
+    assert explained(run, puts) == ["closed"]
+    admin.detach(run.folder, "air", PATIENCE)
+    puts.result(PATIENCE)
 
 
-def test_a_consumer_that_closes_and_lives_on_holds_its_producer_only_for_lost(begin, pool):
+def test_a_put_waits_only_for_lost_for_a_consumer_that_closes_and_lives_on(begin, pool):
     _, _, ocean, air = begin(lost=6)
     air.close()
-    pool.submit(put, ocean, *range(9)).result(PATIENCE)
-    assert ocean.next_time("surface") == 9
+    assert isinstance(pool.submit(put, ocean, *range(9)).exception(PATIENCE), gridlink.PeerLost)
+    assert ocean.next_time("surface") == 2
 
 
 @pytest.mark.parametrize("announced", [{}, BOTH], ids=["on another machine", "on this one"])
@@ -176,7 +178,7 @@ def test_the_next_job_takes_back_the_closes_of_one_that_was_killed(begin, pool, 
     assert [read(air, time) for time in range(9)] == pytest.approx(range(9))
 
 
-def test_only_a_put_after_the_close_ends_a_subscription(begin):
+def test_a_lower_max_behind_drops_no_step_of_a_closed_consumer(begin):
     run, _, ocean, air = begin(behind=10, supervised=False)
     put(ocean, *range(10))
     ocean.close()

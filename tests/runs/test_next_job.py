@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-import gridlink
+from tests.harness import wait_until
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import exchange, pair, put, read
+from tests.runs.stories import Pending, cause, check, exchange, pair, put, read
 
 
 @pytest.mark.parametrize("producers_interval", [60, 600])
@@ -27,18 +27,28 @@ def test_a_consumer_that_closed_early_resumes_from_its_checkpoint(story, produce
     read(air, *range(60, end, 10))
 
 
-def test_a_producer_says_so_when_it_leaves_a_closed_consumers_checkpoint_behind(story, caplog):
+def test_a_producer_is_held_before_it_leaves_a_closed_consumers_checkpoint_behind(story):
     run = story(pair(air={"checkpoint_every": 20}))
     ocean = run.link("ocean")
     with run.link("air") as air:
         exchange(ocean, air, 0)
-    put(ocean, *range(10, 70, 10))
-    assert "no longer resume" not in caplog.text
-    put(ocean, *range(70, 400, 10))
-    assert caplog.text.count("air has closed") == 1
-    assert "no longer resume" in caplog.text
-    with pytest.raises(gridlink.StepReleased):
-        run.link("air").get("ocean", 0)
+    Pending(put, ocean, *range(10, 400, 10))
+    wait_until(lambda: cause(run, "closed").time == 70)
+    run.down()
+    read(run.up().link("air"), *range(0, 70, 10))
+
+
+def test_a_producer_may_catch_up_with_a_closed_consumer_whatever_the_lag(story):
+    run = story(pair(lag=100, max_behind=2))
+    putting = Pending(put, run.link("ocean"), *range(0, 150, 10))
+    with run.link("air") as air:
+        for t in range(100, 150, 10):
+            air.get("ocean", t)
+    putting.result()
+    run.down()
+    air = run.up().link("air")
+    for t in range(150, 250, 10):
+        check(air.get("ocean", t), t - 100)
 
 
 @pytest.mark.parametrize("puts", [False, True])

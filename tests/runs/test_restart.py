@@ -299,37 +299,32 @@ def test_a_consumer_that_closed_restarts_from_its_checkpoint_in_the_next_job(sto
     read(air, *range(air.restart_time, 90, 10))
 
 
-def test_a_consumer_back_after_its_subscription_ended_is_never_given_part_of_a_mean(story):
-    run = story(pair(reduce="mean", every=50, max_behind=1))
-    ocean = run.link("ocean")
-    run.link("air").close()
+def test_a_guests_rank_that_is_back_after_its_close_is_never_given_part_of_a_mean(story):
+    run = story(model("ocean", puts=True))
+    mean = {"ocean": {"from": "ocean.out", "reduce": "mean", "every": 50, "max_behind": 1}}
+    ocean, _ = run.link("ocean"), run.guest("air", mean, rank=1, ranks=2, cells=SOUTH[:0])
+    run.guest("air", mean, rank=0, ranks=2).close()
     put(ocean, *range(0, 230, 10))
     time.sleep(0.5)
-    air = run.link("air")
+    air = run.guest("air", mean, rank=0, ranks=2)
     first = air.next_time("ocean")
-    assert first in (250, 300)
-    put(ocean, *range(230, first + 10, 10))
-    check(air.get("ocean", first), first - 20)
+    assert first <= 300
+    Pending(put, ocean, *range(230, 310, 10))
+    for t in range(first, 310, 50):
+        check(air.get("ocean", t), t - 20)
 
 
-def test_a_consumer_that_comes_back_under_load_gets_every_step_from_next_time(story):
+def test_a_consumer_that_closes_and_comes_back_under_load_gets_every_step(story):
     run = story(pair(ocean={"ranks": 2}))
-    going = True
-
-    def produce(link, cells):
-        t = 0
-        while going:
-            put(link, t, cells=cells)
-            t += 10
-
-    ranks = [(run.link("ocean", r, f"b{r}", cells=c), c) for r, c in enumerate((SOUTH, NORTH))]
-    loads = [Pending(produce, *rank) for rank in ranks]
-    for _ in range(20):
+    loads = [
+        Pending(put, run.link("ocean", r, f"b{r}", cells=c), *range(0, 2000, 10), cells=c)
+        for r, c in enumerate((SOUTH, NORTH))
+    ]
+    for first in range(0, 2000, 100):
         with run.link("air") as air:
-            first = air.next_time("ocean")
+            assert air.next_time("ocean") == first
             read(air, *range(first, first + 100, 10))
         time.sleep(0.02)
-    going = False
     for load in loads:
         load.result()
 

@@ -396,19 +396,17 @@ def test_a_closed_consumers_steps_are_kept_for_its_next_job(story):
     read(air, 20, 30, 40, 50)
 
 
-def test_a_put_that_would_be_held_for_a_closed_consumer_ends_its_subscription(story):
-    run = story(pair())
+def test_a_put_that_has_no_room_beside_a_closed_consumer_fails_and_drops_nothing(story):
+    run = story(table("timeouts", lost=LOST) + pair())
     ocean = run.link("ocean")
     with run.link("air") as air:
         exchange(ocean, air, 0)
-        waiting = Pending(put, ocean, *range(10, 300, 10)).still_waits()
-    waiting.result()
-    time.sleep(1)
+    with blames(gridlink.PeerLost, "air", 0, 50) as caught:
+        put(ocean, *range(10, 300, 10))
+    assert "gridlink detach air" in str(caught.value)
     air = run.link("air")
-    with pytest.raises(gridlink.StepReleased):
-        air.get("ocean", 10)
-    assert air.next_time("ocean") == 300
-    exchange(ocean, air, *range(300, 400, 10))
+    assert air.next_time("ocean") == 10
+    read(air, 10, 20, 30, 40), exchange(ocean, air, *range(50, 150, 10))
 
 
 def test_detach_frees_the_producers_of_a_frozen_consumer(story):
@@ -466,9 +464,10 @@ def test_the_end_of_a_stream_passes_down_a_chain(story):
         waiting.result()
 
 
-def test_a_consumer_that_closed_before_the_producer_joined_holds_nothing(story):
+def test_a_rank_that_detached_before_the_producer_joined_holds_nothing(story):
     run = story(pair(air={"ranks": 2}))
-    run.link("air", 0).close()
+    with run.link("air", 0) as done:
+        done.detach()
     air = run.link("air", 1)
     Pending(exchange, run.link("ocean"), air, *range(0, 300, 10)).result()
 

@@ -42,13 +42,10 @@ class Referee:
         self._marks = defaultdict(set)
         self._offered_checkpoints = defaultdict(int)
         self._closing = set()
-        self.left = set()
-        """Consumer ranks that closed early, and so may have had their subscriptions ended."""
+        self._detached = set()
         self.amnesia = set()
         """The generations in which all brokers may have died, until a later one begins."""
         self.has_forgotten = False
-        self._set_back = set()
-        """Readers with no get since a power cut that may have taken their reads."""
         self.certain = defaultdict(set)
         """The reads that were made, and that no power cut may have taken."""
         self._fence = self._reads_fence = 0
@@ -72,7 +69,7 @@ class Referee:
         coupling = self.readers[reader]
         skipped = set(range(coupling.first, time, coupling.input.every)) - self.made[reader]
         skipped -= self.noted[reader]
-        if skipped and not (reader[:2] in self.left and self._passed(reader, min(skipped))):
+        if skipped:
             raise Breach("skipped", f"{reader} goes on at {time}, without {sorted(skipped)}")
 
     def unbegun(self):
@@ -89,24 +86,12 @@ class Referee:
         if len(made) > 1 and (self._syncs or not self.amnesia):
             raise Breach("repeats", f"{reader} is told to go on at {time}, but has made {made}")
 
-    def leaves(self, rank):
-        self.left.add(rank)
-        self.closes(rank)
-
     def drops(self, component):
         """It is being detached."""
-        self._closing.update(self._ranks(component))
+        self._detached.update(self._ranks(component))
 
     def may_skip(self, reader):
-        return reader[:2] in self._closing
-
-    def _passed(self, reader, unread):
-        """Whether a put has been begun that would have been held for this read."""
-        if reader in self._set_back:  # The cursor may have gone back, to a read that was made.
-            return True
-        spec = self.readers[reader].input
-        held = unread + spec.max_behind * spec.every - spec.lag
-        return any(self._offered[(*producer, held)] for producer in self.needs(reader))
+        return reader[:2] in self._detached
 
     def offers(self, piece, variant):
         offered = self._offered[piece]
@@ -127,7 +112,7 @@ class Referee:
             raise Breach("mismatch", f"{piece} was replayed exactly, and is said to differ")
         self.saved[rank] = max(self.saved[rank], time + 1)
         for reader in self.readers:
-            if reader[0] != "guest" and reader[:2] not in self._closing:
+            if reader[0] != "guest" and not self.may_skip(reader):
                 self._require_credit(reader, rank, time)
 
     def got(self, reader, time, frame, generation):
@@ -139,7 +124,6 @@ class Referee:
         self.made[reader].add(time)
         if generation >= self._reads_fence:
             self.certain[reader].add(time)
-            self._set_back.discard(reader)
         self.results[reader, time] = values.tobytes()
         binding = generation >= self._fence
         needs, steps = self.needs(reader), range(first, last + 1)
@@ -197,7 +181,7 @@ class Referee:
         self.amnesia = {ended for ended in self.amnesia if ended >= generation}
         self.has_forgotten = True
         if not self._syncs:
-            self._set_back, self._reads_fence = set(self.readers), generation
+            self._reads_fence = generation
             self.certain.clear()
         if self._durable:
             return
@@ -219,9 +203,12 @@ class Referee:
 
     def _require_credit(self, reader, producer, time):
         coupling = self.readers[reader]
+        spec, most = coupling.input, coupling.input.max_behind
+        if reader[:2] in self._closing:  # Its producer has room to end its own job.
+            most = inf if coupling.checkpoint_every else max(most, -(-spec.lag // spec.every))
         if producer in self.needs(reader):
-            reads = range(coupling.first, time + coupling.input.lag + 1, coupling.input.every)
-            if len(set(reads) - self.made[reader] - self.noted[reader]) > coupling.input.max_behind:
+            reads = range(coupling.first, time + spec.lag + 1, spec.every)
+            if len(set(reads) - self.made[reader] - self.noted[reader]) > most:
                 raise Breach("behind", f"{producer} put {time}, too far ahead of {reader}")
 
     def needs(self, reader):

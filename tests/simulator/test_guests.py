@@ -74,33 +74,32 @@ def test_a_detached_consumer_that_starts_again_is_told_that_it_is_detached():
     play(one_way(resumes=("next",)), story)
 
 
-def test_the_read_that_next_time_gave_may_be_made_after_a_power_cut():
-    """The consumer has closed and come back. Its producer's last release was not on disk."""
+def test_a_consumer_that_has_closed_and_come_back_loses_no_read_to_a_power_cut():
+    closed = set()
 
     class Dawdler(Rank):
         def _first_get(self, name):
             first = super()._first_get(name)
-            sleep(10 if self.key in self._referee.left else 0)
+            sleep(10 if self.key in closed else 0)
             return first
 
         def _get(self, name, time):
             super()._get(name, time)
-            if self.key == AIR and not self._referee.left:
-                self._referee.leaves(AIR)
+            if self.key == AIR and not closed:
+                closed.add(AIR)
                 self.link.close()
                 sleep(1000)
 
     def script(world):
         world.start()
-        ocean = after(world, OCEAN, "put", 20, pause=True)
+        expect(lambda: closed)
         sleep(2)
         world.ranks[AIR].kill()
         world.start_rank(AIR)
         sleep(1)
         faults.power_cut(world, 1, spare_ranks=True)
-        ocean.resume()
         world.finish()
 
     scenario = one_way(air={"produces": False}, run={"durability": "disk"}, steps=30)
     world = World(scenario, seed=0, model=Dawdler).play(script)
-    assert world.referee.made[(*AIR, INPUT)] == {0, *range(21, 30)}
+    assert world.referee.made[(*AIR, INPUT)] == {*range(30)}

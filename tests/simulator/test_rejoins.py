@@ -58,17 +58,43 @@ def test_a_reader_that_has_joined_again_holds_its_producer_before_the_news_comes
     play(story)
 
 
-@pytest.mark.parametrize("kind", [m.ConfirmCursors, m.ConfirmEpoch, m.ConfirmEpochReply])
-@pytest.mark.parametrize("crash", [False, True])
-def test_a_put_passes_a_closed_reader_though_its_question_is_lost(kind, crash):
-    def story(world, ocean, air):
-        air.close()
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_rank_of_a_guest_is_back_only_once_its_producer_has_heard_so(moves):
+    def script(world):
+        ocean, guests = joined(world, OCEAN), [joined(world, ("guest", k)) for k in range(2)]
+        result(ocean.put(0)), result(guests[0].get(0)), guests[0].close()
+        reading = guests[1].get(*range(10))
         sleep(1)
+        news = holding(world, m.Cursors, lambda _, sent: sent.origin == "b5" and not sent.closed[0])
+        with deposed(world, "b5") if moves else nullcontext(), news:
+            world.start_rank(("guest", 0))
+            result(ocean.put(*range(1, 5)))
+            sleep(0.8)
+            assert not world.ranks["guest", 0].link
+        expect(lambda: world.ranks["guest", 0].link)
+        puts = ocean.put(*range(5, 10))
+        sleep(0.8)
+        assert not puts.done()
+        assert result(world.ranks["guest", 0].get(*range(4, 10))) == [*range(4, 10)]
+        result(reading)
+
+    guest = component(2, "ocean", produces=False, max_behind=2, delivery="bundled")
+    homes = {OCEAN: "b3", ("guest", 0): "b5", ("guest", 1): "b6"}
+    scenario = Scenario(RunSpec(components={"ocean": component(1)}), homes, brokers=7, guest=guest)
+    World(scenario, 0, model=Puppet).play(script)
+
+
+@pytest.mark.parametrize("kind", [m.ConfirmEpoch, m.ConfirmEpochReply])
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_get_learns_of_the_end_though_the_check_of_the_epoch_is_lost(kind, crash):
+    def story(world, ocean, air):
         with holding(world, kind) as held:
-            puts = ocean.put(*range(3, 10))
+            ocean.close()
+            get = air.get(3)
             expect(lambda: held)
-            faults.destroy_broker(world, "b5") if crash else faults.reset(world, held[0])
-        result(puts)
+            faults.destroy_broker(world, "b3") if crash else faults.reset(world, held[0])
+        with pytest.raises(EndOfStream):
+            result(get)
 
     play(story)
 
@@ -113,13 +139,16 @@ def test_nor_is_it_through_regrid_workers(hop):
     World(viewed(), 0, model=Puppet).play(script)
 
 
-def test_a_put_that_cannot_ask_about_a_closed_reader_names_it():
+@pytest.mark.parametrize("closed_for", [0, 1000])
+def test_a_put_waits_for_a_closed_reader_for_lost_and_then_names_it(closed_for):
     def story(world, ocean, air):
         air.close()
-        sleep(1)
-        with holding(world, m.ConfirmCursors), pytest.raises(PeerLost) as raised:
-            puts = ocean.put(*range(3, 10))
-            expect(puts.done, 2 * world.scenario.run.lost), puts.result()
+        sleep(closed_for)
+        puts, lost = ocean.put(*range(3, 10)), world.scenario.run.lost
+        sleep(lost - 1)
+        assert not puts.done()
+        with pytest.raises(PeerLost, match="gridlink detach air") as raised:
+            expect(puts.done, 5), puts.result()
         assert raised.value.component == "air"
 
     play(story)

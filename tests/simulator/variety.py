@@ -88,7 +88,7 @@ class Wayward(Rank):
 
     def leave(self, _):
         """It closes, and its next job begins later."""
-        self._referee.leaves(self.key)
+        self._referee.closes(self.key)
         self.link.close()
         faults.restart_later(self._world, self, self._random.choice([0, 0.1, 1, 3]))
         raise _Leaving

@@ -245,7 +245,7 @@ class World:
         """Whether a new life may repeat the last read that was asked for."""
         referee = self.referee
         made = referee.asked[reader] in referee.certain[reader]
-        return made and not (self.beyond or reader[:2] in referee.left)
+        return made and not self.beyond
 
     def await_close(self, rank):
         """The ranks of a component that may be rolled back end together, as under MPI."""

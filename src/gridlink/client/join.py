@@ -251,6 +251,8 @@ def enter(
         call = session.submit(join, m.Joined, rank_carryover or registered)
         joined = session.wait(call, patience=patience)
         begins = _await_start(session, patience) if guest else None
+        for input in joined.lapsed:  # The question follows its cursors.
+            session.wait(session.submit(m.GetOldestRead(input), m.OldestRead))
         if recording:
             make_link = recorder(
                 Path(recording), locator.folder, run, component, rank, registration

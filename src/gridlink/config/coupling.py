@@ -148,9 +148,15 @@ class Coupling(Struct, frozen=True):
         """The first put that must wait for the consumer's checkpoint after `checkpoint`."""
         return checkpoint + 3 * self.checkpoint_every + self.output.every
 
-    def abandoned_from(self, checkpoint: int, interval: int) -> int:
-        """The put that gives up a closed consumer's reads. `interval` is the producer's."""
-        return self.overdue_from(checkpoint) + interval
+    def held_after_close(self, unread: int, checkpoint: int, interval: int) -> int:
+        """The first put that must wait for a consumer rank that has closed.
+
+        The producer may end its own job: it may catch up with that rank, whatever the lag, or go on
+        to its own next checkpoint, of which it takes one every `interval`.
+        """
+        if self.checkpoint_every:
+            return self.overdue_from(checkpoint) + interval
+        return max(self.held_from(unread), unread)
 
 
 class MergedCoupling(Coupling, frozen=True, kw_only=True):

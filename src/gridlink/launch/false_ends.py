@@ -1,27 +1,11 @@
 """The readers of a rank that closed and then crashed, which may have taken that for the end."""
 
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import RunSpec
 from gridlink.wire.status import RankStatus, Status
-
-
-@dataclass(frozen=True)
-class Misled:
-    """A reader's rank that had caught up with the close."""
-
-    coupling: Coupling
-    unread: int
-    closed: bool
-
-    def has_lost_steps(self, status: Status) -> bool:
-        """The puts of the producer's other ranks can end a closed reader's subscription."""
-        output = self.coupling.input.output
-        puts = (rank.outputs.get(output, 0) for rank in _ranks_of(self.coupling.producer, status))
-        return self.closed and max(puts, default=0) > self.coupling.held_from(self.unread)
 
 
 class FalseEnds:
@@ -30,7 +14,7 @@ class FalseEnds:
         self._seen: set[tuple[str, int, int]] = set()
         """The lives that have been replaced. A later close of one is void, and misleads nobody."""
 
-    def misled(self, status: Status, producer: str, ranks: Collection[int]) -> Iterator[Misled]:
+    def misled(self, status: Status, producer: str, ranks: Collection[int]) -> Iterator[Coupling]:
         """By these ranks, which are to restart. A reader that closed further back chose to."""
         own = [rank for rank in _ranks_of(producer, status) if rank.rank in ranks]
         ended = [r for r in own if r.ended and (producer, r.rank, r.life) not in self._seen]
@@ -45,18 +29,7 @@ class FalseEnds:
                     continue
                 unread = reader.inputs.get(coupling.name, coupling.first)
                 if coupling.exists(unread) and coupling.window(unread)[1] >= unput:
-                    yield Misled(coupling, unread, reader.state == "closed")
-
-    def dropped(self, status: Status, reader: str, ranks: Collection[int]) -> Misled | None:
-        """For ranks that had closed and are to restart: an input that lost steps meanwhile."""
-        closed = [r for r in _ranks_of(reader, status) if r.rank in ranks and r.ended]
-        found = (
-            Misled(coupling, rank.inputs[coupling.name], closed=True)
-            for coupling in self._couplings
-            for rank in closed
-            if coupling.consumer == reader and coupling.name in rank.inputs
-        )
-        return next((each for each in found if each.has_lost_steps(status)), None)
+                    yield coupling
 
 
 def _ranks_of(component: str, status: Status) -> list[RankStatus]:

@@ -14,12 +14,13 @@ from typing import TypeVar
 from gridlink.client import admin
 from gridlink.client.mask_gate import awaited_unknowns, know, open_gate, set_gates
 from gridlink.cluster.rewinding import time_text
+from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, RunStopped
 from gridlink.launch import locks, staying
 from gridlink.launch.asking import ask
 from gridlink.launch.crash_report import Crash, RunFailed, diagnosed, failure, root_cause
-from gridlink.launch.false_ends import FalseEnds, Misled
+from gridlink.launch.false_ends import FalseEnds
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.restart_policy import RestartPolicy
 from gridlink.launch.strays import kill_orphans
@@ -384,7 +385,7 @@ class _Supervisor:
             if RESTARTING.text in crash.complaint:  # Another machine has called for it.
                 restarting |= dict.fromkeys(self._tasks_of(crash.task.component))
                 continue
-            if self._is_detached(crash.task):
+            if self._is_dispensable(crash):
                 log.warning("%s. It was detached, so the run goes on without it.", crash)
                 self._exited.append(crash.task)
                 continue
@@ -404,11 +405,14 @@ class _Supervisor:
             restarting |= dict.fromkeys(self._tasks_of(component))
         self._restart(list(restarting))
 
-    def _is_detached(self, task: Task) -> bool:
-        if not self._launcher.run.components[task.component].outputs:
+    def _is_dispensable(self, crash: Crash) -> bool:
+        """One that has detached itself must still finish, unless it only finds its reads gone."""
+        if not self._launcher.run.components[name := crash.task.component].outputs:
             with suppress(GridlinkError):
-                view = admin.browse(self._launcher.folder, CAUSE_PATIENCE)
-                return view.components[task.component].detached
+                record = admin.browse(self._launcher.folder, CAUSE_PATIENCE).components[name]
+                if record.detached_ranks.issuperset(self._launcher.ranks([crash.task])[name]):
+                    return "StepReleased" in crash.words and not self._tries.counts[crash.task]
+                return record.detached
         return False
 
     def _restart(self, tasks: list[Task]) -> None:
@@ -417,45 +421,20 @@ class _Supervisor:
         A doomed process may join before it is ended, hence the second announcement.
         """
         added, tasks = tasks, []
-        misled: list[Misled] = []
         while added:
             self._relaunch(added)
             tasks = tasks + added
-            misled += (found := self._misled_by(added))
-            added = [task for task in self._recall(found, tasks) if task not in tasks]
-        if misled:
-            status = self._status()  # Only now can no more of their steps be dropped.
-            if loser := next((each for each in misled if each.has_lost_steps(status)), None):
-                raise self._ended_falsely(loser, "may have lost steps since")
-        self._require_unread_steps(tasks)
+            recalled = self._recall(self._misled_by(added), tasks)
+            added = [task for task in recalled if task not in tasks]
         if doomed := [task for task in tasks if task in self._lives]:
             self._end(doomed)
             self._relaunch(doomed)
         self._start(tasks)
 
-    def _require_unread_steps(self, tasks: list[Task]) -> None:
-        """A reader without checkpoints would go on from `next_time`, and so pass over a gap."""
-        specs = self._launcher.run.components
-        plain = [t for t in tasks if not specs[t.component].checkpoint_every]
-        if ranks := self._launcher.ranks(t for t in plain if specs[t.component].inputs):
-            status = self._status()
-            for reader, own in ranks.items():
-                if lost := self._false_ends.dropped(status, reader, own):
-                    reason = (
-                        f"It had closed its link, and {lost.coupling.producer} has since gone on "
-                        f'without it, so its reads of "{lost.coupling.name}" are gone.'
-                    )
-                    crashes = [crash for crash in self._crashes if crash.task.component == reader]
-                    raise (
-                        failure(crashes[-1], reason)
-                        if crashes
-                        else RunFailed(f"{reader}: {reason}")
-                    )
-
     def _status(self) -> Status:
         return self._ask(partial(admin.status, self._launcher.folder, self._patience))
 
-    def _misled_by(self, tasks: list[Task]) -> list[Misled]:
+    def _misled_by(self, tasks: list[Task]) -> list[Coupling]:
         specs = self._launcher.run.components
         ranks = self._launcher.ranks(task for task in tasks if specs[task.component].outputs)
         if not ranks:
@@ -465,23 +444,22 @@ class _Supervisor:
             each for name in ranks for each in self._false_ends.misled(status, name, ranks[name])
         ]
 
-    def _recall(self, misled: list[Misled], restarting: list[Task]) -> list[Task]:
+    def _recall(self, misled: list[Coupling], restarting: list[Task]) -> list[Task]:
         """Have these readers restarted on every machine. Gives their tasks here."""
-        readers = {each.coupling.consumer: each for each in misled}
-        for reader, each in readers.items():
-            spec, producer = self._launcher.run.components[reader], each.coupling.producer
+        readers = {each.consumer: each.producer for each in misled}
+        for reader, producer in readers.items():
+            spec = self._launcher.run.components[reader]
             if not spec.command or (spec.outputs and not spec.checkpoint_every):
-                raise self._ended_falsely(each, "cannot start again in this job")
+                raise self._ended_falsely(producer, reader)
             if not (spec.checkpoint_every and reader in self._launcher.ranks(restarting)):
                 log.warning("Restarting %s, which may have seen %s close.", reader, producer)
                 self._ask(partial(self._launcher.announce_restart, reader, whole=True))
         return [task for reader in readers for task in self._tasks_of(reader)]
 
-    def _ended_falsely(self, misled: Misled, trouble: str) -> RunFailed:
-        producer, reader = misled.coupling.producer, misled.coupling.consumer
+    def _ended_falsely(self, producer: str, reader: str) -> RunFailed:
         reason = (
             f"It had closed its link, which {reader} may have taken for the end, and {reader} "
-            f"{trouble}."
+            "cannot start again in this job."
         )
         own = [crash for crash in self._crashes if crash.task.component == producer]
         return failure(own[-1], reason) if own else RunFailed(f"{producer} must restart. {reason}")

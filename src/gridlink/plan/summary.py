@@ -68,9 +68,9 @@ def summarize(coupling: Coupling, schedules: Iterable[ShardSchedule]) -> Summary
 def reads_kept(coupling: Coupling, interval: int = 0) -> int:
     """The most reads that are held at once. `interval` is the producer's `checkpoint_every`."""
     read = coupling.input
-    if coupling.checkpoint_every:
-        return math.ceil((coupling.abandoned_from(0, interval) + read.lag) / read.every)
-    return read.max_behind + 1  # The last one read is kept until the next is asked for.
+    unread = math.ceil((coupling.held_after_close(0, 0, interval) + read.lag) / read.every)
+    # Without checkpoints, the last one read is kept until the next is asked for.
+    return unread if coupling.checkpoint_every else unread + 1
 
 
 def worst_storage(

@@ -307,9 +307,7 @@ class Experiment:
             except gridlink.RunStopped:
                 status = _STOPPED
             except BaseException as error:
-                is_uneven = name == ARCHIVER and "would put more than max_behind" in str(error)
-                is_end = is_uneven or isinstance(error, gridlink.EndOfStream)
-                if is_end and stop_switch(self._path).exists():
+                if isinstance(error, gridlink.EndOfStream) and stop_switch(self._path).exists():
                     os._exit(0)
                 print(f"{name} rank {rank}:", traceback.format_exc(limit=-2), flush=True)
             finally:

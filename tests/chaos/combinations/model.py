@@ -55,10 +55,10 @@ class Model:
             link = gridlink.attach("guest", keys["inputs"], **place)
         else:
             link = gridlink.join(self._name, self._rank, halo=self._halo, **place)
-        if not (scenario.uneven and "checkpoint_every" in keys):
+        if not scenario.uneven:
             with link, np.errstate(all="ignore"):
                 return self._steps(link)
-        try:  # Only with checkpoints: any other consumer's early close gives up its reads.
+        try:
             with np.errstate(all="ignore"):
                 self._steps(link)
         finally:

@@ -22,7 +22,6 @@ from gridlink.apps.archive.lives import Lives
 from gridlink.apps.archive.peers import Peers
 from gridlink.apps.archive.sourceless import shares_written, without_sources
 from gridlink.apps.archive.target import Target, bare
-from gridlink.apps.archive.uneven_end import outlast_producers
 from gridlink.apps.archive.unfinished import unfinished
 from gridlink.apps.consumer import Consumer, OnFrame, Read
 from gridlink.errors import ConfigError, RunStopped, Timeout
@@ -68,7 +67,7 @@ def archive(
         writers[name] = new_writer[name](consumer.share(grid), out)
 
     def ended(name: str, t: int) -> None:
-        coupling, ends[name] = consumer.couplings[name], t
+        coupling = consumer.couplings[name]
         if consumer.own_rank == 0 and coupling.span and not isinstance(coupling, MergedCoupling):
             with suppress(Timeout, RunStopped):
                 if why := unfinished(consumer.handle, consumer.run, coupling, t):
@@ -150,7 +149,6 @@ def archive(
     earlier: dict[str, dict[Path, EarlierFolder]] = {}
     handovers: dict[str, dict[Path, Handover]] = {name: {} for name in writers}
     links: list[Link] = []
-    ends: dict[str, int] = {}
     with (
         consumer.handle.as_archiver(),
         consumer.reads(
@@ -172,8 +170,6 @@ def archive(
         for name, own in writers.items():
             for writer in at_work.get(name, [own]):
                 _persistently(writer.close, links[0], out)
-        if consumer.inputs is None:
-            outlast_producers(consumer.handle, links[0], ends)
 
 
 def _source_grids(

@@ -1,11 +1,10 @@
-"""What the closes of a shard's ranks mean, at its near holder.
+"""Which of a shard's closed ranks have ended their streams, at its near holder.
 
 A close belongs to one life. A model may close as it crashes, or on the signal by which its
-supervisor restarts it, and the next life then needs every step that is put meanwhile. So under a
-supervisor a close counts for less, until it is known that nobody will start that rank again.
+supervisor restarts it, and its readers must then wait for the next life.
 
-A rank may also join again at any time. So another shard acts on a close only by an answer that it
-asked for after its own rank's call began.
+A rank may also join again at any time. So a get raises `EndOfStream` only by an answer that was
+asked for after it began.
 """
 
 from gridlink.broker.epoch import ShardEpoch
@@ -61,30 +60,22 @@ class Closes:
         """Such an answer waits for this."""
         self.ended: set[Rank] = set()
         """The ranks whose readers are told that their streams have ended."""
-        self.final: set[Rank] = set()
-        """Those of them whose subscriptions a further put may end."""
         self.pending: dict[tuple[str, int, int], float] = {}
         """By rank and life: since when its process has been expected to exit."""
 
     def review(self) -> bool:
         """True if anything has changed. A process that lives on for `lost` has meant its close."""
         view, now, since = self._epoch.view, self._epoch.env.now(), self.pending
-        ended, final, self.pending = set(), set(), {}
+        before, self.ended, self.pending = self.ended, set(), {}
         for component, rank, member in self._epoch.state.everyone():
             if not member.closed or is_void(view, component, rank, member):
                 continue
-            name, life = (component, rank), (component, rank, member.life)
-            if (
-                _is_meant(view, component, rank, member)
-                or (name in self.final and life not in since)
-                or now - since.get(life, now) >= view.spec.lost
-            ):
-                final.add(name)
-                member.unwinding = False
-            else:
+            doubtful = member.unwinding or member.generation < view.run.generation
+            if doubtful and not _is_meant(view, component, rank, member):
+                life = component, rank, member.life
                 self.pending[life] = since.get(life, now)
-            if name in final or not (member.unwinding or member.generation < view.run.generation):
-                ended.add(name)
-        changed = (ended, final) != (self.ended, self.final)
-        self.ended, self.final = ended, final
-        return changed
+                if now - self.pending[life] < view.spec.lost:
+                    continue
+            member.unwinding = False
+            self.ended.add((component, rank))
+        return self.ended != before

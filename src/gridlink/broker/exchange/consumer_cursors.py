@@ -1,7 +1,6 @@
 """Where the ranks of one consumer shard are, as a producer shard's near holder has heard."""
 
 from gridlink.wire import messages as m
-from gridlink.wire.env import Peer
 from gridlink.wire.records import Stamp
 
 Position = tuple[int, int, bool]
@@ -23,12 +22,8 @@ class ConsumerCursors:
         self.stamp: Stamp = (0, 0)
         self.slowest: dict[tuple[int, ...], list[Position]] = {}
         """For each set of places: the least of the open ranks' positions, and the closed ones'."""
-        self._peer: Peer | None = None
-        self._asked = 0
 
-    def update(self, peer: Peer, cursors: m.Cursors) -> None:
-        if peer is not self._peer or cursors.origin_epoch != self.stamp[0]:
-            self._peer, self._asked = peer, 0
+    def update(self, cursors: m.Cursors) -> None:
         self.latest, self.stamp = cursors, (cursors.origin_epoch, cursors.number)
         unread, kept, closed = cursors.unread, cursors.kept, cursors.closed
         at_unread, at_kept, some_closed = unread.__getitem__, kept.__getitem__, any(closed)
@@ -45,11 +40,3 @@ class ConsumerCursors:
             return []
         places = self.serves.get(producer, ())
         return [(self.ranks[at], latest.unread[at], latest.closed[at]) for at in places]
-
-    def has_confirmed(self, number: int) -> bool:
-        return self.latest is not None and self.latest.confirms >= number
-
-    def ask(self, number: int) -> None:
-        if self._peer and self.latest and self._asked < number:
-            self._asked = number
-            self._peer.send(m.ConfirmCursors(*self.latest.way_back(), number))

@@ -8,7 +8,6 @@ machine, a new life may begin on either side of that one read.
 from collections.abc import Mapping
 
 from gridlink.broker.epoch import ShardEpoch
-from gridlink.broker.exchange.closes import Closes
 from gridlink.broker.sessions import RankSession
 from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
@@ -21,8 +20,8 @@ _Report = tuple[list[int], list[int], list[bool]]
 
 
 class CursorReporter:
-    def __init__(self, epoch: ShardEpoch, coupling: Coupling, closes: Closes) -> None:
-        self._epoch, self._coupling, self._closes = epoch, coupling, closes
+    def __init__(self, epoch: ShardEpoch, coupling: Coupling) -> None:
+        self._epoch, self._coupling = epoch, coupling
         inputs = (c.name for c in epoch.state.couplings.values() if c.consumer == coupling.consumer)
         self.word = read_word(inputs, coupling.name)
         self._origin = epoch.shard, epoch.number, coupling.key
@@ -40,7 +39,6 @@ class CursorReporter:
         self._endpoints: dict[str, tuple[Peer, int]] = {}
         self._reported: dict[str, _Report] = {}
         self._reports = 0
-        self._confirmed: dict[str, int] = {}
         self.final = False
         """Whether what `unread` last gave will stand until a rank sends a message."""
         self.some_returning = False
@@ -69,7 +67,6 @@ class CursorReporter:
             if endpoint is not None and endpoint != self._endpoints.get(shard):
                 self._endpoints[shard] = endpoint
                 self._reported.pop(shard, None)
-                self._confirmed.pop(shard, None)
                 endpoint[0].send(m.SubscribeCursors(shard, endpoint[1], *self._origin, needs))
                 renewed.append(shard)
         if renewed:
@@ -175,7 +172,7 @@ class CursorReporter:
         kept = {rank: member.cursors[name].kept for rank, member in members.items()}
         if done := dict.fromkeys(self.detached, m.ANY):
             unread, kept = {**unread, **done}, kept | done
-        closed = {rank: (self._coupling.consumer, rank) in self._closes.final for rank in members}
+        closed = {rank: member.closed for rank, member in members.items()}
         self._reports += 1
         ranks: list[int] = []
         report: _Report = [], [], []
@@ -189,16 +186,7 @@ class CursorReporter:
                 )
             if ranks and report != self._reported.get(shard):
                 self._reported[shard] = report
-                confirms = self._confirmed.get(shard, 0)
-                peer.send(m.Cursors(shard, epoch, *self._origin, self._reports, *report, confirms))
-
-    def confirm(self, query: m.ConfirmCursors) -> None:
-        """Each epoch of the producer's shard numbers its own queries."""
-        _, epoch = self._endpoints.get(query.origin, (None, None))
-        if epoch == query.origin_epoch and query.coupling in self._epoch.state.couplings:
-            self._confirmed[query.origin] = max(query.number, self._confirmed.get(query.origin, 0))
-            self._reported.pop(query.origin, None)
-            self.report(self.unread())
+                peer.send(m.Cursors(shard, epoch, *self._origin, self._reports, *report))
 
     def ask_low_watermark(self, shard: str, rank: int, ticket: int) -> None:
         if endpoint := self._endpoints.get(shard):

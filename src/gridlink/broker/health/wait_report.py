@@ -101,7 +101,6 @@ def _wait(
         for edge, unheard in role.flow.wait_edges(session):
             wait_edges.append(edge)
             wait.shards += unheard
-        wait.shards += [shard for shard, _ in role.flow.unconfirmed(session)]
         return wait
     if (reader := role.readers.get(f"{session.component}.{waiting.name}")) is None:
         return None

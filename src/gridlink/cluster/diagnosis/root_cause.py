@@ -55,7 +55,7 @@ class RootCauseClassifier:
         self.grace = min(view.spec.lost / 2, _GRACE + _GRACE_A_SHARD * len(view.placements))
         """For how long brokers that are not known to have failed count as only slow."""
 
-    def rank(self, key: Rank, coupling: Coupling, puts: bool, time: int) -> Root:
+    def rank(self, key: Rank, coupling: Coupling, puts: bool, time: int, waited: float) -> Root:
         """A rank that waits for nobody, and holds up a put or a get."""
         spec, report = self._view.spec, self._ranks.get(key)
         shard = self._registry.ranks(key[0]).shards[key[1]]
@@ -72,7 +72,7 @@ class RootCauseClassifier:
             state = f'has no plan for "{coupling.name}": {why.text.rstrip(".")}'
             return _failing("brokers", key, time, state, why.kind, 0)
         if report.closed:
-            return self._closed(key, report, coupling, puts, time)
+            return self._closed(key, coupling, puts, time, min(waited, report.away or report.idle))
         if report.away != 0:
             return self._departed(key, report, time, where)
         if shard in self.stalled and not puts:
@@ -92,17 +92,20 @@ class RootCauseClassifier:
             state = "is two intervals overdue with its checkpoint"
         return Root("behind", *key, unread, f"{state} ({where})")
 
-    def _closed(
-        self, key: Rank, report: RankReport, coupling: Coupling, puts: bool, time: int
-    ) -> Root:
-        """Its close will soon count, unless other ranks go on, and need it for a checkpoint."""
-        checkpoint = self._view.components[key[0]].checkpoint
-        overdue = puts and coupling.checkpoint_every and coupling.overdue_from(checkpoint) <= time
-        if not (overdue and self._is_at_work(key[0])):
+    def _closed(self, key: Rank, coupling: Coupling, puts: bool, time: int, waited: float) -> Root:
+        """A get will soon have the end of the stream, and a put will soon pass a guest."""
+        if not puts or self._view.is_guest(key[0]):
             return Root("closed", *key, time, "has closed")
-        state = "has closed, though no checkpoint of its component can be complete without it"
-        left = self._view.spec.lost - (report.away or report.idle)
-        return _failing("closed", key, time, state, "PeerLost", left)
+        checkpoint = self._view.components[key[0]].checkpoint
+        overdue = coupling.checkpoint_every and coupling.overdue_from(checkpoint) <= time
+        state = (
+            f'has closed, with no room to keep more reads of "{coupling.name}" for it. If it is '
+            f"done for good, give `gridlink detach {key[0]}`, call link.detach(), or set its "
+            "detach_on_close"
+        )
+        if overdue and self._is_at_work(key[0]):
+            state = "has closed, though no checkpoint of its component can be complete without it"
+        return _failing("closed", key, time, state, "PeerLost", self._view.spec.lost - waited)
 
     def left_to_join(self, component: str, waited: float) -> float:
         """A guest none of whose ranks has been heard of for `lost` has died as it attached."""

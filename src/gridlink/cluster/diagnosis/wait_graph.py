@@ -223,7 +223,7 @@ class WaitForGraph:
     def _root(self, key: Rank, coupling: Coupling, puts: bool, time: int, waited: float) -> Root:
         root = self._roots.get((key, puts))
         if root is None:
-            root = self._roots[key, puts] = self._judge.rank(key, coupling, puts, time)
+            root = self._roots[key, puts] = self._judge.rank(key, coupling, puts, time, waited)
         if root.kind == "absent" and root.failure:
             root.left = min(root.left, self._judge.left_to_join(key[0], waited))
         return root

@@ -38,7 +38,7 @@ def keep_their_reads(
         return
     kept, unread = min(behind[rank] for rank in gaining)
     interval = stored_run.view.specs[new.producer].checkpoint_every
-    held = new.abandoned_from(restart, interval) if new.checkpoint_every else new.held_from(unread)
+    held = new.held_after_close(unread, restart, interval)
     if held <= stream.next - new.output.every:
         raise ConfigError(
             f"this edit gives sources to a rank of {new.consumer} that had none, and that is too "
