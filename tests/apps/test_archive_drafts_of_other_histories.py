@@ -100,6 +100,20 @@ def test_no_day_is_lost_if_only_one_ranks_cells_differ(start_run, tmp_path, rank
     assert means(tmp_path / "b")[-6:] == [52, 53, 54, 55, 56, 57]
 
 
+def test_a_run_that_is_moved_after_a_power_cut_finishes_its_half_written_days(start_run, tmp_path):
+    run = even_job(start_run(TWO_RANKS, simulate_machines=False), [0], out := tmp_path / "a")
+    with run.up().join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, range(1, 4))
+    start_archiver(run, "--out", out, rank=0).result()
+    run.kill_broker(*run.broker_processes())
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        subprocess.run(["mv", run.dir, place], check=True)
+        run.folder = RunFolder(moved := Path(place, run.dir.name))
+        run.dir = moved
+        assert job(run, [4], out) == [0, 0]
+    assert means(out) == list(range(5))
+
+
 def compress_with_loss(out):
     for file in list(out.glob("*.nc")):
         data = xarray.load_dataset(file, decode_cf=False)

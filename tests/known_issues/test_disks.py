@@ -48,7 +48,6 @@ def test_a_disk_that_is_only_moments_old_is_not_taken_for_the_whole_shard(story)
     promised(isinstance(got, gridlink.GridlinkError) or got == 30, f"it goes on from {got}")
 
 
-@open_bug("core5/02")
 def test_a_new_run_from_a_folder_with_two_bad_disks_does_not_go_back_in_silence(story):
     run, _ = crash(story, 0, cut_short, mark=recorded_mark)
     branch = story(SYNCED, brokers=4, up=False)

@@ -66,7 +66,6 @@ def test_a_copy_whose_original_is_out_of_sight_is_another_run(story):
     promised(found != original, "the copy has its original's run_id")
 
 
-@open_bug("known/17")
 def test_a_copy_taken_during_a_job_moves_none_of_that_jobs_frames(story, tape):
     run, branch = story(pair()), story(pair(), up=False)
     recorded_job(tape, run, 0)
@@ -82,7 +81,6 @@ def test_a_copy_taken_during_a_job_moves_none_of_that_jobs_frames(story, tape):
     promised(not (tape.path / "rewound").exists(), "the original's frames were moved")
 
 
-@open_bug("known/17")
 def test_a_copy_taken_during_a_job_moves_none_of_that_jobs_files(start_run, tmp_path):
     run = even_job(start_run(TWO_RANKS), range(4), out := tmp_path / "a")
     other, ocean = start_run(TWO_RANKS, up=False), run.up().join("ocean", grid=NO_LAND)

@@ -181,10 +181,13 @@ def test_however_the_folder_was_handled_the_run_is_told_and_then_goes_on(story, 
     read(run.link("air"), 0, 10, 20)
 
 
-def test_a_new_run_from_logs_that_were_copied_before_their_marks_goes_on(story):
+def test_a_new_run_from_logs_that_were_copied_before_their_marks_is_told_and_goes_on(story):
     run, _ = crash(story, 0, cut_short, mark=recorded_mark)
     branch = story(SYNCED, brokers=4, up=False)
     subprocess.run(["cp", "-aT", run.dir, branch.dir], check=True)
+    with pytest.raises(gridlink.DataLost, match="cut short"):
+        branch.up().link("ocean")
+    down_after_a_loss(branch)
     assert branch.up().link("ocean").next_time("out") == 30
     read(branch.link("air"), 0, 10, 20)
 

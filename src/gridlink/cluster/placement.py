@@ -270,7 +270,7 @@ class Placer:
             if self._usable(old, state)
         }
         # A sound copy beats a newer one that is damaged, unless it is known to lack saved steps.
-        acked = self._acked(old, copies)
+        acked = self._acked(old)
         saved = acked if old.closed_at == NEVER else old.closed_at
         sound = {
             holder: stamp
@@ -327,18 +327,13 @@ class Placer:
             return copies
         return {h: at for h, at in copies.items() if h in returned or at[0] >= old.complete_epoch}
 
-    def _acked(self, old: Placement, copies: dict[Holder, Stamp]) -> Stamp:
+    def _acked(self, old: Placement) -> Stamp:
         """The highest mark, on a disk or in the records. A copy that is behind it is not whole.
 
-        A copy of a running run is not of one moment. As a new run it has acknowledged nothing, and
-        begins with its newest log. Restored as the run itself, it cannot be told from bad disks.
+        That holds in a folder that was copied as its run went on: it cannot be told from bad disks.
         """
-        brokers = self._brokers
-        if mark := brokers.marks.by_shard.get(old.shard):
+        if mark := self._brokers.marks.by_shard.get(old.shard):
             old = marked(old, mark) or old
-        inherited = old.complete_in < self._view.run.branched_in
-        if inherited and {h.name for h in old.complete} <= {h.name for h in copies}:
-            return min(old.acked, max(copies.values()))
         return old.acked
 
     def _usable(self, placement: Placement, state: DiskState) -> bool:

@@ -8,7 +8,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from gridlink.util.durable import make_folder, sync_folder
+from gridlink.util.durable import make_folder, sync_folder, write_whole
 
 
 def begin_life(folder: Path, place: str) -> str:
@@ -29,3 +29,16 @@ def is_abandoned(folder: Path, place: str, life: str) -> bool:
     theirs, _, name = life.partition("-")
     notes = folder / "lives" / theirs
     return (theirs == place or notes.exists()) and not (notes / name).exists()
+
+
+def doubt_lives(folder: Path) -> None:
+    """The folder has come from elsewhere in mid-job, and its lives may have gone on there."""
+    if lives := [f"{note.parent.name}-{note.name}" for note in folder.glob("lives/*/*")]:
+        write_whole(folder / "lives" / "doubted", "\n".join(lives).encode(), 0o666)
+
+
+def may_have_gone_on(folder: Path, place: str, life: str) -> bool:
+    """Whether that life may have written what the folder's history lacks."""
+    doubted = folder / "lives" / "doubted"
+    is_doubted = doubted.exists() and life in doubted.read_text().split()
+    return is_doubted or is_abandoned(folder, place, life)

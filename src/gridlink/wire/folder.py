@@ -14,6 +14,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
 from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, is_outage
+from gridlink.util.lives import doubt_lives
 from gridlink.wire import stamp
 from gridlink.wire.identity import (
     UNNAMED,
@@ -237,6 +238,8 @@ class RunFolder:
                 and has_crossed(self.path, before.home)
             ):
                 manifest, stamping = replace(manifest, crossing=new_id()), True
+                if not self.stopped_file.exists():
+                    doubt_lives(self.path)
         home = home_at(self.path, mark)
         manifest = replace(manifest, format=FORMAT, identity=identity, home=home, stamping=stamping)
         self.write_manifest(manifest)

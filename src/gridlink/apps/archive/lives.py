@@ -7,7 +7,7 @@ signs its share of a draft.
 from pathlib import Path
 
 from gridlink import RunHandle
-from gridlink.util.lives import begin_life, is_abandoned
+from gridlink.util.lives import begin_life, is_abandoned, may_have_gone_on
 
 
 class Lives:
@@ -26,12 +26,15 @@ class Lives:
             (folder / f"{self.own}.{self._handle.crossing}.life").touch()
 
     def has_a_twin(self, folder: Path) -> bool:
-        """Whether the run has also gone on from another file system: it was copied, not moved."""
+        """Whether the run may also have gone on from another file system, as a copy's original."""
         signed, own = (
             (file.name.split(".") for file in folder.glob("*.life")),
             self._handle.crossing,
         )
-        return any(crossing != own and self.is_abandoned(life) for life, crossing, _ in signed)
+        return any(
+            crossing != own and may_have_gone_on(self._handle.path, self._place, life)
+            for life, crossing, _ in signed
+        )
 
     def is_abandoned(self, life: str) -> bool:
         return is_abandoned(self._handle.path, self._place, life)

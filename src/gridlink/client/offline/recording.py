@@ -14,7 +14,7 @@ from gridlink.config.coupling import couplings, inputs_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
-from gridlink.util.lives import begin_life, is_abandoned
+from gridlink.util.lives import begin_life, may_have_gone_on
 from gridlink.wire.folder import RunFolder
 
 FORMAT = 2
@@ -105,7 +105,7 @@ def _follow_crossing(path: Path, folder: RunFolder) -> None:
             return
         life = path / ".life"
         is_takeover = life.exists() and not file.exists()
-        if is_takeover and is_abandoned(folder.path, _place(folder), life.read_text()):
+        if is_takeover and may_have_gone_on(folder.path, _place(folder), life.read_text()):
             raise refusal
         _write_first(file, crossing.encode())
         last = file.read_text()
