@@ -14,15 +14,13 @@ held. But models close in `finally`, or on the SIGTERM by which `gridlink run` r
 
 `broker/exchange/closes.py` is the one place that decides.
 
-| The close | Readers get `EndOfStream` | A further put may end its subscriptions |
-| --- | --- | --- |
-| Has no supervisor | At once | At once |
-| Is of a replaced life, or of an earlier job | Never | Never |
-| Is plain | At once | After a clean exit, or `lost` |
-| Was made with an exception in flight, or in an earlier generation | After a clean exit, or `lost` | The same |
+| The close | Readers get `EndOfStream` |
+| --- | --- |
+| Has no supervisor, or is plain | At once |
+| Is of a replaced life, or of an earlier job | Never |
+| Was made with an exception in flight, or in an earlier generation | After a clean exit, or `lost` |
 
-Because a consumer's close waits for the exit, it does not matter whether it or the supervisor's word reaches a broker
-first. The limit of `lost` is for a rank that closes and then waits in MPI for another, which needs the held put.
+Up to 0.5.0 the same cases decided when a put might end a consumer's subscription. [None does now](only-a-detach-ends-a-subscription.md).
 
 A producer that closes plainly and then crashes has already told its readers. The supervisor restarts those, or fails the run.
 

@@ -25,3 +25,5 @@ waits while the closed consumer's shard has no brokers. Three new messages.
 **What failed.** Making `join` wait for the producers' shards, as `attach` does, was rejected: a rank could not join while
 any of them was down. The first test of a deposed holder passed without the fix, because the new holder's cursors got
 through.
+
+**Since.** [No put ends a component's subscription](../only-a-detach-ends-a-subscription.md), so only the get's half remains.

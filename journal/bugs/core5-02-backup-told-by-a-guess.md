@@ -36,4 +36,5 @@ as a new run. The expected failure of `core5/02` demanded silence, and now deman
 place, not as strict a one. The change is sound, since the two folders have the same bytes, and no page promised that such a backup goes on
 in silence. A run that is moved by `cp` becomes a new run, so that case stays a known issue.
 
-`tests/known_issues/test_disks.py` shows a new run that is copied from a folder with two bad disks, and goes back in silence.
+**A new run is told too.** One that was copied from a folder with two bad disks went back in silence. It now gets the same one `DataLost`,
+and then goes on, so a copy of a running synced run may need a second start. The test is in `tests/known_issues/test_disks.py`.

@@ -26,7 +26,7 @@ once, and may exit a second later, or a second for each 100 ranks of the run.
 (`parts14/01`), and a hang where the awaited rank needed another part, whose put waited for the archiver (`parts14/02`). With a merge it now closes at
 once, as before. Without one, only a rank whose fellow has closed can wait for it, and that ends the wait.
 
-**Left.** The archiver still closes if the other ranks are dead, have yet to join or are in a failover just then (`parts14/04`), or no coordinator answers: waiting for those could be
-for ever. One with `checkpoint_every` closes at once, since more is kept for it closed than open, and the model is warned when that ends.
+**In the end.** The archiver still closed if the other ranks were dead just then (`parts14/04`). Now [only a detach ends a
+subscription](../only-a-detach-ends-a-subscription.md), so the broker holds that put and then refuses it, and the archiver's wait is gone.
 
-**Tests.** `tests/apps/test_archive_uneven_ends.py`, and `tests/known_issues/test_uneven_ends.py` for what is left.
+**Tests.** `tests/apps/test_archive_uneven_ends.py`, and `tests/known_issues/test_uneven_ends.py`.

@@ -46,5 +46,12 @@ that is rewound too.
 
 The same proof serves a recording. Rank 0 signs it in each life, and a folder on a new file system that lacks the last signature is refused
 before it takes the recording over, so it moves nothing (`test_a_copy_takes_over_no_recording_that_its_original_has_gone_on_with`). An older backup that is
-restored on another file system needs a new recording too. A copy that was taken during the original's last job has that job's name, and still passes for a move.
-That was first only read in the code. Two expected failures in `tests/known_issues/test_recordings.py` now show it, for frames and for an archive's files.
+restored on another file system needs a new recording too.
+
+## A copy that was taken during a job
+
+It has that job's name, and so passed for a move. A folder that comes to another file system with no `stopped` file now lists its lives as
+doubted, and both refusals apply to those. A crashed run that was truly moved pays for that with a new recording, or `--out` after a rewind.
+
+Forgetting the lives would have been shorter. But they also sign half-written days, which such a run would then have taken for another
+history's, with their reads long released. The tests are in `tests/known_issues/test_recordings.py`.

@@ -35,5 +35,6 @@ The models in protocol/ have no cold start with closes, and were not changed.
 - **`core14/07`, reopened by the fix of `core14/01`.** A model that was started by hand joined before the new supervisor had
   spoken, and passed the old close of a reader with no `command`. Such a close now waits for `lost`, as a supervised one does.
 
-One case is left: a supervised job ends in a power cut, and the next begins with `gridlink broker` without `--share`, for all
-brokers or some. Nothing then says that a job begins. `tests/known_issues/test_closes_and_timers.py` shows it.
+Three cases were left, in which nothing said that a job begins: `gridlink broker` without `--share`, a removed `run.lock`, and a reader
+whose `command` had been taken out (`failures/12`). None loses a step now that [only a detach ends a
+subscription](../only-a-detach-ends-a-subscription.md). In them, a producer's old close can still give a reader `EndOfStream` after `lost`.
