@@ -28,6 +28,7 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.earlier_release import as_in_0_4, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.launch import staying
+from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
@@ -67,7 +68,7 @@ class RunHandle:
         self, name: str, inputs: Mapping[str, Mapping[str, Any]], ranks: int = 1
     ) -> ComponentSpec:
         """What `link.spec` would be after `attach` with these arguments."""
-        return runfile.guest(self.spec(), name, ranks, inputs)
+        return runfile.guest(self.spec(), name, ranks, inputs, why_no_shares)
 
     def token(self) -> str:
         """The run's secret."""
@@ -229,7 +230,9 @@ class RunHandle:
         """As `gridlink up`."""
         from gridlink.launch import local
 
-        local.up(runfile.load(Path(run_file)), self._folder, brokers, simulate_machines)
+        local.up(
+            runfile.load(Path(run_file), why_no_shares), self._folder, brokers, simulate_machines
+        )
 
     def local_brokers(self) -> list[str]:
         """The names of the brokers that `up` has started, for `GRIDLINK_BROKER`."""

@@ -35,6 +35,7 @@ storage = { keep_checkpoints = 3 }
 ranks = 4
 checkpoint_every = "1d"
 replay = "rewind"
+command = "./ocean"
 cwd = "."
 env = { OMP_NUM_THREADS = 2 }
 starts_ranks = false

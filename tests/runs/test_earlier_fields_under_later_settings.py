@@ -213,7 +213,7 @@ def test_one_edit_may_add_strays_and_a_total(story):
     put = '{ sst = "K", bergs = { extensive = true } }'
     run = story(text(put, '["sst"]'))
     job(run, [0, 1], [0, 1], target=(sea := globe(6, 4, mask=GRID.index % 6 > 2)))
-    resume(run, text(put, '["sst", "bergs"], strays = "nearest"'))
+    resume(run, text(put, '["sst", "bergs"], strays = "nearest", normalize = "covered"'))
     with run.link("ocean") as ocean, run.link("air", grid=sea) as air:
         ocean.put("out", 2, dict.fromkeys(["sst", "bergs"], np.ones(GRID.shape)))
         assert air.get("in", 2, timeout=PATIENCE)["bergs"].sum() == pytest.approx(24)

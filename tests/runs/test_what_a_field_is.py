@@ -25,7 +25,7 @@ def test_a_river_is_shared_out_and_keeps_its_sum(story):
         source,
         [{"q": row(1000, 10)}, {"q": row(None, 30)}],
         fine=(fine, "budget = true"),
-        second=(fine, 'method = "conservative2"'),
+        second=(fine, 'method = "conservative2"\nfields = { q = {}, one.expr = "q / q" }'),
         coarse=(globe(4, 2), 'normalize = "cell"'),
         same=(source, ""),
         coast=(coast, "budget = true"),

@@ -64,10 +64,11 @@ def command(
         parse_share,
         stand_by,
     )
+    from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.util.logs import log_as_broker
     from gridlink.wire.folder import RunFolder
 
-    run, place = load(run_file), RunFolder(folder)
+    run, place = load(run_file, why_no_shares), RunFolder(folder)
     place.hold()
     if share not in ("", SPARE):
         parse_share(share)

@@ -20,16 +20,18 @@ def command(
 ) -> None:
     """Validate a run file or a namcouple and show how it was understood."""
     from gridlink.config.description import describe
+    from gridlink.config.inputs import refuse_unheeded
     from gridlink.config.runfile import load
     from gridlink.errors import ConfigError
     from gridlink.oasis import description, namcouple
     from gridlink.plan.file_check import check_files
+    from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.wire.folder import RunFolder
 
     if namcouple.is_namcouple(run_file):
         lines = description.describe(namcouple.load(run_file), run_file.parent)
         return typer.echo("\n".join([*lines, f"{run_file} is valid."]))
-    run = load(run_file)
+    run = load(run_file, why_no_shares)
     if not folder and (usual := os.environ.get("GRIDLINK_RUN")):
         folder = Path(usual) if RunFolder(usual).manifest_file.exists() else None
     typer.echo(describe(run))
@@ -41,6 +43,8 @@ def command(
 
             for line in preview(run, RunFolder(folder)):
                 typer.echo(line)
+        else:
+            refuse_unheeded(run.components, {})
     except ConfigError as error:
         raise ConfigError(f"{run_file}: {error}") from None
     typer.echo(f"{run_file} is valid.")

@@ -23,8 +23,9 @@ def command(
     if run_file:
         from gridlink.config.runfile import load
         from gridlink.launch.dry_run import forecast
+        from gridlink.plan.vectors_and_totals import why_no_shares
 
-        report = forecast(load(run_file), brokers)
+        report = forecast(load(run_file, why_no_shares), brokers)
     elif folder:
         from gridlink.client import admin
         from gridlink.wire.folder import RunFolder

@@ -79,9 +79,10 @@ def command(
     from gridlink.launch.launcher import Launcher, LocalLauncher
     from gridlink.launch.slurm.allocation import Allocation
     from gridlink.launch.slurm.job import in_allocation
+    from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.wire.folder import RunFolder
 
-    run = load(run_file)
+    run = load(run_file, why_no_shares)
     try:
         margin = wall_duration(stop_before) if stop_before else None
     except ValueError as error:

@@ -15,9 +15,10 @@ def command(
 
     from gridlink.config.runfile import load
     from gridlink.launch.local import up
+    from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.wire.folder import RunFolder
 
-    run, place = load(run_file), RunFolder(folder)
+    run, place = load(run_file, why_no_shares), RunFolder(folder)
     place.hold()
     up(run, place, brokers, simulate_machines, redecompose)
     typer.echo(f"{len(place.manifest().local)} brokers serve {run_file}. For the models:")

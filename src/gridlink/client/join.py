@@ -180,10 +180,11 @@ def attach(
     """
     from gridlink.client.eastward_fields import refuse_eastward_vectors
     from gridlink.config.runfile import guest
+    from gridlink.plan.vectors_and_totals import why_no_shares
 
     folder = find_folder(run)
     manifest = folder.manifest()
-    spec = guest(manifest.run, name, ranks, inputs)
+    spec = guest(manifest.run, name, ranks, inputs, why_no_shares)
     refuse = partial(refuse_eastward_vectors, folder, manifest.run, name, spec)
     refuse()
     check_world(name, ranks)

@@ -39,6 +39,8 @@ class Document:
     folder: Path
     """Where relative paths begin."""
     text: str = ""
+    why_no_shares: Callable[[str], str] | None = None
+    """For a map file: what shows that its rows' sums are not the covered shares of cells."""
 
     def root(self) -> "Table":
         too_deep = f"{self.origin}: keys or values are nested more than {MAX_DEPTH} deep."

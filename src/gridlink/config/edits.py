@@ -21,7 +21,9 @@ from gridlink.config.earlier_fields import (
     with_scalars,
     with_versions,
 )
+from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.late_declarations import matched, with_gains, with_stored_vectors
+from gridlink.config.levels import lie_apart
 from gridlink.config.spec import (
     ComponentSpec,
     FieldSpec,
@@ -129,6 +131,7 @@ def _with_inputs(run: RunSpec, change: Callable[[str, str, InputSpec], InputSpec
 
 def refuse_at_sight(stored: RunSpec, run: RunSpec, repeated: Collection[str] = ()) -> None:
     """Raises `ConfigError` for edits that would give saved steps another meaning."""
+    refuse_unheeded(run.components, stored.components)
     before = with_settings(stored, run)
     if refusals := list(_refusals(before, with_stored_vectors(run, before), repeated)):
         raise ConfigError(" ".join(refusals[:3]))
@@ -239,7 +242,7 @@ def _of_output(key: str, old: OutputSpec, new: OutputSpec, repeated: bool) -> It
         if old.fields[name] != (now := replace(new.fields[name], **labels)):
             yield _another_meaning(f"{key}.fields.{name}", old.fields[name], now)
     for pair in {*old.vectors} - {*new.vectors}:
-        if new.fields.keys() >= {*pair}:
+        if new.fields.keys() >= {*pair} and not lie_apart(*(old.fields[name] for name in pair)):
             yield f"{key}.vectors has lost {list(pair)}, which saved steps have. {_NEW_NAME}"
     if repeated and old.fields.keys() != new.fields.keys():
         yield f"{key}.fields has changed, and it has steps past its restart_time. {_GO_BACK}"

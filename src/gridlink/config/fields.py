@@ -95,6 +95,10 @@ def _derived(table: Table, output: OutputSpec) -> FieldSpec:
 
 def _conversion(table: Table, puts: str, spec: FieldSpec) -> Conversion | UnsetType:
     wanted, difference = table.text("units"), table.flag("difference") or spec.difference
+    if spec.difference and table.values.get("difference") is False:
+        table.fail(
+            "difference", f"{puts} as a difference. Remove this key, or add the offset in an expr."
+        )
     if wanted and not spec.units:
         table.fail("units", f"{puts} and gives no units to check these against. Add them.")
     if not wanted or same_units(wanted, spec.units):

@@ -1,13 +1,15 @@
 """Reads one input of the run file, and checks it against the output that feeds it."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from msgspec import UNSET
 from msgspec.structs import astuple
 
+from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.document import Table, as_name
-from gridlink.config.fields import input_fill, read_fields, read_fill
+from gridlink.config.fields import MAX_FIELDS, input_fill, read_fields, read_fill
+from gridlink.config.levels import lie_apart
 from gridlink.config.measures import whole_in
 from gridlink.config.quantities import distance, model_duration
 from gridlink.config.spec import (
@@ -21,9 +23,10 @@ from gridlink.config.spec import (
     Reduction,
 )
 from gridlink.config.vectors import are_filled_alike, declared_vectors, read_vectors
+from gridlink.errors import ConfigError
 from gridlink.util.wording import shown, suggestion
 
-_NEED_A_GRID = ("weights", "fill", "strays", "areas", "vectors", "budget", "initial")
+_NEED_A_GRID = ("grid", "weights", "fill", "strays", "areas", "vectors", "budget", "initial")
 
 
 def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSpec:
@@ -58,10 +61,43 @@ def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSp
         delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
         strays_within=table.read("strays_within", distance, 0.0) or UNSET,
     )
+    _refuse_methods_beside_a_map(table)
     _refuse_clashes(table, spec, output)
     _refuse_misreadings(table, spec, output)
     _refuse_offsets(table, spec, output)
+    _require_normalize(table, spec, output)
     return spec
+
+
+def _refuse_methods_beside_a_map(table: Table) -> None:
+    fields = (each for _, each in table.named("fields", MAX_FIELDS, shorthand="from"))
+    if "weights" in table and any("method" in each for each in (table, *fields)):
+        table.fail(
+            "weights",
+            "a map file decides the method. Remove either it or method. A field that needs a "
+            "method of its own goes through another input.",
+        )
+
+
+def _require_normalize(table: Table, spec: InputSpec, output: OutputSpec) -> None:
+    """Where sources are moved, a flux and a state need values that differ several times over."""
+    averaged = [
+        name
+        for name, field in spec.fields.items()
+        if field.method.startswith("conservative") and not field.sent(output).extensive
+    ]
+    if "normalize" in table or not averaged:
+        return
+    key, reason = "strays", "can give a cell a fraction above 1" * (spec.strays != "drop")
+    if spec.weights and table.document.why_no_shares:
+        key, reason = "weights", table.document.why_no_shares(spec.weights)
+    if reason:
+        table.fail(
+            key,
+            f'this {reason}, so the input must say what "{averaged[0]}" is. Give it normalize = '
+            '"cell" for a flux, such as runoff, of which value times area must arrive. Give it '
+            'normalize = "covered" for the mean of the sources, as earlier releases took.',
+        )
 
 
 def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
@@ -86,8 +122,6 @@ def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
         )
     if isinstance(spec.budget, str) and (spec.reduce in ("min", "max") or spec.strays != "drop"):
         table.fail("budget", "cannot count over a fraction with min, max or strays. Use true.")
-    if spec.weights and any(field.method != "conservative" for field in fields.values()):
-        table.fail("weights", "a map file decides the method. Remove either it or method.")
     conserving = {name for name, field in fields.items() if field.method.startswith("conservative")}
     for key, used in {"strays": spec.strays != "drop", "areas": spec.areas != "geometry"}.items():
         if used and spec.weights:
@@ -169,6 +203,73 @@ def misfits(spec: InputSpec, output: OutputSpec, field: ReadField) -> set[str]:
     if _is_misweighted(spec, output, field):
         found.add('a weight_by that is no share, as a budget or normalize = "cell" needs')
     return found
+
+
+def refuse_unheeded(
+    components: Mapping[str, ComponentSpec], stored: Mapping[str, ComponentSpec]
+) -> list[str]:
+    """Refuses settings that would not do what they say, and returns those that `stored` has too.
+
+    To remove one is an edit, which a stored run cannot always take. So that run may keep it.
+    """
+
+    def found(run: Mapping[str, ComponentSpec]) -> list[str]:
+        wholes = (whole for consumer in run for whole in inputs_of(run, consumer).values())
+        return [
+            f"components.{w.consumer}.inputs.{w.name}: {t}" for w in wholes for t in _unheeded(w)
+        ]
+
+    if (texts := found(components)) and (new := {*texts}.difference(found(stored))):
+        raise ConfigError(min(new))
+    return texts
+
+
+def _unheeded(whole: Coupling) -> Iterator[str]:
+    if whole.input.initial and not (whole.span or whole.input.lag):
+        yield "initial would answer no read, not even the first. Add a lag, or remove that key."
+    for part in whole.each_part():
+        yield from _idle(part)
+        yield from _on_other_levels(part)
+
+
+def _on_other_levels(part: Coupling) -> Iterator[str]:
+    read, ours, put = part.input, part.fields, part.output.fields
+    pairs = [("vectors", x, y, ours[y]) for x, y in part.vectors]
+    pairs += [("weight_by", n, by, put[by]) for n, f in read.fields.items() if (by := f.weight_by)]
+    if isinstance(over := read.budget, str):
+        pairs += [("budget", name, over, put[over]) for name in _counted_over_a_fraction(part)]
+    for key, name, other, spec in pairs:
+        if lie_apart(ours[name], spec):
+            yield (
+                f'{key} pairs "{name}" and "{other}" level by level, but their levels differ. Put '
+                "both on the same levels, in the same order, or do not pair them."
+            )
+
+
+def _idle(part: Coupling) -> Iterator[str]:
+    """Settings that act on none of the fields."""
+    read, specs = part.input, part.fields
+    for name, field in read.fields.items() if read.grid == SCALARS else ():
+        if field.fill is not UNSET:
+            yield f'"{name}" is a scalar, and fill needs a grid. Remove that key.'
+    sloped = [name for name, field in read.fields.items() if field.method == "conservative2"]
+    if sloped and all(specs[name].extensive for name in sloped):
+        yield 'an extensive field is shared out at first order. Remove method = "conservative2".'
+    if isinstance(read.budget, str) and not _counted_over_a_fraction(part):
+        yield (
+            f'no budget counts over "{read.budget}", since each field that has one is extensive or '
+            "has a weight_by. Use budget = true."
+        )
+
+
+def _counted_over_a_fraction(part: Coupling) -> list[str]:
+    components = set().union(*part.vectors)
+    return [
+        name
+        for name, field in part.input.fields.items()
+        if field.method.startswith("conservative") and name not in components
+        if not (field.weight_by or field.sent(part.output).extensive)
+    ]
 
 
 def _budget(table: Table, fields: Mapping[str, ReadField], output: OutputSpec) -> bool | str:

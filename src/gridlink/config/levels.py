@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from gridlink.config.document import Table
 from gridlink.config.spec import MAX_LEVELS, FieldSpec, Levels
+from gridlink.config.units import same_units
 
 Axis = tuple[int, Levels | UnsetType]
 
@@ -25,6 +26,16 @@ def read_levels(field: Table) -> Axis:
 
 def axis_of(spec: FieldSpec) -> Axis:
     return spec.levels, spec.coordinate
+
+
+def lie_apart(one: FieldSpec, other: FieldSpec) -> bool:
+    """Whether both fields say where their levels are, and contradict each other."""
+    if not (ours := one.coordinate) or not (theirs := other.coordinate):
+        return False
+    alike = not (ours.units and theirs.units) or same_units(ours.units, theirs.units)
+    opposite = {ours.positive, theirs.positive} == {"up", "down"}
+    values = tuple(-value if opposite else value for value in theirs.values)
+    return not alike or ours.values != values
 
 
 def dimension_names(specs: Iterable[FieldSpec]) -> dict[Axis, str]:

@@ -3,7 +3,7 @@
 import os
 import re
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +16,7 @@ from gridlink.config.cuts import cannot_go_back
 from gridlink.config.cycles import find_cycle
 from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text
 from gridlink.config.fields import MAX_FIELDS
-from gridlink.config.inputs import read_input
+from gridlink.config.inputs import read_input, refuse_unheeded
 from gridlink.config.levels import read_levels
 from gridlink.config.merges import read_merge
 from gridlink.config.quantities import model_duration, wall_duration
@@ -45,8 +45,10 @@ MAX_COUPLING_BYTES = 62 << 20
 """Each shard is sent all the couplings in one message, which may have 64 MiB."""
 
 
-def load(path: str | os.PathLike[str]) -> RunSpec:
-    return parse(read_text(path), path)
+def load(
+    path: str | os.PathLike[str], why_no_shares: Callable[[str], str] | None = None
+) -> RunSpec:
+    return parse(read_text(path), path, why_no_shares)
 
 
 def read_text(path: str | os.PathLike[str]) -> str:
@@ -59,9 +61,15 @@ def read_text(path: str | os.PathLike[str]) -> str:
         raise ConfigError(f"{path} is not UTF-8 text ({error}). Save it as UTF-8.") from None
 
 
-def parse(text: str, origin: str | os.PathLike[str] = "run.toml") -> RunSpec:
+def parse(
+    text: str,
+    origin: str | os.PathLike[str] = "run.toml",
+    why_no_shares: Callable[[str], str] | None = None,
+) -> RunSpec:
     """`origin` is the file's path: errors name it, and relative paths begin in its folder."""
-    return from_table(Document(str(origin), Path(origin).absolute().parent, text).root())
+    return from_table(
+        Document(str(origin), Path(origin).absolute().parent, text, why_no_shares).root()
+    )
 
 
 def from_table(root: Table) -> RunSpec:
@@ -93,17 +101,22 @@ def from_table(root: Table) -> RunSpec:
 
 
 def guest(
-    run: RunSpec, name: str, ranks: int, inputs: Mapping[str, Mapping[str, Any]]
+    run: RunSpec,
+    name: str,
+    ranks: int,
+    inputs: Mapping[str, Mapping[str, Any]],
+    why_no_shares: Callable[[str], str] | None = None,
 ) -> ComponentSpec:
     """A consumer that is not in the run file. Its inputs have the run file's keys."""
     values = {"name": name, "ranks": ranks, "inputs": inputs}
-    table = Table(Document(f"attach({shown(name)})", Path.cwd()), (), values)
+    table = Table(Document(f"attach({shown(name)})", Path.cwd(), "", why_no_shares), (), values)
     if table.read("name", as_name, "") in run.components:
         table.fail("name", "the run file has a component of this name. Join it, or pick another.")
     spec = _with_inputs(ComponentSpec(ranks=_ranks(table)), table, run.components)
     if not spec.inputs:
         table.fail("inputs", 'give at least one, as in {"sea": {"from": "ocean.surface"}}.')
     _require_room(table, {**run.components, name: spec})
+    refuse_unheeded({**run.components, name: spec}, run.components)
     return spec
 
 
@@ -173,6 +186,11 @@ def _without_inputs(table: Table) -> ComponentSpec:
         "outputs",
         "inputs",
     )
+    cwd = extent.folder_of(table) if "cwd" in table else UNSET
+    env = extent.variables_of(table) or UNSET
+    for key in () if "command" in table else ("starts_ranks", "cwd", "env"):
+        if key in table:
+            table.fail(key, "is for the command, and there is none. Add one, or remove this key.")
     grids = {name: _grid(grid) for name, grid in table.named("grids", MAX_PER_COMPONENT, "file")}
     if "grid" in table:
         grids[MAIN_GRID] = _grid(table.table("grid", "file"))
@@ -182,8 +200,8 @@ def _without_inputs(table: Table) -> ComponentSpec:
         starts_ranks=table.flag("starts_ranks") if "starts_ranks" in table else UNSET,
         checkpoint_every=table.read("checkpoint_every", _period, 0),
         replay=table.choice("replay", ("exact", "keep-first", "rewind"), "exact"),
-        cwd=extent.folder_of(table) if "cwd" in table else UNSET,
-        env=extent.variables_of(table) or UNSET,
+        cwd=cwd,
+        env=env,
         detach_on_close=table.flag("detach_on_close") or UNSET,
         grids=grids,
         outputs={name: _output(t) for name, t in table.named("outputs", MAX_PER_COMPONENT)},

@@ -64,7 +64,7 @@ def settle(
             config = locate(config, seeds)
             if not own_machine and all(is_loopback(split_address(seed)[0]) for seed in seeds):
                 refuse_memory_only(run)
-            manifest = RunManifest(run=resumed(run, folder), seeds=list(seeds))
+            manifest = RunManifest(run=resumed(run, folder, not config.seed), seeds=list(seeds))
         else:
             require_own(folder)
             refuse_unchecked(run, folder)

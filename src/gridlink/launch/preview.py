@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, refuse_at_sight, with_settings
+from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
@@ -18,6 +19,7 @@ from gridlink.wire.folder import RunFolder
 def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
     """It changes nothing. Raises `ConfigError` if the job would be refused."""
     stored = without_lost_gains(run, folder)
+    yield from refuse_unheeded(run.components, stored.components)
     if folder.store_file.exists():
         refuse_earlier_carryovers(run, folder)
     settings, edits = differences(stored, with_settings(stored, run)), other_edits(stored, run)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gridlink.client.mask_gate import is_left_by_0_4, note_unknown
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
+from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.late_declarations import with_gains, without_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
@@ -38,13 +39,14 @@ def begin_job(
         folder.stopped_file.replace(folder.resumed_file)
 
 
-def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
+def resumed(run: RunSpec, folder: RunFolder, joins: bool = False) -> RunSpec:
     """The run that the folder holds, if any, with the settings of `run`.
 
     Other edits are refused here, since `carry_over` would have made them if it could. If none is,
-    the folder notes the contents of the map files.
+    the folder notes the contents of the map files. A machine that `joins` has its seeds' run.
     """
     if not folder.manifest_file.exists():
+        refuse_unheeded(run.components, run.components if joins else {})
         map_digests.record(run, folder)
         return run
     if folder.handover_dir.exists():
@@ -57,6 +59,8 @@ def resumed(run: RunSpec, folder: RunFolder) -> RunSpec:
             "and `run` make such edits, in a folder that all the machines share. Use a new --dir "
             "for a new run."
         )
+    for text in refuse_unheeded(run.components, saved.components):
+        log.warning("The run goes on as an earlier release began it, but %s", text)
     updated = with_settings(saved, run)
     changes = [each for each in differences(saved, updated) if not _OF_PROCESSES.match(each)]
     if changes and locks.running(folder):

@@ -42,6 +42,13 @@ def undeclared(coupling: Coupling, names: Collection[str]) -> dict[str, str]:
     return found
 
 
+def why_no_shares(map_file: str) -> str:
+    """For the run file's reader, which cannot open maps. A run with none loads no netCDF."""
+    from gridlink.regrid import mapfile
+
+    return mapfile.why_no_shares(map_file)
+
+
 def lone_components(coupling: Coupling, names: Collection[str]) -> list[tuple[str, str]]:
     """The fields that depend on the producer's axes but are in no vector, and what each lacks.
 
