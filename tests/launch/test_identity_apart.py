@@ -1,13 +1,16 @@
 """Machines that share no folder, and use one token for every run, still tell their runs apart."""
 
+import re
 import shutil
 import subprocess
+
+import pytest
 
 import gridlink
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, gridlink_command, results, wait_until
-from tests.launch.runs import HOSTS, free_seeds, token_file
+from tests.launch.runs import HOSTS, coupled, free_seeds, start_machine, token_file
 from tests.runs.stories import GRID, pair, read, values
 from tests.runs.test_identity import contents
 
@@ -62,6 +65,31 @@ def test_a_machine_left_from_another_run_with_the_same_token_is_refused(start_ru
     with job.join("air") as air:
         assert air.run_id == second.id
         read(air, 0)
+
+
+def test_seeds_that_have_all_lost_their_disks_begin_no_run_beside_the_old_one(start_run):
+    run = stopped(start_run)
+    for seed in range(3):
+        shutil.rmtree(run.path / f"disk{seed}")
+    before = contents(disk := run.path / "disk3/data/m3")
+    job = Job(run, machines=3)
+    assert start(run, job.seeds, 3).wait() == 1
+    with pytest.raises(gridlink.ConfigError, match="on m3 has those of an earlier run"):
+        job.join("ocean")
+    assert contents(disk) == before
+
+
+def test_nor_do_they_start_their_shares_before_the_machine_with_the_old_run_has_come(start_run):
+    run, seeds = start_run(coupled(checkpoints=True), up=False), free_seeds()
+    results([start_machine(run, seeds, index, f"{index}/4") for index in range(4)])
+    for seed in range(3):
+        shutil.rmtree(run.path / f"disk{seed}")
+    run.file.write_text(run.file.read_text().replace('"60s"', '"8s"'))
+    new = [start_machine(run, seeds, index, f"{index}/4") for index in range(3)]
+    wait_until(lambda: re.search("begins at|--share 3/4 has not come", new[0].output))
+    new.append(start_machine(run, seeds, 3, "3/4"))
+    assert new[3].wait() == 1 and "has those of an earlier run" in new[3].output
+    assert all(each.wait() == 1 and "begins at" not in each.output for each in new)
 
 
 def test_a_seed_starts_no_etcd_on_the_disk_of_another_run(start_run):

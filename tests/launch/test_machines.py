@@ -16,7 +16,7 @@ from gridlink.errors import ConfigError
 from gridlink.launch.broker_config import BrokerConfig, locate, split_address
 from gridlink.launch.broker_setup import settle
 from gridlink.wire.folder import RunFolder, RunManifest
-from tests.harness import cli, results, wait_until
+from tests.harness import PATIENCE, cli, results, wait_until
 from tests.launch.runs import (
     EVERY_STEP,
     MODEL,
@@ -114,7 +114,8 @@ def test_a_crash_on_one_machine_ends_the_run_on_all(start_run):
 def test_a_machine_with_another_run_file_is_refused_and_the_run_waits_for_a_right_one(start_run):
     run, seeds = start_run(coupled(), up=False), free_seeds()
     machines = [start_machine(run, seeds, index, f"{index}/4") for index in range(3)]
-    wait_until(lambda: all("begins" in machine.output for machine in machines))
+    first = RunFolder(run.path / "disk0")
+    wait_until(lambda: first.card("m0") and len(admin.status(first, PATIENCE).brokers) == 3)
     run.file.write_text(coupled().replace('["x"]', '["w", "x"]'))
     odd = start_machine(run, seeds, 3, "3/4")
     assert odd.wait() == 1

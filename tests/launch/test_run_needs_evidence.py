@@ -2,6 +2,7 @@
 
 import os
 import signal
+from functools import partial
 
 import psutil
 import pytest
@@ -23,6 +24,16 @@ outputs.state = {{ every = 1, fields = ["x"] }}
 ranks = 1
 command = "{MODEL} viewer {STEPS}"
 inputs.sea = {{ from = "ocean.state", max_behind = {STEPS} }}
+"""
+FAILS_TO_WRITE = """
+import errno, os
+
+def pwritev(*arguments, real=os.pwritev):
+    if os.path.exists(os.path.dirname(__file__) + "/failing"):
+        raise OSError(errno.ESTALE, "Stale file handle")
+    return real(*arguments)
+
+os.pwritev = pwritev
 """
 
 
@@ -76,6 +87,19 @@ def test_no_machine_exits_with_0_if_the_last_rank_never_finishes(start_run, endi
         )
     assert [machine.wait() for machine in others] == [1, 1, 1]
     assert ending == "down" or all("failed on machine m3" in each.output for each in others)
+
+
+def test_no_machine_exits_with_0_if_the_last_steps_cannot_be_saved(start_run, tmp_path):
+    linger = f"viewer {STEPS} && touch viewer.held && while [ -e viewer.held ]; do sleep 0.1; done"
+    run, seeds = start_run(LAGGING.replace(f"viewer {STEPS}", linger), up=False), free_seeds()
+    (tmp_path / "sitecustomize.py").write_text(FAILS_TO_WRITE)
+    run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
+    machines = [start_machine(run, seeds, index, f"{index}/4") for index in range(4)]
+    only_the_viewer_is_left(run)
+    (tmp_path / "failing").touch()
+    (run.path / "viewer.held").unlink()
+    assert [each.wait() for each in machines] == [1] * 4
+    assert all("NotSaved" in each.output for each in machines)
 
 
 def test_a_machine_starts_no_rank_before_its_broker_is_admitted(start_run):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gridlink.cluster.admission import (
     PATIENCE,
+    RollCall,
     caught_up,
     identity_by_seeds,
     lacked_checkpoints,
@@ -88,6 +89,7 @@ class Coordinator:
         self._backlogs = Backlogs(self._brokers)
         self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
+        self._roll_call = RollCall(self.view, (each.card for each in self._brokers.known.values()))
         self._served: set[str] = set()
         """The shards of which this coordinator has made an epoch active."""
         self._ready: dict[str, dict[int, m.Ready]] = {}
@@ -285,7 +287,9 @@ class Coordinator:
             self._take_identity(identity)
         if foreign := why_foreign(enlist.card, identity):
             log.warning("broker %s is refused: its disk is another run's", enlist.card.name)
-            return peer.send(m.Shutdown(refusal=foreign))
+            if enlist.disks:
+                self._roll_call.has_another_run(enlist.card)
+            return peer.send(m.Shutdown(refusal=self._roll_call.why_refuse() or foreign))
         if later := self._catch_up(enlist):
             self._publish("run", self.view.run)  # It fails if this coordinator was replaced.
             return self._records.after(partial(peer.send, m.Shutdown(refusal=later)))
@@ -299,6 +303,7 @@ class Coordinator:
             return peer.send(self._brokers.oust(enlist.card))
         if run.waking and self._brokers.known[broker.holder.name].generation <= run.generation:
             self._generations.stay()
+        self._roll_call.admitted(enlist.card)
         for shard, mark in enlist.marks.items():
             if (old := self.view.placements.get(shard)) and (new := marked(old, mark)):
                 self._publish(f"placement/{shard}", new)
@@ -324,7 +329,7 @@ class Coordinator:
             )
         if isinstance(request, m.Drain) and request.lost and not run.stopping:
             return self._give_up(broker, request)
-        if run.waking:
+        if self._is_early(request):
             return self._early.append((self._brokers.ticks, broker, request))
         if isinstance(request, m.AwaitEnd):
             self._awaiting_end[request.machine] = broker, request.ticket
@@ -336,6 +341,8 @@ class Coordinator:
             reply = m.Failed(request.ticket, STOPPED)
         elif isinstance(request, m.RegisterRank) and request.run != self._fingerprint:
             reply = refusal(request, self._other_run)
+        elif isinstance(request, m.RegisterRank | m.Relaunch) and self._roll_call.why_refuse():
+            reply = refusal(request, self._roll_call.why_refuse())
         elif isinstance(request, m.RegisterRank):
             reply = registry.claim(request)
         elif isinstance(request, m.CommitCheckpoint):
@@ -372,6 +379,10 @@ class Coordinator:
         else:
             reply = m.GetMetadataReply(request.ticket, public(self._records.committed))
         self._records.after(partial(broker.peer.send, reply))
+
+    def _is_early(self, request: m.Request) -> bool:
+        run, begins_job = self.view.run, isinstance(request, m.Relaunch) and bool(request.job)
+        return run.waking or (begins_job and self._roll_call.is_open and not run.stopping)
 
     def _replaceable(self, name: str) -> bool:
         return self._registry.replaceable(name) and can_replace(self.view, self._brokers, name)
@@ -494,11 +505,14 @@ class Coordinator:
         early, self._early = self._early, []
         absent = awaited(view, brokers) if early and view.run.waking else []
         absent = [name for name in absent if not brokers.gone(brokers.known[name].card.holder)]
+        cause = not_back(absent[:4]) if absent else ""
+        if early and not view.run.waking and self._roll_call.is_open:
+            cause = self._roll_call.why_wait()
         for since, broker, request in early:
-            if not view.run.waking or (isinstance(request, m.Drain) and request.lost):
+            if not self._is_early(request) or (isinstance(request, m.Drain) and request.lost):
                 self._request(broker, request)
-            elif absent and (brokers.ticks - since) * TICK >= view.spec.lost - _NOTICE:
-                failure = Failure("PeerLost", f"The run cannot go on: {not_back(absent[:4])}.")
+            elif cause and (brokers.ticks - since) * TICK >= view.spec.lost - _NOTICE:
+                failure = Failure("PeerLost", f"The run cannot go on: {cause}.")
                 broker.peer.send(m.Failed(request.ticket, failure))
             else:
                 self._early.append((since, broker, request))
@@ -567,13 +581,17 @@ class Coordinator:
         return any(h.name == name for p in placements for h in (*p.holders, *p.complete))
 
     def _tell_of_end(self) -> None:
-        while self.view.run.stopping and self._awaiting_end:
+        """A run has finished only once its steps are on two disks."""
+        run = self.view.run
+        failure = self._stopping.failure if run.finished else None
+        while self._awaiting_end and run.stopping and (self._stopping.over or not run.finished):
             _, (broker, ticket) = self._awaiting_end.popitem()
-            self._records.after(partial(broker.peer.send, m.Ended(ticket, self.view.run.finished)))
+            reply = m.Failed(ticket, failure) if failure else m.Ended(ticket, run.finished)
+            self._records.after(partial(broker.peer.send, reply))
 
     def _finish_stopping(self) -> None:
-        self._tell_of_end()
         self._stopping.finish()
+        self._tell_of_end()
         if not self._stopping.over:
             return
         deferred, self._deferred = self._deferred, []

@@ -8,7 +8,7 @@ import time
 from threading import Event, Thread
 
 from gridlink.client import admin
-from gridlink.errors import GridlinkError, Timeout
+from gridlink.errors import GridlinkError, NotSaved, Timeout
 from gridlink.wire.folder import RunFolder
 
 _RENEW = 30.0
@@ -21,6 +21,8 @@ class EndWatch:
         self._folder, self._started, self._heard = folder, False, Event()
         self.finished: bool | None = None
         """Whether all ranks had finished, once the run is known to have stopped."""
+        self.unsaved: NotSaved | None = None
+        """If they had, but their steps are not all on two disks."""
 
     def start(self) -> None:
         for seed in () if self._started else self._folder.manifest().seeds:
@@ -38,6 +40,8 @@ class EndWatch:
                 self.finished = admin.await_end(self._folder, seed, asker, _RENEW)
             except Timeout:
                 pass
+            except NotSaved as error:
+                self.unsaved, self.finished = error, True
             except (GridlinkError, OSError):
                 time.sleep(_REST)
         self._heard.set()

@@ -89,6 +89,8 @@ def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerCon
             raise PeerLost(f"This spare was not needed, but {_UNTOLD}")
         if not finished:
             raise RunStopped(_UNFINISHED)
+        if end.unsaved:
+            raise end.unsaved
         return None
     log.warning("Taking over share %s from %s, which is lost.", vacancy.share, vacancy.broker)
     return replace(config, name=vacancy.broker, share=vacancy.share)
@@ -233,12 +235,20 @@ class PerMachineLauncher(Launcher):
                 log.warning("The run has not stopped in good order: %s", error)
         finally:
             whole = self._broker_process.stop()
-        if (culprit := stop_note.read(self.folder).failed) not in ("", machine):
+        note = stop_note.read(self.folder)
+        if (culprit := note.failed) not in ("", machine):
             log.warning(
                 "The run failed on machine %s, whose command says why, or is lost.", culprit
             )
         if not whole:
             raise NotSaved(f"Broker {self._config.name} could not write what it held to its disk.")
+        if self._end.unsaved:
+            raise self._end.unsaved
+        if note.finished and not (note.saved or self._end.finished):
+            raise NotSaved(
+                "All ranks have finished, but the coordinator has not said that their steps are on "
+                "two disks. Keep all the disks. The seeds' commands tell more."
+            )
 
     @property
     def _card(self) -> BrokerInfo:

@@ -25,6 +25,7 @@ from gridlink.launch.launcher import Launcher
 from gridlink.launch.restart_policy import RestartPolicy
 from gridlink.launch.strays import kill_orphans
 from gridlink.launch.tasks import Task, TaskProcess, end
+from gridlink.util.file_errors import is_outage
 from gridlink.wire import widening
 from gridlink.wire.records import RESTARTING, REWOUND, STOPPED
 from gridlink.wire.status import Status
@@ -148,6 +149,7 @@ class _Supervisor:
         except Exception as error:
             if reason := self._launcher.folder.displacement():
                 failed, self._echo = False, None  # The logs' names may be another run's by now.
+                reported = self._launcher.folder.removed
                 raise RunStopped(f"The run was stopped, since {reason}.") from None
             if isinstance(error, RunStopped):
                 failed = False  # A request to stop it again could reach the next job.
@@ -178,11 +180,10 @@ class _Supervisor:
         try:
             self._launcher.stop(failed)
         except (GridlinkError, OSError) as error:
-            if self._launcher.folder.removed:
-                return
             if not reported:
                 raise
-            log.error("%s", error)
+            if not self._launcher.folder.removed:
+                log.error("%s", error)
 
     def _take_staying(self) -> dict[Task, TaskProcess]:
         folder = self._launcher.folder
@@ -368,7 +369,11 @@ class _Supervisor:
     def _show(self, life: TaskProcess) -> None:
         if self._echo:
             for line in life.new_lines():
-                self._echo(f"[{life.task}] {line}")
+                try:
+                    self._echo(f"[{life.task}] {line}")
+                except OSError as error:  # A batch job's output is on the shared file system too.
+                    if not is_outage(error):
+                        raise
 
     def _recover(self, crashes: list[Crash]) -> None:
         if self._exited:

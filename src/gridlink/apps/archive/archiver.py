@@ -26,6 +26,7 @@ from gridlink.apps.archive.unfinished import unfinished
 from gridlink.apps.consumer import Consumer, OnFrame, Read
 from gridlink.errors import ConfigError, RunStopped, Timeout
 from gridlink.spec import Coupling, MergedCoupling
+from gridlink.util.file_errors import StrictPath
 from gridlink.util.full_disk import when_there_is_room
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,7 @@ def archive(
     consumer: Consumer, out: Path, monthly: bool = False, on_frame: OnFrame | None = None
 ) -> None:
     """Write every read into `out`, until the streams end or the run stops."""
+    out = StrictPath(out)
     consumer.handle.hold()
     grid_of, lives = cache(consumer.handle.grid), Lives(consumer.handle)
     defaults: list[Grid] = []

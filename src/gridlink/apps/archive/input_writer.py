@@ -138,7 +138,7 @@ class InputWriter:
         if self._guest or self._had_files or read.time <= self._blank_to:
             return
         (layout, fit), name = self._version(read), self.file_of(read.time)
-        files = filter(Path.exists, (folder / name for folder in earlier))
+        files = (folder / name for folder in earlier if (folder / name).exists())
         if not any(layout.is_in(file, fit(read.frame), self.cells) for file in files):
             self._steps.owe(name)
 

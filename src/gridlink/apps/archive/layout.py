@@ -99,7 +99,15 @@ class Layout:
         return None
 
     def is_in(self, path: Path, frame: Frame, cells: range) -> bool:
-        """Whether a finished file has these values, though it may have been compressed since."""
+        """Whether a finished file has these values, though it may have been compressed since.
+
+        netCDF takes a failed read for damage, so a no counts only if the file can then be read.
+        """
+        if self._has(path, frame, cells):
+            return True
+        return path.is_file() and bool(path.read_bytes()) and self._has(path, frame, cells)
+
+    def _has(self, path: Path, frame: Frame, cells: range) -> bool:
         with suppress(OSError, IndexError, ValueError), netCDF4.Dataset(path) as file:
             for name, dtype in self._dtypes.items():
                 found = np.ma.filled(file[name][:], FILL).reshape(-1, self._size)

@@ -276,7 +276,7 @@ class Series:
         for file in files:
             make_folder(to)
             file.rename(unused(to / file.name))
-        for folder in filter(Path.exists, (to, self._folder, self._drafts)):
+        for folder in (each for each in (to, self._folder, self._drafts) if each.exists()):
             sync_folder(folder)
         return len(files)
 
