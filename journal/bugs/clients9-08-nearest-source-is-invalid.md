@@ -1,6 +1,6 @@
 # `nearest` is missing above valid cells
 
-`clients9/08`, open.
+`clients9/08`, not a bug.
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -23,4 +23,4 @@ No fixed weights can serve: a neighbour's must be 0 for the last two rows, and n
 **Not built.** A choice at each step, in the consumer. All the sources under a cell would have to travel to it, and the steps that a stored run has
 saved may lack them. As it is, the cell is flagged, and only where a producer marked its source invalid.
 
-**Test.** An expected failure in tests/known_issues/test_masks.py.
+**Test.** None any more. A cell may be flagged where its producer marked the source, and the manual says so.

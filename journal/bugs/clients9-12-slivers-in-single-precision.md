@@ -15,5 +15,4 @@ Closing the ring in `Grid.rectilinear` would have changed the digests of stored 
 
 **Test.** `tests/runs/test_single_precision_seam.py`.
 
-**What is left.** Grids that differ by such rounding, as a 32-bit and a 64-bit copy do, are taken as they are given, and have slivers at every edge. So has a seam's polygon that only the producer masks. See also `values10/02` and `values10/03`.
-A total still counts the seam's overlap twice. A tolerance of 32 bits for all edges would move those of fine grids by several per cent of a cell. An expected failure in tests/known_issues/test_masks.py shows the first.
+**Later.** That left slivers at every edge between a 32-bit and a 64-bit copy. ../single-precision-edges.md removes them.

@@ -16,3 +16,6 @@ every shard agrees. One with neither is refused.
 since a coast does the same.
 
 **Test.** `tests/plan/test_maps_keep_their_word.py`.
+
+**Later.** Too little is refused too, unless the map masks that source. A map with a coast must say `map_method`. The test for second order
+still looks only for too much: otherwise an unlabelled second-order map with a coast would pass for a patch map.

@@ -68,3 +68,13 @@ The refusal also caught a first-order map: see `values7/03`.
 
 **Why the rest stays.** By the time of the edit, the other ranks have returned that read at second order, and the refused ranks have no right value of that order. So no weights can make
 the read one. Only a rewind can, and demanding one would leave a run without checkpoints with no way on.
+
+**The last fix: every rank refuses, or none.** Each consumer rank with sources gets one more row from each producer rank, a *witness*. It is a sum over
+that rank's sources of the whole map's slopes, of which only the count is used. A read is refused unless all witnesses have one whole count. A masked
+source is likewise judged on the whole map. The exception for edits is gone.
+
+- A field group of its own, as a budget has, was not built. Groups depend on the run file alone, so every input with a map would have paid for it, and stored plans would not have fitted.
+- With equal weights, a mean in which half the cells were valid twice and half never would look like all valid once. So the weights are irregular. The check of each row stays behind it.
+
+It costs each producer shard a pass over its cells for each consumer shard, which was not timed, and every rank waits for every producer. It also refuses more: a
+source that only masked or unowned targets use, and a `min` or `max` whose sources were valid unequally often. A run that 0.5.0 left with a half-refused read must make its edit with 0.5.0, or rename the input.

@@ -1,6 +1,6 @@
 # A rounded seam still leaks for totals, model areas and masked polygons
 
-`values10/07`, open.
+`values10/07`
 
 **Found by** an independent tester (a model) of the fixes to values.
 
@@ -10,4 +10,6 @@
 
 **Tried.** Copying each cell, as for other fields. That moved the error to the last column: see `values10/02`.
 
-**Test.** An expected failure in tests/known_issues/test_masks.py.
+**Fix.** The target's edge is moved onto the source's: see ../single-precision-edges.md.
+
+**Test.** `tests/plan/test_single_precision.py`.
