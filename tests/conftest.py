@@ -7,6 +7,7 @@ from hypothesis import settings
 from hypothesis.internal.conjecture import providers
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+os.environ["GRIDLINK_DISPOSABLE"] = "1"  # Small disks are made of tmpfs, and /tmp may be one.
 # A script that starts pytest with & has it ignore SIGINT, and the tests' children would too.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 pytest.register_assert_rewrite("tests.harness", "tests.runs.mishaps", "tests.runs.stories")

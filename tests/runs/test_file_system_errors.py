@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import tempfile
 from unittest.mock import Mock, patch
 
 import pytest
@@ -11,6 +12,8 @@ from gridlink.broker.disk import FolderDisk
 from gridlink.broker.state.blob import Blob, MemoryBudget, Place
 from gridlink.broker.storage.ack_mark import read_marks
 from gridlink.broker.storage.batch import Batch
+from gridlink.config.runfile import parse
+from gridlink.errors import ConfigError
 from gridlink.wire.body import Body
 from gridlink.wire.folder import RunManifest
 from tests.harness import gridlink_command, wait_until
@@ -158,3 +161,17 @@ def test_a_file_is_looked_at_twice_before_its_bytes_count_as_lost(tmp_path, cont
         file.write_bytes(content)
     with patch("time.sleep", lambda _: file.write_bytes(b"piece")):
         assert FolderDisk(tmp_path).read("s", 1, 0, 5).tobytes() == b"piece"
+
+
+@pytest.mark.parametrize("part", ["", "data", "data/b1"])
+def test_a_folder_in_memory_is_refused_unless_the_run_is_disposable(start_run, monkeypatch, part):
+    monkeypatch.delenv("GRIDLINK_DISPOSABLE", raising=False)
+    run = start_run(pair(), up=False)
+    (run.dir / part).parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        (run.dir / part).symlink_to(place)
+        with pytest.raises(ConfigError, match=r"is in memory .* `storage\.disposable = true`"):
+            run.up()
+        assert not run.folder.manifest_file.exists()
+        run.spec = parse("storage.disposable = true\n" + pair())
+        run.up().down()

@@ -42,6 +42,7 @@ from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import LocalCells, Registration, grid_label, register
+from gridlink.util.file_errors import StrictPath
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import STOPPED
@@ -85,7 +86,10 @@ def join(
 
         def replay(grids: Grids) -> Link:
             return ReplayLink(
-                Path(recording), component, rank, lambda s: _register(s, grids, cells, halo, 0)[0]
+                StrictPath(recording),
+                component,
+                rank,
+                lambda s: _register(s, grids, cells, halo, 0)[0],
             )
 
         try:
@@ -94,7 +98,7 @@ def join(
             for release in ("0.3.0", "0.4.0"):
                 # The tracks compare the digests themselves.
                 with suppress(ConfigError, KeyError), copies_unchecked():
-                    recorded = read_label(Path(recording)).run.components[component]
+                    recorded = read_label(StrictPath(recording)).run.components[component]
                     return _on_its_grids(replay, grid, component, recorded, lambda _: True, release)
             raise
     folder = find_folder(run)
@@ -216,7 +220,7 @@ def enter(
         if recording := "" if guest else os.environ.get(RECORD):
             from gridlink.client.offline.replay import claim_recording, recorder
 
-            claim_recording(Path(recording), locator.folder, run, component)
+            claim_recording(StrictPath(recording), locator.folder, run, component)
         writers = {name: PieceWriter(output, registration) for name, output in spec.outputs.items()}
         session = Session(poller, locator)
         patience = max(session.patience, _START_PATIENCE)
@@ -256,7 +260,7 @@ def enter(
             session.wait(session.submit(m.GetOldestRead(input), m.OldestRead))
         if recording:
             make_link = recorder(
-                Path(recording), locator.folder, run, component, rank, registration
+                StrictPath(recording), locator.folder, run, component, rank, registration
             )
     except BaseException as error:
         poller.close()

@@ -77,7 +77,8 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
             merges=old.merges and matched(merge, old.merges, new.merges or {}),
         )
 
-    settings = "lost", "stalled", "memory", "durability", "tls", "keep_checkpoints", "end"
+    storage = "memory", "durability", "disposable", "keep_checkpoints"
+    settings = "lost", "stalled", "tls", "end", *storage
     updated = replace(stored, **{key: getattr(run, key) for key in settings})
     components = matched(component, stored.components, run.components)
     return with_gains(replace(updated, components=components), run)

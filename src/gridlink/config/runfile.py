@@ -77,7 +77,7 @@ def from_table(root: Table) -> RunSpec:
     run, timeouts, storage = root.table("run"), root.table("timeouts"), root.table("storage")
     run.allow("name", "start", "calendar", "begin", "end")
     timeouts.allow("lost", "stalled")
-    storage.allow("memory", "durability", "keep_checkpoints")
+    storage.allow("memory", "durability", "disposable", "keep_checkpoints")
     network = root.table("network")
     network.allow("tls")
     default = RunSpec(components={})
@@ -94,6 +94,7 @@ def from_table(root: Table) -> RunSpec:
         stalled=timeouts.read("stalled", _timeout, default.stalled),
         memory=storage.read("memory", quantities.size, default.memory),
         durability=storage.choice("durability", ("auto", "memory", "disk"), default.durability),
+        disposable=storage.flag("disposable"),
         tls=network.flag("tls"),
         keep_checkpoints=storage.number("keep_checkpoints", default.keep_checkpoints, 1, MAX_CUTS),
         components=_components(root, begin, end),

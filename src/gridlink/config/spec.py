@@ -209,6 +209,8 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     stalled: float = 900.0
     memory: int = 2 << 30
     durability: Literal["auto", "memory", "disk"] = "auto"
+    disposable: bool = False
+    """Whether its folder may be in memory."""
     tls: bool = False
     keep_checkpoints: Annotated[int, Meta(ge=1, le=MAX_CUTS)] = 2
     """How many cuts are kept, beside the run's beginning."""

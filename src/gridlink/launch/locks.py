@@ -21,6 +21,7 @@ import psutil
 
 from gridlink.errors import ConfigError
 from gridlink.util.file_errors import outwaiting
+from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, local_address
 
 FORK_SERVER = "gridlink-nurse"
@@ -111,12 +112,10 @@ def was_supervised(folder: RunFolder) -> bool:
 
 def require_shared_locks(folder: RunFolder) -> None:
     """For a folder with the coordinator's store, which a job on another node might use too."""
-    path = folder.path.resolve()
-    mounts = [m for m in psutil.disk_partitions(all=True) if path.is_relative_to(m.mountpoint)]
-    mount = max(reversed(mounts), key=lambda mount: len(mount.mountpoint), default=None)
-    if mount and (local := _LOCAL_LOCKS.intersection(mount.opts.split(","))):
+    mount = mounts_of([folder.path]).get(folder.path)
+    if mount and (local := _LOCAL_LOCKS.intersection(mount.options)):
         raise ConfigError(
-            f"{folder.path} is on {mount.mountpoint}, which is mounted with `{min(local)}`. Other "
+            f"{folder.path} is on {mount.point}, which is mounted with `{min(local)}`. Other "
             f"nodes do not see its locks, so two jobs could use the folder at once. {_REMEDY}"
         )
 

@@ -1,6 +1,7 @@
 """What a job takes from its run file, when the folder holds a run."""
 
 import logging
+import os
 import re
 
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from gridlink.launch.redecompose.export import (
     has_store,
     refuse_earlier_carryovers,
 )
+from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, RunManifest
 
 log = logging.getLogger(__name__)
@@ -29,6 +31,7 @@ def begin_job(
     folder: RunFolder, manifest: RunManifest, token: str | None = None, apart: bool = False
 ) -> None:
     """The last step of every launcher before its brokers start. It must have the folder's turn."""
+    _require_disks(manifest.run, folder)
     if apart and folder.manifest_file.exists():
         manifest = replace(manifest, left_by_0_4=folder.manifest().left_by_0_4)
     is_upgraded = is_left_by_0_4(folder)
@@ -37,6 +40,21 @@ def begin_job(
         note_unknown(folder, manifest.run)
     if folder.stopped_file.exists():
         folder.stopped_file.replace(folder.resumed_file)
+
+
+def _require_disks(run: RunSpec, folder: RunFolder) -> None:
+    """On a node with no disk, /tmp is in memory. A data folder may be a link that leads there."""
+    if run.disposable or os.environ.get("GRIDLINK_DISPOSABLE") == "1":
+        return
+    data = folder.data_dir("")
+    for path, mount in mounts_of([folder.path, data, *data.glob("*")]).items():
+        if mount.is_in_memory:
+            raise ConfigError(
+                f"{path} is in memory ({mount.kind} at {mount.point}), so saved steps and "
+                "checkpoints would be lost with it. Use a folder on a disk or on a shared file "
+                "system. If the run may be lost, set `storage.disposable = true` in the run file, "
+                "or GRIDLINK_DISPOSABLE=1."
+            )
 
 
 def resumed(run: RunSpec, folder: RunFolder, joins: bool = False) -> RunSpec:

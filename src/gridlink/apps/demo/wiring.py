@@ -101,6 +101,7 @@ BUDGETS = {"ocean": "air", "atmosphere": "sea"}
 
 def run_file(scenario: Scenario, command: str = _COMMAND) -> str:
     lines = ["[run]", 'name = "halvard"', f'start = "{START}"', f'calendar = "{CALENDAR}"']
+    lines += ["", "[storage]", "disposable = true"]
     if scenario.tls:
         lines += ["", "[network]", "tls = true"]
     for component in scenario.components:
