@@ -21,17 +21,21 @@ def command(
     """Validate a run file or a namcouple and show how it was understood."""
     from gridlink.config.description import describe
     from gridlink.config.inputs import refuse_unheeded
-    from gridlink.config.runfile import load
     from gridlink.errors import ConfigError
     from gridlink.oasis import description, namcouple
+    from gridlink.oasis.supervised import MixedRunFile
     from gridlink.plan.file_check import check_files
-    from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.wire.folder import RunFolder
 
     if namcouple.is_namcouple(run_file):
-        lines = description.describe(namcouple.load(run_file), run_file.parent)
-        return typer.echo("\n".join([*lines, f"{run_file} is valid."]))
-    run = load(run_file, why_no_shares)
+        return typer.echo(description.describe(run_file))
+    if (mixed := MixedRunFile(run_file)).models:
+        typer.echo(description.describe(mixed.namcouple_file))
+        return typer.echo(
+            f"`gridlink run` checks the rest of {run_file}, once it has learnt the fields of "
+            f"{', '.join(mixed.models)}."
+        )
+    run = mixed.load()
     if not folder and (usual := os.environ.get("GRIDLINK_RUN")):
         folder = Path(usual) if RunFolder(usual).manifest_file.exists() else None
     typer.echo(describe(run))

@@ -74,24 +74,25 @@ def command(
     from gridlink import RunHandle
     from gridlink.apps.monitor.history import recording
     from gridlink.config.quantities import wall_duration
-    from gridlink.config.runfile import load
     from gridlink.launch import supervisor
     from gridlink.launch.launcher import Launcher, LocalLauncher
     from gridlink.launch.slurm.allocation import Allocation
     from gridlink.launch.slurm.job import in_allocation
-    from gridlink.plan.vectors_and_totals import why_no_shares
+    from gridlink.oasis.supervised import MixedRunFile
     from gridlink.wire.folder import RunFolder
 
-    run = load(run_file, why_no_shares)
+    described = MixedRunFile(run_file)
+    native = None if described.models else described.load()
     try:
         margin = wall_duration(stop_before) if stop_before else None
     except ValueError as error:
         raise typer.BadParameter(str(error), param_hint="--stop-before") from None
     if folder is None:
         Path("gridlink-runs").mkdir(exist_ok=True)
-        prefix = f"{run.name}-{time.strftime('%Y%m%d-%H%M%S')}-"
+        prefix = f"{native.name if native else 'oasis'}-{time.strftime('%Y%m%d-%H%M%S')}-"
         folder = Path(tempfile.mkdtemp(prefix=prefix, dir="gridlink-runs"))
     place = RunFolder(folder)
+    run = native or described.rehearse(place, can_restart=restarts > 0)
 
     def job(redecompose: bool, repeatable: bool) -> int:
         launcher: Launcher
@@ -109,5 +110,6 @@ def command(
     if (status := job(redecompose, repeatable=True)) == supervisor.AGAIN:
         status = job(redecompose=False, repeatable=False)
     if not status:
+        described.finish()
         typer.echo("gridlink: All components finished.", err=True)
     raise typer.Exit(status)

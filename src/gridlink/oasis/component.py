@@ -1,6 +1,7 @@
 """One rank of an OASIS model, from `oasis_init_comp` to `oasis_terminate`."""
 
 import os
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -10,16 +11,16 @@ from numpy.typing import NDArray
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.oasis import namcouple, restarts
-from gridlink.oasis.connection import Connection, say
 from gridlink.oasis.definitions import BOTH, IN, OUT, Definitions, GridPart, Share, Variable
 from gridlink.oasis.entries import Info, Namcouple
-from gridlink.oasis.field_files import Site
+from gridlink.oasis.exchange.connection import Connection, say
+from gridlink.oasis.exchange.field_files import Site
+from gridlink.oasis.exchange.receiver import Receiver
+from gridlink.oasis.exchange.sender import Sender
+from gridlink.oasis.exchange.team import Team
 from gridlink.oasis.given_run import GivenRun
 from gridlink.oasis.own_run import OwnRun
-from gridlink.oasis.receiver import Receiver
 from gridlink.oasis.roles import Role, Store
-from gridlink.oasis.sender import Sender
-from gridlink.oasis.team import Team
 from gridlink.oasis.world import World
 
 UNCOUPLED = -1
@@ -39,14 +40,10 @@ class Field(NamedTuple):
     def put(self, time: int, arrays: list[NDArray[Any] | None], write_restart: bool) -> Info:
         if not self.senders:
             raise UsageError("the namcouple does not have this field as a source.")
-        code = Info.OK
-        for sender in self.senders:
-            done = sender.put(self.name, time, self._stacked(arrays, sender), write_restart)
-            if done is Info.OUTPUT:
-                code = _WITH_OUTPUT.get(code, done)
-            elif done is not Info.OK and (done is not Info.REDUCED or code is Info.OK):
-                code = done
-        return code
+        return _one_code(
+            sender.put(self.name, time, self._stacked(arrays, sender), write_restart)
+            for sender in self.senders
+        )
 
     def get(self, time: int, array: NDArray[Any]) -> Info:
         if not self.receivers:
@@ -54,10 +51,7 @@ class Field(NamedTuple):
         return self.receivers[0].get(self.name, time, self._shaped(array))
 
     def inquire(self, time: int) -> Info:
-        due = [sender.entry for sender in self.senders if sender.is_due(time)]
-        if any(entry.is_written for entry in due):
-            return Info.SENT_AND_OUTPUT if any(entry.travels for entry in due) else Info.OUTPUT
-        return Info.SENT if due else Info.OK
+        return _one_code(sender.inquire(time) for sender in self.senders)
 
     def _stacked(self, arrays: list[NDArray[Any] | None], sender: Sender) -> Floats:
         """As many of a put's arrays as the entry's map takes. An absent one is 0."""
@@ -75,6 +69,17 @@ class Field(NamedTuple):
                 f"the array has {array.size} values, but this rank has {cells} cells{bundle}."
             )
         return array[: levels * cells].reshape(self.shape)
+
+
+def _one_code(of_entries: Iterable[Info]) -> Info:
+    """The last entry that is due decides, but OUTPUT only adds to what an earlier one did."""
+    code = Info.OK
+    for done in of_entries:
+        if done is Info.OUTPUT:
+            code = _WITH_OUTPUT.get(code, done)
+        elif done is not Info.OK and (done is not Info.REDUCED or code is Info.OK):
+            code = done
+    return code
 
 
 class Component:

@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from gridlink.oasis.entries import End, Entry, Linear, Namcouple
-from gridlink.oasis.maps import find_map
+from gridlink.oasis.namcouple import load
+from gridlink.oasis.planning.maps import find_map
 
 _REDUCTIONS = {"AVERAGE": "mean", "ACCUMUL": "sum", "T_MIN": "least", "T_MAX": "greatest"}
 _CONSERVS = {
@@ -17,8 +18,12 @@ _CONSERVS = {
 }
 
 
-def describe(namcouple: Namcouple, home: Path) -> Iterator[str]:
-    """`home` is where the job's files are looked for."""
+def describe(path: Path) -> str:
+    """The job's other files are looked for beside it."""
+    return "\n".join([*_lines(load(path), path.parent), f"{path} is valid."])
+
+
+def _lines(namcouple: Namcouple, home: Path) -> Iterator[str]:
     yield f"A job runs from 0 to {namcouple.runtime} s."
     for entry in namcouple.entries:
         ends = {"INPUT": [entry.target], "OUTPUT": [entry.source]}

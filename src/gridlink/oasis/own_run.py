@@ -18,9 +18,9 @@ from msgspec import Struct
 from gridlink.errors import GridlinkError
 from gridlink.launch.broker_config import EVERYWHERE, LOOPBACK, BrokerConfig, address_facing
 from gridlink.oasis import keeper, restarts
-from gridlink.oasis.connection import say
 from gridlink.oasis.definitions import Definitions, Model
 from gridlink.oasis.entries import Namcouple
+from gridlink.oasis.exchange.connection import say
 from gridlink.oasis.mpi import Comm
 from gridlink.oasis.roles import Role, Store
 from gridlink.util.logs import open_log, tail
@@ -116,7 +116,7 @@ class OwnRun:
         from gridlink.config.document import Document, Table
         from gridlink.config.runfile import from_table
         from gridlink.launch.resume import begin_job, resumed
-        from gridlink.oasis.wiring import Wiring, run_name
+        from gridlink.oasis.planning.wiring import Wiring, run_name
 
         models: dict[str, Model] = {}
         for name in dict.fromkeys(own.component for own in definitions):
@@ -131,7 +131,7 @@ class OwnRun:
             run = from_table(Table(document, (), {**settings, "components": components}))
             begin_job(folder, RunManifest(run=resumed(run, folder), seeds=[seed], outer_seed=seed))
             say(f"This job's run is in {folder.path}")
-        return str(folder.path), roles
+        return str(folder.path), {models[name].name: role for name, role in roles.items()}
 
     def _start_keeper(self, orders: keeper.Orders) -> None:
         from gridlink.launch.local import await_brokers

@@ -41,14 +41,19 @@ def by_distance(distances: Floats, used: Bools) -> Floats:
     return _shares(np.where(touches.any(axis=1, keepdims=True), touches, nearness))
 
 
-def by_gaussian(distances: Floats, used: Bools, neighbours: Floats, variance: float) -> Floats:
-    """Shares that go by exp(-d² / 2vD²). D is the mean distance between the used neighbours."""
+def spacing(neighbours: Floats, used: Bools) -> Floats:
+    """For each point, the mean distance between two of its used neighbours."""
     total, pairs = np.zeros((2, len(used)))
     for a, b in combinations(range(used.shape[1]), 2):
         both = used[:, a] & used[:, b]
         total += both * arcs(neighbours[:, a], neighbours[:, b])
         pairs += both
-    width = 2 * variance * np.maximum(total / np.maximum(pairs, 1), _TIE) ** 2
+    return np.asarray(total / np.maximum(pairs, 1))
+
+
+def by_gaussian(distances: Floats, used: Bools, scale: Floats, variance: float) -> Floats:
+    """Shares that go by exp(-d² / 2vD²), where D is each point's `scale`."""
+    width = 2 * variance * np.maximum(scale, _TIE) ** 2
     squares = np.where(used, distances**2, np.inf)
     # Taken from the nearest, so that a narrow bell does not round all of them to 0.
     beyond = squares - squares.min(axis=1, keepdims=True, initial=np.pi**2)

@@ -16,8 +16,8 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
 from gridlink.oasis import netcdf, restarts
 from gridlink.oasis.entries import Namcouple
+from gridlink.oasis.exchange.team import Team
 from gridlink.oasis.roles import Port, Store
-from gridlink.oasis.team import Team
 from gridlink.regrid import fixup
 
 Fields = Mapping[str, Floats]

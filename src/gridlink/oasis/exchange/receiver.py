@@ -6,13 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.errors import UsageError
-from gridlink.oasis.clock import Clock
-from gridlink.oasis.connection import Connection
 from gridlink.oasis.entries import Info
-from gridlink.oasis.field_files import FieldFiles, Fields, Site
+from gridlink.oasis.exchange.clock import Clock
+from gridlink.oasis.exchange.connection import Connection
+from gridlink.oasis.exchange.field_files import FieldFiles, Fields, Site
+from gridlink.oasis.exchange.stages import Conservation, scaled
+from gridlink.oasis.exchange.team import Team
 from gridlink.oasis.roles import Port
-from gridlink.oasis.stages import Conservation, scaled
-from gridlink.oasis.team import Team
 
 
 class Receiver:
@@ -39,7 +39,9 @@ class Receiver:
         into[...] = self._unread.pop(field)[0]
         if self.entry.status == "INPUT":
             return Info.INPUT
-        return Info.RECEIVED_AND_OUTPUT if self.entry.is_written and is_first else Info.RECEIVED
+        # The first field to be read writes the group's files, and a bundle has its last's code.
+        wrote = self.entry.is_written and is_first and self.port.levels[field] == 1
+        return Info.RECEIVED_AND_OUTPUT if wrote else Info.RECEIVED
 
     @property
     def has_gets_left(self) -> bool:

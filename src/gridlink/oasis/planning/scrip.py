@@ -2,11 +2,12 @@
 
 import numpy as np
 
+from gridlink.errors import ConfigError
 from gridlink.grids import polygons
 from gridlink.grids.arrays import Floats, Ints, dot, sums
 from gridlink.oasis.entries import Scrip
-from gridlink.oasis.grid_files import FileGrid
-from gridlink.oasis.maps import Links
+from gridlink.oasis.planning.grid_files import FileGrid
+from gridlink.oasis.planning.maps import Links
 from gridlink.regrid import clipping, neighbours, separable, stencils
 
 
@@ -46,7 +47,9 @@ def _by_neighbours(
     near, distances = neighbours.search(target.points[cells], source.points, count)
     used = source.unmasked[near]
     if variance:
-        shares = neighbours.by_gaussian(distances, used, source.points[near], variance)
+        shares = neighbours.by_gaussian(
+            distances, used, neighbours.spacing(source.points[near], used), variance
+        )
     else:
         shares = neighbours.by_distance(distances, used)
     return _links(cells, near, shares).where(used.ravel())
@@ -58,9 +61,7 @@ def _locally_conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> L
     points = target.points[takers]
     near, distances = neighbours.search(source.points[givers], points, scrip.neighbours)
     used = np.ones(near.shape, bool)
-    if scrip.method == "LOCCGAUS":
-        shares = neighbours.by_gaussian(distances, used, points[near], scrip.variance)
-    elif scrip.method == "LOCCDIST":
+    if scrip.method == "LOCCDIST":
         shares = neighbours.by_distance(distances, used)
     else:
         shares = used / used.sum(axis=1, keepdims=True)
@@ -82,7 +83,11 @@ def _interpolating(scrip: Scrip, source: FileGrid, target: FileGrid, periodic: b
         links = at_sea(*found[:2], found.bicubic() if is_cubic else found.bilinear())
     else:
         found = stencils.on_reduced(source.centres, target.centres)
-        links = at_sea(*found[:2], found.bilinear())
+        used = source.unmasked[found.corners] & target.unmasked[found.targets, None]
+        apart = neighbours.arcs(target.points[found.targets, None], source.points[found.corners])
+        by_coast = neighbours.by_distance(apart, used)  # Here only the four centres count.
+        weights = np.where(used.all(axis=1, keepdims=True), found.bilinear(), by_coast)
+        links = _links(*found[:2], weights).where(used.ravel())
         if is_cubic:
             cubic = at_sea(*stencils.cubic_on_reduced(source.centres, target.centres))
             links = cubic.joined(links.where(~np.isin(links.targets, cubic.targets)))
@@ -103,6 +108,11 @@ def _conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
     if scrip.normalization.startswith("FRAC"):
         scale /= sums(row, rows.weights, len(ours))[row]
     if scrip.normalization.endswith("TR"):
+        if max(source.areas[theirs.index].max(), target.areas[ours.index].max()) > 4 * np.pi:
+            raise ConfigError(
+                f"{scrip.normalization} needs areas.nc in square radians. With other units, OASIS "
+                "leaves out its correction: for those numbers, name a normalization without TR."
+            )
         scale *= (source.areas[theirs.index] / theirs.area())[place]
         scale *= (ours.area() / target.areas[ours.index])[row]
     return Links(ours.index[row], rows.sources, weights * scale[:, None])

@@ -4,14 +4,16 @@ import numpy as np
 
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
-from gridlink.oasis.clock import Clock
-from gridlink.oasis.connection import Connection, say
 from gridlink.oasis.entries import Info
-from gridlink.oasis.field_files import FieldFiles, Fields, Site
+from gridlink.oasis.exchange.clock import Clock
+from gridlink.oasis.exchange.connection import Connection, say
+from gridlink.oasis.exchange.field_files import FieldFiles, Fields, Site
+from gridlink.oasis.exchange.stages import Conservation, Window, scaled
+from gridlink.oasis.exchange.team import Team
 from gridlink.oasis.restarts import Variables
 from gridlink.oasis.roles import Port
-from gridlink.oasis.stages import Conservation, Window, scaled
-from gridlink.oasis.team import Team
+
+_CODES = {"EXPORTED": Info.SENT, "EXPOUT": Info.SENT_AND_OUTPUT, "OUTPUT": Info.OUTPUT}
 
 
 class Sender:
@@ -21,6 +23,7 @@ class Sender:
         self._files = FieldFiles(port, team, site)
         self._conservation = Conservation(port, team, site.store) if port.sums_stream else None
         self._reduces = entry.reduction != "INSTANT"
+        self._between = Info.REDUCED if self._reduces else Info.OK
         self._clocks = {f: Clock(entry.period, entry.lag, self._runtime) for f in port.levels}
         self._windows = {
             field: Window(entry.reduction, (port.sets, levels, len(team.cells)))
@@ -39,22 +42,22 @@ class Sender:
             for field, count in counts.items():
                 self._windows[field].total, self._windows[field].count = totals[field], count
 
-    def is_due(self, time: int) -> bool:
-        return time + self.entry.lag >= 0 and (time + self.entry.lag) % self.entry.period == 0
+    def inquire(self, time: int) -> Info:
+        arrival = time + self.entry.lag
+        is_due = arrival >= 0 and arrival % self.entry.period == 0
+        return _CODES[self.entry.status] if is_due else Info.OK
 
     def put(self, field: str, time: int, values: Floats, write_restart: bool) -> Info:
         window, is_due = self._windows[field], self._clocks[field].strikes(time)
         if field in self._ready:
             raise self._left_behind(field)
-        if time + self.entry.lag < 0:
-            return Info.OK
         is_last = len(self._ready) == len(self._windows) - 1
         if self._reduces or (is_due and not is_last):
             window.add(values)
         if not is_due:
-            if write_restart and self._reduces:
+            if write_restart:
                 self._files.write_restart_now(f"TA{time:09d}_", self._open_windows())
-            return Info.REDUCED if self._reduces else Info.OK
+            return self._between
         self._ready[field] = window.close() if window.count else values
         if not is_last:
             return Info.AWAITS_GROUP
@@ -81,10 +84,9 @@ class Sender:
             self._put(time + entry.lag, fields)
         if entry.source.checked:
             self._files.write_figures("CHECKIN", time, fields)
-        if not entry.is_written:
-            return Info.SENT
-        self._files.write_output(time, fields, entry.number)
-        return Info.SENT_AND_OUTPUT if entry.travels else Info.OUTPUT
+        if entry.is_written:
+            self._files.write_output(time, fields, entry.number)
+        return _CODES[entry.status]
 
     def _put(self, arrival: int, fields: Fields) -> None:
         port, put = self.port, self._connection.put
@@ -99,11 +101,12 @@ class Sender:
             put(port.sums_stream, arrival, {"sums": self._conservation.measure(fields)[:, None]})
 
     def _keep(self, time: int, fields: Fields) -> Info:
+        if is_written := self.entry.is_written:
+            self._files.write_output(time, fields, self.entry.number)
+        if time + self.entry.lag > self._runtime:  # No get of the next job would take it.
+            return Info.OUTPUT if is_written else self._between
         self._for_next_job = {field: values.copy() for field, values in fields.items()}
-        if not self.entry.is_written:
-            return Info.TO_RESTART
-        self._files.write_output(time, fields, self.entry.number)
-        return Info.TO_RESTART_AND_OUTPUT
+        return Info.TO_RESTART_AND_OUTPUT if is_written else Info.TO_RESTART
 
     def _open_windows(self) -> Variables:
         totals = {field: window.so_far() for field, window in self._windows.items()}

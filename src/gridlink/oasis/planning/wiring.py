@@ -18,11 +18,12 @@ from msgspec.structs import replace
 from gridlink.errors import ConfigError
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
-from gridlink.oasis import netcdf, scrip
+from gridlink.oasis import netcdf
 from gridlink.oasis.definitions import IN, OUT, Model
 from gridlink.oasis.entries import End, Entry, Namcouple
-from gridlink.oasis.grid_files import FileGrid, write_grids
-from gridlink.oasis.maps import Links, find_map, read_map, store_map
+from gridlink.oasis.planning import scrip
+from gridlink.oasis.planning.grid_files import FileGrid, write_grids
+from gridlink.oasis.planning.maps import Links, find_map, read_map, store_map
 from gridlink.oasis.roles import Domain, Port, Role, Store
 from gridlink.regrid.mapfile import AS_WRITTEN
 
@@ -87,7 +88,7 @@ class Wiring:
             for name, model in models.items()
             if model.variables
         ]
-        self.roles = {party.model.name: party.role for party in self._parties}
+        self.roles = {party.role.name: party.role for party in self._parties}
         write_grids(home, models.values(), namcouple.file_format)
         for entry in namcouple.entries:
             try:

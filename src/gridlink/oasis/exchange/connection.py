@@ -12,8 +12,8 @@ from gridlink.client.join import join
 from gridlink.client.link import Link
 from gridlink.errors import PeerStalled
 from gridlink.grids.arrays import Floats
+from gridlink.oasis.exchange.team import Team
 from gridlink.oasis.roles import Role, Store
-from gridlink.oasis.team import Team
 
 T = TypeVar("T")
 

@@ -5,9 +5,9 @@ import numpy as np
 from gridlink.errors import OutOfRange
 from gridlink.grids.arrays import Floats
 from gridlink.oasis.entries import Conserv, Linear, Reduction
-from gridlink.oasis.field_files import Fields
+from gridlink.oasis.exchange.field_files import Fields
+from gridlink.oasis.exchange.team import Team
 from gridlink.oasis.roles import Port, Store
-from gridlink.oasis.team import Team
 from gridlink.regrid import fixup
 
 _FOLDS = {"AVERAGE": np.add, "ACCUMUL": np.add, "T_MIN": np.minimum, "T_MAX": np.maximum}

@@ -1,0 +1,1 @@
+"""What each rank does in `oasis_put` and `oasis_get`."""
