@@ -1,5 +1,7 @@
 """One plan serves an input's earlier fields and today's, under today's settings and gains."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -131,6 +133,33 @@ def test_so_do_those_of_a_method_that_came_unchecked_with_new_cells(story):
         job(resume(run, by("conservative"), redecompose=True), [2], [1], OVERLAPPING)
     run.down()
     assert job(resume(run, by("nearest")), [], [1, 2], OVERLAPPING) == [{"sst": 300}] * 2
+
+
+@pytest.mark.parametrize("has_read", [False, True])
+def test_no_read_has_two_methods_if_only_one_shard_refused_the_first(story, has_read):
+    width = np.where(_LAT < -40, 65, 60)[..., None] * [0, 1, 1, 0]
+    source = Grid.polygons(_LON[..., None] + width, np.add.outer(_LAT, [0, 0, 40, 40]))
+
+    def halved(method):
+        return by(method).replace("air]\nranks = 1", "air]\nranks = 2")
+
+    def links():
+        rows = GRID.index[:1], GRID.index[-1:]
+        ranks = [run.link("air", k, broker=f"b{k}", cells=rows[k]) for k in (0, 1)]
+        return run.link("ocean", grid=source), *ranks
+
+    run = story(halved("conservative"))
+    ocean, south, north = links()
+    ocean.put("out", 0, {"sst": np.ones(GRID.shape)})
+    assert north.coverage("in").any()
+    if has_read:
+        north.get("in", 0, timeout=PATIENCE)
+    with pytest.raises(ConfigError, match="overlap"):
+        south.get("in", 0, timeout=PATIENCE)
+    north.close(), run.down(), resume(run, halved("nearest"))
+    _, south, _ = links()
+    with pytest.raises(ConfigError, match="overlap") if has_read else nullcontext():
+        assert south.get("in", 0, timeout=PATIENCE)["sst"].mean() == 1
 
 
 @pytest.mark.parametrize("way", ["in two edits", "at once", "the vector was gained"])
