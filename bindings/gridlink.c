@@ -266,6 +266,11 @@ gridlink_status gridlink_window(gridlink_link *link, const char *input, int64_t 
                          handle_of, link, text_of, input);
 }
 
+gridlink_status gridlink_repeated(gridlink_link *link, const char *input, bool *repeated) {
+    return gridlink_call(take_truth, repeated, "repeated", "(O&O&)", handle_of, link, text_of,
+                         input);
+}
+
 gridlink_status gridlink_budget_from(gridlink_link *link, const char *input, const char *field,
                                      const gridlink_array *sent, const gridlink_array *received) {
     return gridlink_call(NULL, NULL, "budget", "(O&O&O&O&O&)", handle_of, link, text_of, input,

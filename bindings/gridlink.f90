@@ -71,7 +71,7 @@ module gridlink
     generic :: checkpoint => checkpoint_int32, checkpoint_int64
     generic :: attach => attach_one, attach_several
     procedure :: restart_time, end_time, next_time, close, window, budget, has_sources, explain, timing
-    procedure :: detach, part_fraction, coverage, levels => link_levels
+    procedure :: detach, repeated, part_fraction, coverage, levels => link_levels
     procedure :: abort => link_abort, component => link_component
     procedure :: rank => link_rank, ranks => link_ranks
     procedure, private :: attach_one, attach_several
@@ -362,6 +362,17 @@ contains
     integer(int64) :: times(2)
     times = 0
     call settle(c_window(link%handle, terminated(input), times(1), times(2)), status)
+  end function
+
+  !> Whether an earlier process of this rank may have got that read too.
+  logical function repeated(link, input, status)
+    class(gridlink_link), intent(in) :: link
+    character(*), intent(in) :: input
+    integer, intent(out), optional :: status
+    integer(c_int8_t) :: truth
+    truth = 0
+    call settle(c_repeated(link%handle, terminated(input), truth), status)
+    repeated = truth /= 0
   end function
 
   !> This rank's share of a field's integrals: scalars, or one for each level.

@@ -172,6 +172,8 @@ GRIDLINK_CHECKED gridlink_wait(gridlink_receipt receipt);
 /* Of the input's last get: the times of its first and last put. */
 GRIDLINK_CHECKED gridlink_window(gridlink_link *link, const char *input, int64_t *first,
                                  int64_t *last);
+/* Of the input's last get: whether an earlier process of this rank may have got that read too. */
+GRIDLINK_CHECKED gridlink_repeated(gridlink_link *link, const char *input, bool *repeated);
 /* Of the input's last get: this rank's share of a field's integrals, one for each level. */
 GRIDLINK_CHECKED gridlink_budget(gridlink_link *link, const char *input, const char *field,
                                  gridlink_array sent, gridlink_array received);

@@ -220,6 +220,13 @@ module gridlink_c
       integer(c_int64_t), intent(inout) :: first, last
     end function
 
+    integer(c_int) function c_repeated(link, input, truth) bind(c, name="gridlink_repeated")
+      import
+      type(c_ptr), value :: link
+      character(kind=c_char), intent(in) :: input(*)
+      integer(c_int8_t), intent(inout) :: truth
+    end function
+
     integer(c_int) function c_budget(link, input, field, sent, received) &
         bind(c, name="gridlink_budget_from")
       import

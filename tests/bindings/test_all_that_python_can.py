@@ -98,6 +98,7 @@ def test_a_wind_along_the_grids_axes_arrives_as_east(fc, start_run, tmp_path):
         "guest": f"look {10 * np.cos(np.radians(8)):.4f}",
         "early": "3",
         "window": "30 60",
+        "repeated": "F",
         "truths": "1 1 0",
         "bits": f"{true} 0 {true} 0",
     }

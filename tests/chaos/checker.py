@@ -268,6 +268,20 @@ def no_read_is_skipped_or_doubled(history):
                 yield f"{consumer} rank {rank} never read {name} at {gaps[:5]}"
 
 
+def a_read_that_comes_again_is_marked(history):
+    """Unless a power cut has taken the reads of a run that does not sync them."""
+    synced = history.workload.durability == "disk"
+    for consumer, name, _ in history.inputs(guest=[False]):
+        for lives in history.of(consumer):
+            made = set()
+            for life in lives:
+                for call in filter(lambda call: call.seen, life.made("get", name)):
+                    read = call.step, 0 if synced else life.birth.power_cuts
+                    if read in made and not call.seen.repeated:
+                        yield f"{life} got {name} at {call.step} again, and was not told so"
+                    made.add(read)
+
+
 def a_replaced_life_reads_nothing(history):
     """A get that begins after a later life has joined returns no frame."""
     for lives in history.joined.values():
@@ -451,6 +465,7 @@ CHECKS = [
     a_redecomposition_changes_no_bit,
     kept_frames_do_not_change,
     no_read_is_skipped_or_doubled,
+    a_read_that_comes_again_is_marked,
     a_replaced_life_reads_nothing,
     replays_are_told_apart,
     puts_wait_for_slow_consumers,

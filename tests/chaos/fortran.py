@@ -101,7 +101,9 @@ class FortranLink:
         self._call("get", input, t, -1 if timeout is None else timeout)
         window = self._call("window_first", input), self._call("window_last", input)
         self._arrays.seek(0)
-        return Frame(window, self._arrays, *self._sizes)
+        frame = Frame(window, self._arrays, *self._sizes)
+        frame.repeated = bool(self._call("repeated", input))
+        return frame
 
     def close(self):
         self._call("close")

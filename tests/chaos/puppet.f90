@@ -39,6 +39,8 @@ program puppet
     case ("window_first", "window_last")
       window = link%window(name, status)
       answer = window(merge(1, 2, request == "window_first"))
+    case ("repeated")
+      answer = merge(1, 0, link%repeated(name, status))
     case ("get")
       if (timeout < 0) call get()
       if (timeout >= 0) call get(timeout)

@@ -200,7 +200,7 @@ class Rank:
             seen.stamps = tuple(
                 float(np.nan_to_num(s, nan=-1)) for s in (stamps.min(), stamps.max())
             )
-        seen.digest = digest.hexdigest()
+        seen.digest, seen.repeated = digest.hexdigest(), frame.repeated
         return seen
 
     def _read_past(self, end, start):

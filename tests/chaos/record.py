@@ -42,6 +42,7 @@ class Seen(Struct):
     fractions: dict[str, bytes]
     totals: dict[str, tuple[int, float | None]]
     """Over all cells: how many are present, and the sum of value × fraction × area."""
+    repeated: bool = False
 
 
 class Call(Struct, omit_defaults=True):

@@ -70,6 +70,7 @@ class Story:
         self.replay = put(4, 100, error="ReplayMismatch")
         self.lost = Call("get", "sea", 5, 5.5, 20, "PeerLost", culprit=("ocean", 0))
         self.repeat, self.beyond = get(5, 100.2), call("get", "sea", END, 109, error="EndOfStream")
+        self.repeat.seen.repeated = True
         self.checkpoint = call("checkpoint", "", 4, 3.5)
         first = [call("join", "", 0, -1, next={OUTPUT: 0}), *map(put, range(4))]
         second = [self.join, self.replay, *(put(step, 100) for step in range(5, END))]
@@ -179,6 +180,9 @@ SPOILERS = {
             setattr(s.viewer[1].join, "ended", 50),
         ),
         "a read comes twice": lambda s: s.viewer[0].calls.insert(2, s.read(0)),
+    },
+    checker.a_read_that_comes_again_is_marked: {
+        "it has no mark": lambda s: setattr(s.repeat.seen, "repeated", False),
     },
     checker.a_replaced_life_reads_nothing: {
         "one more get": lambda s: s.viewer[0].calls.append(call("get", "sea", 6, 106.5)),

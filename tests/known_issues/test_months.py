@@ -7,7 +7,7 @@ from tests.apps import test_archive_meanings as meanings
 from tests.apps import test_archive_recounts_a_month as recounts
 from tests.apps.test_archive_files_moved_away import restored_in_mid_month
 from tests.apps.test_archive_histories import daily_job, means
-from tests.known_issues.verdict import open_bug, promised
+from tests.known_issues.verdict import promised
 from tests.runs.test_edits import edit
 
 
@@ -27,7 +27,6 @@ def test_a_month_outlives_a_rewind_to_a_new_cut_though_a_day_was_moved_away(star
     promised((run.dir / recounts.MONTH).exists(), "the month has no file")
 
 
-@open_bug("parts9/06")
 def test_the_last_day_of_0_4_0_does_not_come_back_with_another_meaning(start_run):
     meanings.job(run := start_run('run.end = "1d"' + meanings.text("{}"), up=False), [0])
     for file in (day := run.dir / "archive/sea_2030-02-01.nc"), *run.dir.rglob("steps.finished"):

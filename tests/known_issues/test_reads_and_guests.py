@@ -84,7 +84,6 @@ def stops_at_the_end_of_a_get():
     link.get("ocean", 30)
 
 
-@open_bug("record/14")
 def test_a_get_in_which_a_rank_dies_with_its_broker_is_unread(story):
     run = story(pair(max_behind=8), brokers=4)
     put(run.link("ocean", broker="b0"), 0, 10, 20, 30, 40)
@@ -112,7 +111,6 @@ def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(st
     promised(not done, "19 reads are unread, and max_behind is 4")
 
 
-@open_bug("values5/07")
 def test_a_get_in_which_a_rank_is_frozen_and_replaced_is_unread(story):
     run = story(pair(max_behind=8))
     put(run.link("ocean"), 0, 10, 20, 30, 40)

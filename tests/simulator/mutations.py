@@ -1,5 +1,7 @@
 """Each function takes one rule out of the production code, by pytest's `monkeypatch`."""
 
+from msgspec.structs import replace
+
 from gridlink.broker import context
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.cursors import CursorReporter
@@ -83,7 +85,7 @@ def copy_steps_without_their_total(real, frozen, find):
 @around(CursorReporter, "restart")
 def asking_is_not_recorded(real, cursors, rank):
     cursor = cursors.members[rank].cursors[cursors._coupling.name]
-    return cursor.kept, cursor.unread, cursor.unread
+    return replace(cursor, reach=cursor.unread)
 
 
 @around(Sessions, "attach")

@@ -142,6 +142,9 @@ class Rank(Process):
                 "zombie", f"{self} began to get {name} at {time} after a later life joined"
             )
         referee.got(reader, time, frame, self.generation)
+        if not (self.key[0] == "guest" or self._world.beyond):
+            life = self.link._session.life
+            referee.marks_duplicates(reader, time, life, frame.repeated, self.generation)
         self._world.happened(self, "get", time)
 
     def _is_replaced(self):

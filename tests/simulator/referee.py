@@ -48,6 +48,8 @@ class Referee:
         self.has_forgotten = False
         self.certain = defaultdict(set)
         """The reads that were made, and that no power cut may have taken."""
+        self._readers_of = defaultdict(dict)
+        """For each of those: the lives that got it, and whether it was marked as repeated."""
         self._fence = self._reads_fence = 0
 
     def starts(self, rank):
@@ -68,7 +70,6 @@ class Referee:
     def resumes_gets(self, reader, time):
         coupling = self.readers[reader]
         skipped = set(range(coupling.first, time, coupling.input.every)) - self.made[reader]
-        skipped -= self.noted[reader]
         if skipped:
             raise Breach("skipped", f"{reader} goes on at {time}, without {sorted(skipped)}")
 
@@ -85,6 +86,13 @@ class Referee:
         made = sorted(read for read in self.certain[reader] if read >= time)
         if len(made) > 1 and (self._syncs or not self.amnesia):
             raise Breach("repeats", f"{reader} is told to go on at {time}, but has made {made}")
+
+    def marks_duplicates(self, reader, time, life, repeated, generation):
+        if generation >= self._reads_fence and (self._syncs or not self.amnesia):
+            lives = self._readers_of[reader, time]
+            lives[life] = repeated
+            if not all(lives[later] for later in sorted(lives)[1:]):
+                raise Breach("repeats", f"{reader} got {time} again, and was not told so")
 
     def drops(self, component):
         """It is being detached."""
@@ -183,6 +191,7 @@ class Referee:
         if not self._syncs:
             self._reads_fence = generation
             self.certain.clear()
+            self._readers_of.clear()
         if self._durable:
             return
         self._fence, self._bits = generation, {}

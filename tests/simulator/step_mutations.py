@@ -118,8 +118,8 @@ def get_does_not_wait_for_the_last_cursor(monkeypatch):
 
 
 @around(Cursor, "passed")
-def release_takes_the_last_read(real, cursor, *arguments):
-    real(cursor, *arguments)
+def release_takes_the_last_read(real, cursor, unread, notes):
+    real(cursor, unread, notes)
     cursor.kept = cursor.unread
 
 

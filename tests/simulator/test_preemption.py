@@ -104,7 +104,7 @@ def test_a_commit_is_lost_without(mutation, meanwhile, monkeypatch):
 
 
 def a_successor_joins(world, zombie):
-    """The zombie's get may return only if its successor is told that the read is made."""
+    """The zombie's get may return only if its successor is told that the read may be made."""
     told, reader = [], (*AIR, INPUT)
 
     def pause_when_told(rank, call, time):
@@ -117,7 +117,8 @@ def a_successor_joins(world, zombie):
     expect(lambda: told)
     zombie.resume()
     sleep(1)
-    if told[0] in world.referee.made[reader]:
+    offered = world.ranks[AIR].link._inputs[INPUT].offered
+    if told[0] in world.referee.made[reader] and told[0] >= offered:
         raise Breach("zombie", f"{zombie} has read {told[0]} after its successor joined")
     world.ranks[AIR].resume()
 

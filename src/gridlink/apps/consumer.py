@@ -127,9 +127,10 @@ class Consumer:
         """Every read, until each stream ends or the run stops.
 
         The brokers keep a read until the next one of its input is taken from the iterator. The
-        first of each input may have been given to this rank's last life already, and
-        `on_released` is told if that one is no longer kept. A `patient` consumer outwaits a lost
-        producer. A guest leaves the run on a `leave_on` exception; any other is a crash, after
+        last read of a life that did not close is made again, and `on_released` is told if that one
+        is no longer kept. A `patient` consumer outwaits a lost producer.
+
+        A guest leaves the run on a `leave_on` exception; any other is a crash, after
         which the run keeps its reads for it.
         """
         shares = {name: self.share(grid) for name, grid in grids.items()}
@@ -169,10 +170,8 @@ def _frames(
     inputs = link.couplings
     try:
         unread = {name: max(link.next_time(name), link.couplings[name].first) for name in inputs}
-        due = {
-            name: t - inputs[name].input.every if t > inputs[name].first else t
-            for name, t in unread.items()
-        }
+        done = {name: max(inputs[name].first, link.closed_at(name)) for name in inputs}
+        due = {n: t - inputs[n].input.every if t > done[n] else t for n, t in unread.items()}
         interval, marked = link.spec.checkpoint_every, link.restart_time
         pacer = Pacer(handle)
         first: dict[str, Frame] = {}

@@ -48,6 +48,8 @@ class Frame(Mapping[str, Field]):
         self.time = time
         self.window = window
         """The first and last producer time in this read."""
+        self.repeated = False
+        """Whether an earlier process of this rank may have got this read too."""
         self._fields = fields
         self._fraction = fraction
         self._budgets = budgets
@@ -80,7 +82,8 @@ class Frame(Mapping[str, Field]):
             return partial(copy_of, {name: self.fraction(name, part) for name in self})
 
         rest = kept(None), self._budgets, self._specs, {p: kept(p) for p in self._parts or ()}
-        state = {"_tile": self._tile and partial(Tile, *self._tile()), "_renamed": self._renamed}
+        labels = {"_tile": self._tile and partial(Tile, *self._tile()), "_renamed": self._renamed}
+        state = {**labels, "repeated": self.repeated}
         return Frame, (self.time, self.window, self._fields, *rest), state
 
     def fraction(self, name: str, part: str | None = None) -> Floats:

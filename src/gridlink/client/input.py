@@ -55,6 +55,10 @@ class Input:
         self._detached = coupling.name not in joined.inputs
         self.skipped_to = 0
         self.early_unread = joined.early.get(coupling.name, 0)
+        self.finished = joined.finished.get(coupling.name, 0)
+        made = self._unread if self._unread > coupling.first else self.early_unread
+        self.offered = max(made, joined.offered.get(coupling.name, 0))
+        """Earlier lives may have got the reads before this."""
         self._begin = guest_begin or 0
         self._may_have_gaps = guest_begin is not None or joined.resumed or self._reach == m.ANY
         """Whether reads after its cursor may have been released."""
@@ -76,7 +80,7 @@ class Input:
             self.cursor.tell(self._unread)
         if self._kept == self._unread < self._reach:  # The last life may have died in that get.
             self.cursor.take_back(self._unread)
-            self.cursor.tell_taken_back()
+            self.cursor.tell_taken_back(sure=self.offered <= self._unread)
 
     @property
     def made_before(self) -> int:
@@ -118,7 +122,7 @@ class Input:
             self._check_order(time, deadline)
         if (out := viewed_out(out)) is not None and self._assembler:
             self._assembler.check(time, out)
-        self._confirmation.ask()
+        self._confirmation.ask(self._name, time)
         if self._unconfirmed is not None:
             (attachment, built), self._unconfirmed = self._unconfirmed, None
             frame = built if (attachment, built.time) == (session.attachment, time) else None
@@ -145,10 +149,9 @@ class Input:
         No timeout ends that wait, since the model's arrays have been written.
         """
         session, cursor, segment = self._session, self.cursor, self._vouching
-        is_same = session.attached and session.segment is segment
-        if not is_same or (segment is not None and not cursor.note(time)):
+        while not (session.attached and session.segment is segment and cursor.note(time)):
             session.wait(session.submit(m.Get(self._name, time), m.Okay))
-            cursor.note(time)
+            segment = session.segment
         if self._source is not None:
             self._source.passed(time)
         cursor.passed(time)

@@ -63,6 +63,10 @@ class MergedCursor:
         for part in self._parts.values():
             part.cursor.send()
 
+    def tell_receipt(self) -> None:
+        for part in self._parts.values():
+            part.cursor.tell_receipt()
+
     def tell_early(self, unread: int) -> None:
         for part in self._parts.values():
             part.cursor.tell_early(unread)
@@ -84,6 +88,7 @@ class MergedInput:
         self.coupling, self.parts, self._share = coupling, parts, share
         self.cursor, self._last = MergedCursor(parts), [*parts.values()][-1]
         self.early_unread = min(part.early_unread for part in parts.values())
+        self.finished, self.offered = self._last.finished, self._last.offered
         self._merger: Merger | None = None
         self._forms = {
             name: (field_shape(spec, share.places.shape), np.dtype(spec.dtype))

@@ -89,6 +89,10 @@ class RankPosition(Struct):
     """It does not restart exactly, and will put steps anew that are no longer there to compare."""
     early: dict[str, Time] = {}
     """By input: the read after the last that every rank has had from the `initial` file."""
+    finished: dict[str, Time] = {}
+    """By input: every rank has closed after making the reads before this."""
+    offered: dict[str, Time] = {}
+    """By input: some rank may have got the reads before this."""
 
 
 class RankCarryover(Struct):

@@ -78,6 +78,9 @@ int main(void) {
     printf("budget: %.17g %.17g %.17g %.17g\n", sent[0], sent[1], received[0], received[1]);
     gridlink_check(gridlink_window(link, "in", &a, &b));
     printf("window: %d %d\n", (int)a, (int)b);
+    bool repeated = true;
+    gridlink_check(gridlink_repeated(link, "in", &repeated));
+    printf("repeated: %c\n", repeated ? 'T' : 'F');
     bool truths[3];
     gridlink_check(gridlink_has_sources(link, "in", &truths[0]));
     gridlink_check(gridlink_due(link, "in", 60, &truths[1]));

@@ -48,6 +48,7 @@ program wind
   call link%budget("in", "rain", sent, received)
   print "(a, 4es26.17)", "budget:", sent, received
   print "(a, 2i3)", "window:", link%window("in")
+  print "(a, l2)", "repeated:", link%repeated("in")
   print "(a, 3i2)", "truths:", merge(1, 0, [link%has_sources("in"), link%due("in", 60), &
                                             link%due("in", 61)])
   call grid%mask(cells, sea)

@@ -168,6 +168,10 @@ def window(joined: int, input: str) -> tuple[int, int]:
     return _live(joined).window(input)
 
 
+def repeated(joined: int, input: str) -> bool:
+    return _live(joined).repeated(input)
+
+
 def budget(joined: int, input: str, name: str, sent: bytes, received: bytes) -> None:
     _live(joined).budget(input, name, sent, received)
 

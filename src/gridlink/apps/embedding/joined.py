@@ -41,6 +41,7 @@ class _Read(NamedTuple):
     """What can be asked of a frame after the get. Keeping the frame would keep its memory."""
 
     window: tuple[int, int]
+    repeated: bool
     budgets: Mapping[str, Any]
     parts: Mapping[str, Callable[[str], Floats]]
 
@@ -142,10 +143,15 @@ class Joined:
             set_truths(valid, _validity(frame, bundle, name, "valid"), self._truth)
         for name, fraction in bundle.fractions.items():
             fraction[...] = _validity(frame, bundle, name, "fraction")
-        self._last[input] = _Read(frame.window, frame._budgets or {}, frame._parts or {})
+        self._last[input] = _Read(
+            frame.window, frame.repeated, frame._budgets or {}, frame._parts or {}
+        )
 
     def window(self, input: str) -> tuple[int, int]:
         return self._last_read("window", input).window
+
+    def repeated(self, input: str) -> bool:
+        return self._last_read("repeated", input).repeated
 
     def has_sources(self, input: str) -> bool:
         if (found := self.link.has_sources(input)) is None:

@@ -3,13 +3,18 @@
 A get notes its read in the rank's segment, and sends its cursor without waiting for the answer. So
 credit can follow the note, but release follows only the cursor. If both are lost with their
 machine, a new life may begin on either side of that one read.
+
+Both come before the get returns. Only its *receipt*, in a second word, shows that it did. Without
+that, the read is offered again, and marked as repeated unless it is known not to have returned.
 """
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.sessions import RankSession
-from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.rank_state import Cursor, RankState
 from gridlink.config.coupling import Coupling
 from gridlink.plan.schedule import SendTable
 from gridlink.wire import messages as m
@@ -31,6 +36,7 @@ class CursorReporter:
         self._heard: dict[int, int] = {}
         """For each rank, the last life that has said where it is."""
         self._ended: dict[int, Segment] = {}
+        self._awaiting_receipt: set[int] = set()
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
         self._unused: Mapping[int, list[int]] = {}
@@ -80,21 +86,49 @@ class CursorReporter:
         self._ended.pop(session.rank, None)
         if session.segment is not None:
             self.watched[session.rank] = unread, session.segment
-        elif self._unreturned(session.rank) is not None:  # The cursor now says where it is.
-            del self.watched[session.rank]
+            self._awaiting_receipt.add(session.rank)
+        else:  # The cursor now says where it is.
+            self.watched.pop(session.rank, None)
+
+    def pass_receipts(self) -> None:
+        """So that no read is offered again, should this machine be lost."""
+        awaited, self._awaiting_receipt, returned = self._awaiting_receipt, set(), {}
+        epoch, coupling = self._epoch, self._coupling
+        for rank in awaited & self.watched.keys():
+            cursor = self.members[rank].cursors[coupling.name]
+            if cursor.in_doubt and self.watched[rank][1].returned(self.word) >= cursor.unread:
+                returned[rank] = cursor.unread
+            elif cursor.in_doubt:
+                self._awaiting_receipt.add(rank)
+        if returned:
+            input = epoch.shard, epoch.number, coupling.consumer, coupling.name
+            epoch.context.peer(epoch.partner).send(m.Receipts(*input, returned))
 
     def take_notes(self) -> None:
         """For when the words are closed. A note counts as a write, so that this copy is the newer.
 
         Any earlier, a release would follow a cursor that the far holder lacks.
         """
-        for rank, (_, segment) in self.watched.items():
-            cursor = self.members[rank].cursors[self._coupling.name]
-            before = cursor.unread
-            cursor.passed(segment.noted(self.word), notes=False)
-            if (read := self._died_in(rank)) is not None:
-                cursor.take_back(read)
-            self._epoch.state.number += cursor.unread != before
+        for rank in self.watched:
+            cursors, name = self.members[rank].cursors, self._coupling.name
+            before, cursors[name] = cursors[name], self._with_words(rank)
+            self._epoch.state.number += cursors[name] != before
+
+    def _with_words(self, rank: int) -> Cursor:
+        """A copy of its cursor, with what its words add. They must be closed."""
+        cursor = replace(self.members[rank].cursors[self._coupling.name])
+        if rank not in self.watched:
+            return cursor
+        (unmade, segment), life = self.watched[rank], self._heard[rank]
+        if noted := segment.noted(self.word):
+            cursor.offer(noted - cursor.every, life)
+            cursor.passed(noted, notes=False)
+            cursor.returned(segment.returned(self.word))
+            unmade = max(unmade, noted)
+        if (read := self._died_in(rank)) is not None:
+            cursor.take_back(unmade := read)
+        cursor.withdraw(unmade, life)
+        return cursor
 
     def left(self, session: RankSession) -> None:
         """Its connection has ended. One that is only frozen may yet return from its get."""
@@ -200,11 +234,13 @@ class CursorReporter:
         }
         self._ended = {rank: each for rank, each in self._ended.items() if rank in self.watched}
 
-    def restart(self, rank: int) -> tuple[int, int, int]:
-        """For a new life: the oldest read kept, the first unread, and the last it may begin at."""
-        cursor = self.members[rank].cursors[self._coupling.name]
+    def restart(self, rank: int) -> Cursor:
+        """The cursor as a new life is to see it."""
         time, segment = self.watched.get(rank, (None, None))
-        unread = max(cursor.unread, segment.noted(self.word) if segment else 0)
-        reach = cursor.last_start(watched=time == cursor.advance)
-        kept = max(cursor.kept, unread - cursor.every)
-        return kept, kept if self._died_in(rank) == kept else unread, max(unread, reach)
+        if segment and (noted := segment.noted(self.word)):  # Its own words will replace these.
+            own = self.members[rank].cursors[self._coupling.name]
+            own.offer(noted - own.every, self._heard[rank])
+            self._epoch.store.changes.touch(self._coupling.consumer, rank)
+        cursor = self._with_words(rank)
+        cursor.reach = cursor.last_start(watched=time == cursor.advance)
+        return cursor

@@ -40,6 +40,8 @@ class Carryover:
             cursor = member.cursors[name]
             cursor.kept, cursor.unread, cursor.reach = position.cursors[name]
             cursor.early = position.early.get(name, 0)
+            cursor.finished = position.finished.get(name, 0)
+            cursor.offered = position.offered.get(name, 0)
         for name, stream in member.streams.items():
             if kept := self._carried.streams.get(name):
                 stream.next, stream.digests = kept.next, bytearray(kept.digests)

@@ -96,6 +96,8 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
         if coupling := couplings.get(f"{component}.{name}"):
             _set_back(cursor, coupling.first_after(cut))
             cursor.early = min(cursor.early, cut)
+            if cut < coupling.first:  # The `initial` file's reads are made anew too.
+                cursor.offered = min(cursor.offered, cut)
 
 
 def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
@@ -120,6 +122,8 @@ def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
 def _set_back(cursor: Cursor, read: int) -> None:
     if cursor.unread >= read or cursor.reach != ANY:
         cursor.reach = min(cursor.reach, read)
+    cursor.in_doubt &= cursor.unread <= read
+    cursor.offered, cursor.offered_to = min(cursor.offered, read), 0
     cursor.kept, cursor.unread = min(cursor.kept, read), min(cursor.unread, read)
     cursor.finished, cursor.reached = min(cursor.finished, read), min(cursor.reached, read)
     if cursor.advance >= read:

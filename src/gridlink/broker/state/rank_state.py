@@ -72,7 +72,7 @@ class OutputState(Struct):
 
 
 class Cursor(Struct):
-    """One input of one rank."""
+    """One input of one rank. `kept` is `unread`, or the read before it."""
 
     every: int
     kept: int
@@ -85,15 +85,43 @@ class Cursor(Struct):
     early: int = 0
     """The read after the last that the `initial` file answered."""
     finished: int = 0
-    """The first unread read of a rank that had closed, when its job ended."""
+    """The first unread read when the rank last closed."""
     reached: int = 0
     """Earlier generations have made, or may have made, the read before this."""
+    in_doubt: bool = False
+    """The get of the read before `unread` is not known to have returned."""
+    offered: int = 0
+    """Some life may have got the reads before this."""
+    offered_to: int = 0
+    """The only life that may have got the last of those, or 0."""
+
+    @property
+    def next_read(self) -> int:
+        """Where a new life is told to begin."""
+        return self.kept if self.in_doubt else self.unread
 
     def ask(self, time: int) -> None:
         """The last read, if it is asked for again, is unread again."""
-        self.kept = max(self.kept, time)
-        self.unread = time if time == self.kept else self.unread
+        if time >= self.kept:
+            self.kept, self.unread, self.in_doubt = time, time, False
         self.reach = self.kept + self.every
+
+    def offer(self, time: int, life: int) -> None:
+        """That life may get this read, with no further word to the holders."""
+        if time + self.every > self.offered:
+            self.offered, self.offered_to = time + self.every, life
+        elif time + self.every == self.offered and life != self.offered_to:
+            self.offered_to = 0
+
+    def withdraw(self, time: int, life: int) -> None:
+        """That life has not got this read, and cannot now."""
+        if (self.offered, self.offered_to) == (time + self.every, life):
+            self.offered, self.offered_to = time, 0
+
+    def returned(self, unread: int) -> None:
+        """The gets before `unread` have returned."""
+        if unread >= self.unread:
+            self.in_doubt = False
 
     def has_asked(self, time: int) -> bool:
         """Whether asking for this read would change nothing."""
@@ -105,7 +133,7 @@ class Cursor(Struct):
         if notes and unread > self.advance:
             self.advance = unread
         if unread > self.unread:
-            self.unread = unread
+            self.unread, self.in_doubt = unread, True
             if unread - self.every > self.kept:
                 self.kept = unread - self.every
             self.reach = self.kept + self.every
@@ -113,11 +141,18 @@ class Cursor(Struct):
     def skip_to(self, unread: int) -> None:
         if unread > self.unread:
             self.kept = self.unread = self.reach = unread
+            self.in_doubt = False
 
     def take_back(self, time: int) -> None:
         """The last get did not return. Its read is still kept."""
         if self.kept <= time < self.unread:
-            self.unread = time
+            self.unread, self.in_doubt = time, False
+
+    def close(self, life: int) -> None:
+        self.withdraw(self.unread, life)
+        self.advance, self.finished, self.in_doubt = 0, self.unread, False
+        if self.reach != m.ANY:  # A read that is in doubt from an earlier life stays so.
+            self.reach = self.unread + self.every * (self.offered > self.unread)
 
     def last_start(self, watched: bool = False) -> int:
         """The last read at which a new life may begin, if the rank's word is `watched` or not."""

@@ -92,16 +92,15 @@ class ShardState(Struct):
             elif isinstance(write, m.Get):
                 member.time = write.time
                 member.cursors[write.input].ask(write.time)
-            elif isinstance(write, m.ReadDone) and write.takes_back:
-                member.cursors[write.input].take_back(write.unread)
-            elif isinstance(write, m.ReadDone) and write.early:
-                member.cursors[write.input].early = write.unread
-            elif isinstance(write, m.ReadDone) and write.skips:
-                member.cursors[write.input].skip_to(write.unread)
+                member.cursors[write.input].offer(write.time, member.life)
             elif isinstance(write, m.ReadDone):
-                member.cursors[write.input].passed(write.unread, write.notes)
+                _move(member.cursors[write.input], write, member.life)
+            elif isinstance(write, m.ConfirmLife):
+                member.cursors[write.input].offer(write.time, member.life)
             elif isinstance(write, m.Checkpoint):
                 self.checkpoint(member, write.time, write.complete)
+                for cursor in member.cursors.values():
+                    cursor.in_doubt = False
             elif isinstance(write, m.Close):
                 for name in write.broken_off.keys() & member.cursors.keys():
                     member.cursors[name].take_back(write.broken_off[name])
@@ -111,6 +110,9 @@ class ShardState(Struct):
                 member.unwinding = write.unwinding
         elif isinstance(write, m.SetCouplings):
             self.wire(write)
+        elif isinstance(write, m.Receipts):
+            for rank, unread in write.unread.items():
+                self.members[write.component][rank].cursors[write.input].returned(unread)
         else:
             assert blob is not None
             self.schedules[write.coupling] = blob
@@ -237,9 +239,7 @@ class ShardState(Struct):
     def close(self, member: RankState) -> None:
         member.closed = member.has_closed = True
         for cursor in member.cursors.values():
-            cursor.advance = 0
-            if cursor.reach != m.ANY:
-                cursor.reach = cursor.unread
+            cursor.close(member.life)
 
     def release(self, key: str, floors: Mapping[int, int]) -> None:
         """For each producer rank, the first read to keep."""
@@ -307,6 +307,9 @@ class ShardState(Struct):
             for cursor in member.cursors.values():
                 forgotten = cursor.every * (cursor.reach == m.ANY)
                 cursor.reached = max(cursor.reached, cursor.unread + forgotten)
+            for cursor in () if exact else member.cursors.values():
+                if cursor.advance:  # No disk hears that a get has begun.
+                    cursor.offer(cursor.advance, 0)
             if member.generation < fence:
                 member.end_job()
         if exact:  # `down` has told of it, or the run has been rewound.
@@ -396,6 +399,22 @@ class ShardState(Struct):
                 reach = m.ANY if member.recovered else first
                 cursor = Cursor(coupling.input.every, first, first, reach)
                 member.cursors.setdefault(coupling.name, cursor)
+
+
+def _move(cursor: Cursor, told: m.ReadDone, life: int) -> None:
+    if told.takes_back:
+        cursor.take_back(told.unread)
+        if told.sure:
+            cursor.withdraw(told.unread, cursor.offered_to)
+    elif told.early:
+        cursor.early = told.unread
+    elif told.skips:
+        cursor.skip_to(told.unread)
+    else:
+        cursor.offer(told.unread - cursor.every, life)
+        cursor.passed(told.unread, told.notes)
+        if told.sure:
+            cursor.returned(told.unread)
 
 
 def freeze(state: ShardState) -> tuple[bytes, list[Blob]]:

@@ -38,8 +38,14 @@ class Changes:
         """Puts, releases and folds need no note: they show in the marks."""
         if entry.component:
             self._touched.add((entry.component, entry.rank))
+        elif type(receipts := entry.write) is m.Receipts:
+            self._touched.update((receipts.component, rank) for rank in receipts.unread)
         else:
             self.forget()
+
+    def touch(self, component: str, rank: int) -> None:
+        """Its cursors have changed, and not by the log."""
+        self._touched.add((component, rank))
 
     def forget(self) -> None:
         """Only a snapshot will do next."""

@@ -19,11 +19,11 @@ class ProgressThread:
         session: Session,
         busy: Callable[[], bool],
         recover: Callable[[], None],
-        build: Callable[[], None],
+        idle: Callable[[], None],
     ) -> None:
         """`busy` says whether something is still on its way. `recover` is called first
-        whenever the thread wakes, and `build` last."""
-        self._session, self._busy, self._recover, self._build = session, busy, recover, build
+        whenever the thread wakes, and `idle` last."""
+        self._session, self._busy, self._recover, self._idle = session, busy, recover, idle
         self.lock = threading.RLock()
         self.minding = False
         """Whether something was on its way at the last look."""
@@ -63,7 +63,7 @@ class ProgressThread:
                 if poller.now() >= tend_at:
                     tend_at = poller.now() + _ROUND
                     session.tend_after(_ROUND)
-                self._build()
+                self._idle()
                 self.mind()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.
                 session.torn, self.minding = True, False

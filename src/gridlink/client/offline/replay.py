@@ -217,6 +217,9 @@ class ReplayLink(Link):
     def timing(self) -> Timing:
         return Timing()
 
+    def closed_at(self, input: str) -> int:
+        return 0
+
     def next_time(self, name: str) -> int:
         if name in self._next:
             return self._next[name]

@@ -300,6 +300,8 @@ def _standing(members: list[RankState], checkpoint: int) -> RankPosition:
         any(member.has_closed for member in members),
         any(member.recovered for member in members),
         early={name: min(each.cursors[name].early for each in members) for name in sorted(names)},
+        finished={n: min(each.cursors[n].finished for each in members) for n in sorted(names)},
+        offered={n: max(each.cursors[n].offered for each in members) for n in sorted(names)},
     )
 
 

@@ -96,7 +96,7 @@ def unfinished(member: RankState, input: str) -> int:
 
 def position_of(member: RankState, input: str) -> Position:
     cursor = member.cursors[input]
-    return cursor.kept, cursor.unread, cursor.last_start()
+    return cursor.kept, cursor.next_read, cursor.last_start()
 
 
 def slowest(positions: list[Position]) -> Position:
