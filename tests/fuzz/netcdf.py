@@ -1,14 +1,13 @@
 """Spoilt netCDF files. Each must give a result, or a ConfigError."""
 
 from itertools import count
-from typing import get_args
 
 import netCDF4
 import numpy as np
 
 from gridlink.client.offline.stored_field import GridCheck
 from gridlink.config.runfile import parse
-from gridlink.config.spec import FieldSpec, Method
+from gridlink.config.spec import METHODS, FieldSpec
 from gridlink.errors import ConfigError
 from gridlink.forcing.series import Series, find_records
 from gridlink.grids.grid import Grid
@@ -145,7 +144,7 @@ def grid_files(folder):
 
     def case(dice):
         path = _write_spoilt(dice, next(names), dice.choice(samples))
-        return _try_grid(path, dice.choice(("conservative", *get_args(Method))))
+        return _try_grid(path, dice.choice(("conservative", *METHODS)))
 
     return case
 

@@ -8,7 +8,8 @@ from gridlink.regrid.nearest import closest
 from gridlink.regrid.weights import reach, weights
 from tests.grids import shapes
 
-METHODS = ["conservative", "conservative2", "bilinear", "nearest"]
+METHODS = ["conservative", "conservative2", "bilinear", "nearest", "distance(4)"]
+WITH_GAUSSIAN = [*METHODS, "gaussian(5, 0.5)"]
 SOURCES = {
     "regular": shapes.regular(24, 3),
     "wrapped": Grid.rectilinear(np.arange(-1, 38) * 10.0, np.linspace(90, -90, 20)),
@@ -31,10 +32,20 @@ def row_bytes(rows, at):
     return [part.tobytes() for part in parts]
 
 
-@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("method", METHODS[:4])
 @pytest.mark.parametrize(("source", "target"), PAIRS)
 def test_a_row_has_the_same_bits_in_any_subset(method, source, target):
-    source, target = shapes.with_land(SOURCES[source]), shapes.with_land(TARGETS[target], 1)
+    check_subsets(method, SOURCES[source], TARGETS[target])
+
+
+@pytest.mark.parametrize("method", WITH_GAUSSIAN[-2:])
+@pytest.mark.parametrize("source", [shapes.regular(60), shapes.folded(60), shapes.voronoi(5000)])
+def test_so_has_a_row_of_neighbours_which_reaches_further(method, source):
+    check_subsets(method, source, TARGETS["regular"])
+
+
+def check_subsets(method, source, target):
+    source, target = shapes.with_land(source), shapes.with_land(target, 1)
     whole = weights(method, source.cells(), target.cells())
     distance = reach(method, source.cells().diameter(), target.cells().diameter())
     rng, sizes = np.random.default_rng(0), []
@@ -49,7 +60,7 @@ def test_a_row_has_the_same_bits_in_any_subset(method, source, target):
     assert np.median(sizes) < source.mask.sum() / 2
 
 
-@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("method", WITH_GAUSSIAN)
 @pytest.mark.parametrize(("source", "target"), PAIRS)
 def test_every_method_misses_the_same_cells_and_makes_no_new_extremes(method, source, target):
     source, target = shapes.with_land(SOURCES[source]).cells(), TARGETS[target].cells()
@@ -61,7 +72,7 @@ def test_every_method_misses_the_same_cells_and_makes_no_new_extremes(method, so
     assert -1e-14 < values.min() < values.max() < 1 + 1e-14
 
 
-@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("method", WITH_GAUSSIAN)
 @pytest.mark.parametrize(("source", "target"), PAIRS)
 def test_empty_subsets_give_empty_rows(method, source, target):
     source, target = SOURCES[source], TARGETS[target]
@@ -82,7 +93,7 @@ def test_second_order_conserves_a_rough_field(source, target):
     )
 
 
-@pytest.mark.parametrize(("method", "order"), list(zip(METHODS, [1, 2, 2, 1], strict=True)))
+@pytest.mark.parametrize(("method", "order"), list(zip(METHODS, [1, 2, 2, 1, 1], strict=True)))
 @pytest.mark.parametrize(
     ("source", "target"),
     [

@@ -28,7 +28,7 @@ def command(
     source: Annotated[Path, typer.Argument(metavar="SRC", help="The source grid's file.")],
     target: Annotated[Path, typer.Argument(metavar="DST", help="The target grid's file.")],
     output: Annotated[Path, typer.Option("--output", "-o", help="The map file to write.")],
-    method: Literal["conservative", "bilinear", "nearest"] = "conservative",
+    method: Annotated[str, typer.Option(help="As an input's key of this name.")] = "conservative",
     src: Annotated[
         list[str] | None, typer.Option(metavar="KEY=VALUE", help=_OPTION.format("source"))
     ] = None,
@@ -42,7 +42,7 @@ def command(
     cores: Annotated[int | None, typer.Option(min=1, help="Default: all that it may use.")] = None,
 ) -> None:
     """Write the weights between two grid files as an ESMF map file."""
-    from gridlink.config.quantities import distance
+    from gridlink.config.quantities import distance, method_named
     from gridlink.grids.batches import on_cores
     from gridlink.grids.grid import Grid
     from gridlink.regrid.export import write_map
@@ -51,6 +51,11 @@ def command(
         path.exists() and output.samefile(path) for path in (source, target)
     ):
         raise typer.BadParameter(f"{output} is one of the grid files. Give another name.")
+    try:
+        if (method := method_named(method)) == "conservative2":
+            raise ValueError("conservative2 has no map, since its weights depend on the data.")
+    except ValueError as error:
+        raise typer.BadParameter(str(error), param_hint="--method") from None
     if (strays == "nearest" and method != "conservative") or (strays_within and strays == "drop"):
         raise typer.BadParameter("Strays need --strays nearest, and the conservative method.")
     try:

@@ -1,12 +1,13 @@
 """Reads the fields of an input: where each comes from, and in which units it is wanted."""
 
-from typing import Literal, get_args
+from typing import Literal
 
 from msgspec import UNSET, UnsetType
 
 from gridlink.config.derived import derived_field
 from gridlink.config.document import Table, as_text
 from gridlink.config.expressions import parse
+from gridlink.config.quantities import method_named
 from gridlink.config.spec import Conversion, FieldSpec, Fill, Method, OutputSpec, ReadField
 from gridlink.config.units import conversion, same_units
 from gridlink.util.wording import shown, suggestion
@@ -15,7 +16,7 @@ MAX_FIELDS = 1024
 
 
 def read_fields(table: Table, output: OutputSpec) -> dict[str, ReadField]:
-    method, fill = table.choice("method", get_args(Method), "conservative"), read_fill(table)
+    method, fill = table.read("method", method_named, "conservative"), read_fill(table)
     if "fields" in table:
         entries = dict(table.named("fields", MAX_FIELDS, shorthand="from"))
     else:
@@ -70,7 +71,7 @@ def _field(
         table.fail("fill", f'{own_fill:g} does not fit "{name}", which is float32.')
     return ReadField(
         source=source,
-        method=table.choice("method", get_args(Method), method),
+        method=table.read("method", method_named, method),
         weight_by=weight_by,
         derived=derived,
         conversion=converted,

@@ -4,8 +4,8 @@ import datetime
 import re
 from fractions import Fraction
 
-from gridlink.config.spec import LONGEST
-from gridlink.util.wording import shown
+from gridlink.config.spec import LONGEST, METHOD_PATTERN, METHODS
+from gridlink.util.wording import shown, suggestion
 
 _SECONDS = {
     spelling: seconds
@@ -143,3 +143,23 @@ def date(value: object, calendar: str) -> str:
     except ValueError:
         raise ValueError(f"{shown(value)} does not exist in the {calendar} calendar.") from None
     return f"{year:04}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}"
+
+
+def method_named(text: object) -> str:
+    """In its one spelling, so that equal methods have equal names. Raises ValueError."""
+    defaults = {method.partition("(")[0]: method for method in METHODS}
+    name = re.sub(r"\s", "", str(text).lower()).replace(",", ", ")
+    if (kind := name.partition("(")[0]) not in defaults:
+        raise ValueError(f"unknown value {shown(text)}. {suggestion(kind, defaults)}")
+    if not re.match(METHOD_PATTERN, name := defaults.get(name, name)):
+        raise ValueError(
+            f'cannot read {shown(text)}. Write "distance(N)" or "gaussian(N, V)", with 1 to 99 '
+            "neighbours N, and a variance V from 0.0001 to 999."
+        )
+    return re.sub(r"\.?0*\)", ")", name) if "." in name else name
+
+
+def neighbourhood(method: str) -> tuple[int, float] | None:
+    """How many neighbours the method weighs, if any; and its variance, or 0 if it has none."""
+    count, _, variance = method.partition("(")[2].removesuffix(")").partition(",")
+    return (int(count), float(variance or 0)) if count else None

@@ -9,8 +9,15 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 from msgspec.structs import force_setattr
 
+METHODS = "conservative", "conservative2", "bilinear", "nearest", "distance(4)", "gaussian(4, 1)"
+"""With their default numbers. Those are part of a method's name."""
+METHOD_PATTERN = (
+    r"^(?:conservative2?|bilinear|nearest|distance\([1-9][0-9]?\)"
+    r"|gaussian\([1-9][0-9]?, (?![0.]+\))[0-9]{1,3}(?:\.[0-9]{1,4})?\))\Z"
+)
+
 Reduction = Literal["instant", "mean", "sum", "min", "max"]
-Method = Literal["conservative", "conservative2", "bilinear", "nearest"]
+Method = Annotated[str, Meta(pattern=METHOD_PATTERN)]
 Fill = Literal["none", "nearest"] | float
 Vectors = tuple[tuple[str, str], ...]
 

@@ -9,6 +9,7 @@ import time
 import numpy as np
 
 from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.quantities import neighbourhood
 from gridlink.config.spec import RunSpec
 from gridlink.grids import cover, edges
 from gridlink.grids.arrays import Bools, Floats, Ints
@@ -62,7 +63,7 @@ def _is_local(run: RunSpec, coupling: Coupling) -> bool:
         or read.budget
         or read.fills_nearest
         or read.strays != "drop"
-        or any(field.method == "nearest" for field in read.fields.values())
+        or any(f.method == "nearest" or neighbourhood(f.method) for f in read.fields.values())
         or coupling.consumer == coupling.producer
         or (re.search(r"gridlink (archive|view)", consumer.command) and not consumer.grids)
     )

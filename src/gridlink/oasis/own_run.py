@@ -126,7 +126,11 @@ class OwnRun:
         components: dict[str, object] = {}
         roles = Wiring(self._namcouple, models, components, self._home, store).roles
         if roles:
-            settings = {"run": {"name": "oasis"}, "timeouts": {"stalled": "5min"}}
+            settings = {
+                "run": {"name": "oasis"},
+                "timeouts": {"stalled": "5min"},
+                "storage": {"disposable": True},
+            }
             document = Document("the run of this namcouple", self._home)
             run = from_table(Table(document, (), {**settings, "components": components}))
             begin_job(folder, RunManifest(run=resumed(run, folder), seeds=[seed], outer_seed=seed))

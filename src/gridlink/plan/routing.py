@@ -48,7 +48,8 @@ class Router:
         self._span = len(sources) + len(rows) + len(self._witnesses) + 1
         self.counts = np.diff(rows.starts)
         has_negatives = sloped is not None or bool((rows.weights < 0).any())
-        self._signed = has_negatives and not field_group.budget
+        is_plain = rows.as_written and field_group.arithmetic.by_cell
+        self._signed = has_negatives and not (field_group.budget or is_plain)
         self._staged = field_group.staged or self._signed or self._area_ratios is not None
 
         # A cell with one source takes its value as it is: no rounding, and no arithmetic.

@@ -4,12 +4,13 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import netCDF4
 import numpy as np
 from numpy.typing import NDArray
 
+from gridlink.config.spec import Method
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import sums
 from gridlink.grids.batches import on_cores
@@ -18,9 +19,6 @@ from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.strays import with_strays
 from gridlink.regrid.weights import weights
-
-LinearMethod = Literal["conservative", "bilinear", "nearest"]
-"""Second order is not among them: its limiter depends on the data."""
 
 _TITLES = {
     "conservative": "Conservative remapping",
@@ -47,7 +45,7 @@ class Summary:
 
 
 def write_map(
-    path: Path, method: LinearMethod, source: Cells, target: Cells, cores: int, strays: float = 0
+    path: Path, method: Method, source: Cells, target: Cells, cores: int, strays: float = 0
 ) -> Summary:
     """The file appears whole or not at all. Strays are moved by up to `strays` metres."""
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
@@ -66,7 +64,7 @@ def write_map(
 
 def _fill(
     file: netCDF4.Dataset,
-    method: LinearMethod,
+    method: Method,
     source: Cells,
     target: Cells,
     cores: int,
@@ -74,7 +72,10 @@ def _fill(
 ) -> Summary:
     file.set_fill_off()
     file.title, file.conventions = "Gridlink weights", "NCAR-CSM"
-    file.map_method, file.normalization = _TITLES[method], "destarea"
+    file.map_method, file.normalization = (
+        _TITLES.get(method, f"Nearest neighbors, {method}"),
+        "destarea",
+    )
     # One thread makes all the netCDF calls, in order, while this one computes.
     with on_cores(cores), ThreadPoolExecutor(1) as writer:
         written = [writer.submit(_put_outline, file, source, "a", "src")]

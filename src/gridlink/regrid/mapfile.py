@@ -61,7 +61,7 @@ def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Row
         rows = collect(len(target), cell, index, weight)
         present = locate(source.index[source.mask], rows.sources)[1]
         if file.text(None, "map_method") == AS_WRITTEN and present.all():
-            return rows
+            return Rows(rows.starts, rows.sources, rows.weights, as_written=True)
         rows = _bounded(file, rows, present, target)
         if not all(has_places(file, side_of(file, role)) for role in ("source", "target")):
             refuse_far_links(file, rows, source, target)

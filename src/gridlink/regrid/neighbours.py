@@ -5,9 +5,36 @@ from itertools import combinations
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats, Ints, dot
+from gridlink.grids.cells import Cells
+from gridlink.regrid.nearest import closest
+from gridlink.regrid.rows import Rows, collect
 
 _TIE = 1e-13
 """Distances that differ by less than this, in radians, are equal."""
+
+
+def interpolate(source: Cells, target: Cells, count: int, variance: float) -> Rows:
+    """A neighbour that lies over √count cells beyond the nearest is left out.
+
+    So no value comes from across a continent, and a row needs only the sources near it.
+    """
+    points = source.points()
+    near, distances = search(target.points(), points, count)
+    used = distances <= distances[:, :1] + count**0.5 * np.radians(source.diameters())[near[:, :1]]
+    shares = weigh(distances, used, points[near], variance)
+    if not variance and len(on := np.flatnonzero(distances[:, :1] <= _TIE)):
+        # Several sources may have this very centre, as on a pole, and one may be the cell itself.
+        near[on, 0] = np.searchsorted(source.index, closest(target.take(on), source)[0])
+        shares[on] = np.arange(near.shape[1]) == 0
+    row, at = np.nonzero(shares)
+    return collect(len(target), row, source.index[near[row, at]], shares[row, at])
+
+
+def weigh(distances: Floats, used: Bools, neighbours: Floats, variance: float) -> Floats:
+    """By a Gaussian, or with no variance by distance."""
+    if variance:
+        return _by_gaussian(distances, used, _spacing(neighbours, used), variance)
+    return by_distance(distances, used)
 
 
 def search(points: Floats, among: Floats, count: int) -> tuple[Ints, Floats]:
@@ -41,7 +68,7 @@ def by_distance(distances: Floats, used: Bools) -> Floats:
     return _shares(np.where(touches.any(axis=1, keepdims=True), touches, nearness))
 
 
-def spacing(neighbours: Floats, used: Bools) -> Floats:
+def _spacing(neighbours: Floats, used: Bools) -> Floats:
     """For each point, the mean distance between two of its used neighbours."""
     total, pairs = np.zeros((2, len(used)))
     for a, b in combinations(range(used.shape[1]), 2):
@@ -51,7 +78,7 @@ def spacing(neighbours: Floats, used: Bools) -> Floats:
     return np.asarray(total / np.maximum(pairs, 1))
 
 
-def by_gaussian(distances: Floats, used: Bools, scale: Floats, variance: float) -> Floats:
+def _by_gaussian(distances: Floats, used: Bools, scale: Floats, variance: float) -> Floats:
     """Shares that go by exp(-d² / 2vD²), where D is each point's `scale`."""
     width = 2 * variance * np.maximum(scale, _TIE) ** 2
     squares = np.where(used, distances**2, np.inf)

@@ -42,6 +42,8 @@ class Rows(Struct, frozen=True, eq=False):
     offsets: Floats | None = None
     """For second order, (entries, 2): from the source's centroid to the overlap's."""
     slopes: Slopes | None = None
+    as_written: bool = False
+    """Whether they are plain weighted sums, which need no care for their negative weights."""
 
     def __len__(self) -> int:
         return len(self.starts) - 1

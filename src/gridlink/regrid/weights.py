@@ -1,12 +1,15 @@
 """Weights by any method, for any part of the target grid."""
 
+import math
+
 import numpy as np
 
+from gridlink.config.quantities import neighbourhood
 from gridlink.config.spec import Method
 from gridlink.grids import edges
 from gridlink.grids.arrays import Bools, distinct, starts_of
 from gridlink.grids.cells import Cells
-from gridlink.regrid import bilinear, clipping, nearest, second_order, separable
+from gridlink.regrid import bilinear, clipping, nearest, neighbours, second_order, separable
 from gridlink.regrid.rows import Rows
 
 _SLIVER = 1e-3
@@ -51,6 +54,8 @@ def weights(
         )
         if method == "bilinear":
             rows = bilinear.interpolate(source, existing, rows)
+        elif numbers := neighbourhood(method):
+            rows = neighbours.interpolate(source, existing, *numbers)
         else:
             count = len(existing)
             rows = Rows(np.arange(count + 1), nearest.closest(existing, source)[0], np.ones(count))
@@ -113,4 +118,6 @@ def reach(method: Method, source_diameter: float, target_diameter: float) -> flo
         return 0.0
     if method == "nearest":
         return source_diameter + target_diameter
+    if numbers := neighbourhood(method):
+        return (1 + math.sqrt(numbers[0])) * source_diameter + target_diameter
     return 2 * source_diameter

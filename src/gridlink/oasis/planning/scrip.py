@@ -46,12 +46,7 @@ def _by_neighbours(
     """Masked sources count among the nearest, and are then dropped."""
     near, distances = neighbours.search(target.points[cells], source.points, count)
     used = source.unmasked[near]
-    if variance:
-        shares = neighbours.by_gaussian(
-            distances, used, neighbours.spacing(source.points[near], used), variance
-        )
-    else:
-        shares = neighbours.by_distance(distances, used)
+    shares = neighbours.weigh(distances, used, source.points[near], variance)
     return _links(cells, near, shares).where(used.ravel())
 
 
