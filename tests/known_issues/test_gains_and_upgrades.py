@@ -20,7 +20,6 @@ from tests.runs.test_redecompose import resume
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
 
-@open_bug("stored/03")
 def test_a_half_planned_input_mixes_no_weights_without_a_shared_folder(start_run, monkeypatch):
     monkeypatch.setattr(local, "carry_over", lambda *_: None)  # No launcher then sees the shards.
     got = outcome(lambda: choice.read(unpacked(start_run).up(), "sea", 1, 1))
@@ -88,7 +87,6 @@ def test_an_edit_keeps_a_cut_that_only_an_unread_rank_lacks(story):
     promised(done.returncode == 0, done.stderr)
 
 
-@open_bug("edits10/04")
 def test_the_old_weights_end_though_no_job_ends_at_a_checkpoint(start_run):
     upgrade.job(run := upgrade.unpacked(start_run), 5)
     promised((got := upgrade.job(run, 7))[-1] == 26, got)

@@ -22,11 +22,11 @@ def test_a_total_through_a_map_that_does_not_conserve(tmp_path, excused):
     path = saved(tmp_path, dense("nearest", source.cells(), target), source, target)
     read = Exchange(couple(RUNOFF, weights=path), source, target).read({"f": np.ones(24 * 12)})
     assert (read["f"][0].filled(0) > 0).all()
-    assert "would not keep the sum" in excused[0]
+    assert "would not keep the sum" in str(excused[0])
 
 
 def test_a_total_from_columns_past_a_turn(excused):
     source = gridlink.Grid.rectilinear([0, 90, 180, 270, 360, 370], [-90, 90])
     read = Exchange(couple(RUNOFF), source, globe(4, 2)).read({"f": np.ones(5)})
     assert read["f"][0].sum() == pytest.approx(4)
-    assert "overlap its first" in excused[0]
+    assert "overlap its first" in str(excused[0])

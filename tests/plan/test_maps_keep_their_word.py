@@ -360,7 +360,13 @@ def test_an_extreme_through_negative_weights_has_a_fraction_that_is_a_share(tmp_
         assert fractions.min() > 0.049 and fractions.max() <= 1 + 1e-15
 
 
-def test_a_run_of_0_4_0_reads_on_through_a_second_order_map_and_is_told(tmp_path, monkeypatch):
+def test_a_stored_run_is_excused_a_second_order_map_only_where_a_new_one_is_refused(
+    tmp_path, monkeypatch
+):
     monkeypatch.setattr(planner, "build", partial(planner.build, excused=(excused := [])))
-    exchange = Exchange(couple(weights=second_order(tmp_path)[0]), globe(8, 1), globe(16, 1))
-    assert exchange.read({"f": RIVERS})["f"][0].count() and "do not conserve" in excused[0]
+    coupling = couple(weights=second_order(tmp_path)[0])
+    with pytest.raises(ConfigError, match=r"are invalid.* would not conserve"):
+        Exchange(coupling, globe(8, 1), globe(16, 1)).read({"f": RIVERS})
+    assert not excused
+    Exchange(coupling, globe(8, 1, ~RIVERS.mask[None]), globe(16, 1))
+    assert "uses source cell 0" in str(excused[0])

@@ -1,4 +1,4 @@
-"""All ranks of an input go by 0.4.0's weights or all by today's, and by today's when they can.
+"""All ranks make a read by 0.4.0's weights or all by today's, and by today's when they can.
 
 Never write the archive anew to make this pass. It is what `store` wrote under 0.4.0.
 """
@@ -110,24 +110,22 @@ def run(start_run, tmp_path, monkeypatch):
     return run
 
 
-def test_a_read_that_some_ranks_have_made_is_ended_with_their_weights(run, caplog):
+def test_a_read_that_some_ranks_have_made_is_ended_with_their_weights(run):
     assert "only some ranks of sea" in cli("up", run.file, "--dir", run.dir, "--redecompose").stderr
-    assert read(run.up(), "sea", 2, 2) == [[25.71], []]
-    assert "sea.in keeps the weights of Gridlink 0.4.0" in caplog.text
+    assert read(run.up(), "sea", 1, 3) == [[], [26]]
     run.down()
-    assert read(run.up(), "sea", 3, 3) == [[26], [26]]
+    assert read(run.up(), "sea", 3, 3) == [[25.71, 26], []]
 
 
-def test_all_shards_and_regrid_workers_keep_them_if_one_must_until_the_next_job(run, caplog):
+def test_all_shards_and_regrid_workers_change_over_at_the_first_read_that_was_kept(run):
     stored_run = StoredRun(run.folder)
     stored_run.open_states()
     plans = stored_run.plans(stored_run.view.couplings["air.in"])
     assert stored_run.schedule(plans["b1"]).workers
     put(run.up(), 2, 3)
     assert read(run, "air", 2, 2) == [[1], [-1]]
-    assert caplog.text.count("air.in keeps the weights of Gridlink 0.4.0") == 2
     run.kill_broker("b1")
-    assert read(run, "air", 3, 3) == [[1], [-1]]
+    assert read(run, "air", 3, 3) == [[1], [3]]
     run.up().down()
     assert read(run.up(), "air", 4, 4) == [[1], [3]]
 

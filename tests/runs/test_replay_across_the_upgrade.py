@@ -64,13 +64,13 @@ def unpacked(start_run):
 
 
 @pytest.mark.parametrize("order", ["", GET_COMES_FIRST], ids=["as it comes", "the get first"])
-def test_the_replay_has_the_old_weights_and_the_job_after_a_checkpoint_todays(
+def test_the_replay_has_the_old_weights_and_the_next_read_todays(
     start_run, tmp_path, monkeypatch, order
 ):
     (tmp_path / "sitecustomize.py").write_text(order)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    assert job(run := unpacked(start_run), 4) == [25.71] * 2
-    assert job(run, 5) == [26]
+    assert job(run := unpacked(start_run), 3) == [25.71]
+    assert job(run, 5) == [25.71, 26, 26]
 
 
 def test_after_a_rewind_the_first_job_has_todays(start_run):
@@ -82,20 +82,17 @@ def test_after_a_rewind_the_first_job_has_todays(start_run):
 def test_an_edit_waits_for_a_checkpoint_or_a_rewind(start_run, jobs):
     run = unpacked(start_run)
     for _ in range(jobs):
-        job(run, 5)
+        job(run, 3)
     with pytest.raises(ConfigError, match="any edit corrects the weights"):
         edit(run, TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')).up()
     assert cli("rewind", "--dir", run.dir).returncode == 0
     assert {*job(run, 6)} == {26}
 
 
-@pytest.mark.parametrize("read", ['"land.out"', '{ from = "land.out", delivery = "bundled" }'])
-def test_keep_first_is_the_way_for_jobs_that_never_end_at_a_checkpoint(start_run, read):
-    assert {*job(run := unpacked(start_run), 5)} == {25.71}
-    assert any('replay = "keep-first"' in log.read_text() for log in run.dir.rglob("logs/*.log"))
-    text = TEXT.replace('"land.out"', read)
-    assert job(edit(run, text + 'replay = "keep-first"'), 7) == [26] * 3
-    assert job(edit(run, text), 9) == [26] * 3
+def test_an_edit_is_taken_between_checkpoints_once_no_old_read_is_replayed(start_run):
+    assert job(run := unpacked(start_run), 5) == [25.71, 26, 26]
+    text = TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')
+    assert job(edit(run, text), 7) == [26] * 3
 
 
 if __name__ == "__main__":

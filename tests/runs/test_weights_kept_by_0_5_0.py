@@ -41,19 +41,19 @@ def store_a_replay(archive):
         stored.pack(run.dir, archive)
 
 
-def test_the_reads_that_it_began_are_ended_with_the_old_weights(start_run, tmp_path, monkeypatch):
+def test_only_the_reads_that_it_began_have_the_old_weights(start_run, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     stored.unpack("kept_weights_0.5.0.tar.gz", tmp_path)
     run = start_run(with_files_in(tmp_path), brokers=choice.BROKERS, up=False)
     stored.unpack("kept_weights_0.5.0.tar.gz", run.dir)
     assert choice.read(run.up(), "sea", 3, 3) == [[25.71], []]
-    assert choice.read(run, "air", 2, 2) == [[], [-1]]
+    assert choice.read(run, "air", 4, 4) == [[1, 1], [-1, 3, 3]]
 
 
-def test_a_replay_of_its_reads_has_the_old_weights(start_run):
+def test_only_a_replay_of_its_reads_has_the_old_weights(start_run):
     run = start_run(upgrade.TEXT, up=False)
     stored.unpack("kept_weights_in_a_replay_0.5.0.tar.gz", run.dir)
-    assert upgrade.job(run, 5) == [25.71]
+    assert upgrade.job(run, 7) == [25.71, 26, 26]
 
 
 if __name__ == "__main__":

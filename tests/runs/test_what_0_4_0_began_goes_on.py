@@ -133,7 +133,7 @@ def test_saved_steps_are_read_though_new_weights_would_need_other_ranks(run):
         assert link.next_time("in") == 1
         for t in 1, 2:
             np.testing.assert_allclose(link.get("in", t, timeout=60)["x"].filled(0), 280 + t)
-    assert "air.in keeps the weights of Gridlink 0.4.0" in logged(run)
+    assert "air.in is planned again, and has corrected weights from its read at t=3" in logged(run)
 
 
 def test_edges_past_a_turn_go_on(run):
@@ -174,10 +174,9 @@ def test_edges_past_a_turn_go_on_after_edits_and_their_reader_is_warned(run, cap
 
 
 def test_an_edit_corrects_kept_weights_once_no_saved_step_would_lack_cells(run, caplog):
-    assert "corrects the weights of Gridlink 0.4.0" in edit(run, "early").stderr
+    assert "corrects the weights of an earlier release" in edit(run, "early").stderr
     run.file.write_text(run.file.read_text().partition("[components.early]")[0])
     np.testing.assert_allclose(read_air(run.up(), [1, 2])[1], 282)
-    assert "air.in keeps the weights of Gridlink 0.4.0" in caplog.text
     assert (done := edit(run, "late")).returncode == 0, done.stderr
     caplog.clear()
     for rank, cells in enumerate(HALVES):
@@ -204,7 +203,7 @@ def test_an_edit_is_refused_also_if_the_map_has_moved(run):
     run.down()
     old = run.path.parent / "map.nc"
     run.file.write_text(run.file.read_text().replace(str(old), str(old.rename(moved / old.name))))
-    assert "corrects the weights of Gridlink 0.4.0" in edit(run, "early").stderr
+    assert "corrects the weights of an earlier release" in edit(run, "early").stderr
 
 
 def test_a_history_file_that_is_unclear_as_cf_goes_on(run):

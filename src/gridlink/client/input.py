@@ -63,6 +63,8 @@ class Input:
         self._may_have_gaps = guest_begin is not None or joined.resumed or self._reach == m.ANY
         """Whether reads after its cursor may have been released."""
         self._assembler: FrameAssembler | None = None
+        self._served: tuple[int, int] | None = None
+        """As `RankSchedule.reads`."""
         self._direct: DirectSource | None = None
         self._source: Source | None = None
         self._layout: Layout = "bundles"
@@ -116,6 +118,8 @@ class Input:
 
     def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
         """It only checks `out`. The read is still unread, until `commit`."""
+        if self._served and not self._served[0] <= time < self._served[1]:
+            self._forget_schedule()
         session, source, frame = self._session, self._source, None
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
         if time != self.cursor.next:
@@ -291,7 +295,8 @@ class Input:
         part = schedule.part
         if part.fault:
             log.warning("%s %s", self.coupling.key, part.fault)
-        self.has_sources = any(finish.size for finish in part.finishes)
+        self._served = schedule.reads
+        self.has_sources = schedule.ever_has_sources or any(finish.size for finish in part.finishes)
         self._finishes = part.finishes
         if part.lanes:
             self._source = self._direct = DirectSource(self._session, self.coupling, part.lanes)
@@ -300,6 +305,11 @@ class Input:
         self._builds_ahead = ahead.pays(self._assembler)
         del self._session.schedules[self._name]
         return self._assembler
+
+    def _forget_schedule(self) -> None:
+        """The read has other weights. As for a first get, the holders send its schedule."""
+        self._served = self._assembler = self._source = self._direct = self._next_frame = None
+        self._unconfirmed, self._layout = None, "bundles"
 
     def _assembler_type(self) -> type[FrameAssembler]:
         return assembler_for(self.coupling.input)

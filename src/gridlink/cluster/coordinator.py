@@ -26,6 +26,7 @@ from gridlink.cluster.admission import (
 from gridlink.cluster.agreement import Agreement, differs
 from gridlink.cluster.backlogs import Backlogs
 from gridlink.cluster.broadcast import Broadcaster
+from gridlink.cluster.changeover import Changeovers
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.disk_tests import DiskTests
@@ -40,7 +41,6 @@ from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.cluster.stopping import Stopping
 from gridlink.cluster.store.interface import RECOVERED
-from gridlink.cluster.weights_choice import WeightsChooser
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.fingerprint import fingerprint
 from gridlink.config.spec import RunSpec
@@ -79,7 +79,7 @@ class Coordinator:
         self._registry = RankRegistry(self.view, records, self._brokers, self._publish)
         self._collector = WaitCollector(self.view, self._brokers, self._registry, card.name)
         self._guests = GuestStarts(self.view, records, self._brokers, self._registry)
-        self._weights = WeightsChooser(self.view, self._publish)
+        self._changeovers = Changeovers(self.view, self._publish)
         self._gains = GainCheck(self.view, self._brokers, self._suspend_shards)
         self._slow = SlowMachines(self.view, self._brokers)
         self._generations = Generations(
@@ -184,7 +184,7 @@ class Coordinator:
         elif isinstance(message, m.ReportFootprint):
             self._registry.add_footprint(message)
         elif isinstance(message, m.ReportWeights):
-            self._weights.hear(message)
+            self._changeovers.hear(message)
         elif isinstance(message, m.GuestsWired):
             self._guests.hear(message)
         elif isinstance(message, m.Fault):
@@ -496,6 +496,7 @@ class Coordinator:
             if not (self._apart and self._gains.holds_the_job(waited)):
                 self._review_shards(waited)
             self._registry.review()
+            self._changeovers.review()
             self._retire_drained()
         self._stopping.prepare()
 

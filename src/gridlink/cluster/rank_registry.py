@@ -26,6 +26,7 @@ from gridlink.config.spec import ComponentSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, is_sound
 from gridlink.plan.summary import reads_kept
+from gridlink.plan.vectors_and_totals import todays_revision
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import (
@@ -467,7 +468,10 @@ class RankRegistry:
         if not (shortage := self._shortage(component)):
             self._note_room(component)
         self._brokers.changed = True
-        self._change(component, registration="open" if shortage else "sealed", fault=shortage)
+        registration = "open" if shortage else "sealed"
+        self._change(
+            component, registration=registration, fault=shortage, revision=todays_revision()
+        )
 
     def fault(self, fault: m.Fault) -> None:
         if not self._view.components[fault.component].fault:

@@ -80,6 +80,7 @@ def outline(
         schedule.border,
         workers={worker: WorkerPlan(assignment, rows, len(schedule.tables), size)} if rows else {},
         change=schedule.change,
+        refusal=schedule.refusal,
     )
 
 
@@ -115,6 +116,7 @@ def assemble(outlines: Sequence[ShardSchedule]) -> ShardSchedule:
         sum(each.border for each in outlines),
         workers={name: plan for each in outlines for name, plan in each.workers.items()},
         change=max(each.change for each in outlines),
+        refusal=max(each.refusal for each in outlines),
     )
 
 

@@ -47,7 +47,7 @@ def build(
     targets: Mapping[int, Registration],
     source_cells: Mapping[str, SourceCells],
     cores: float = np.inf,
-    excused: list[str] | None = None,
+    excused: list[ConfigError] | None = None,
 ) -> ShardSchedule:
     shares = target_shares(coupling, targets)
     target, places = target_cells(shares)
@@ -90,7 +90,7 @@ def _demands(
     target: Cells,
     shares: dict[int, LocalCells],
     cells: dict[int, Ints],
-    excused: list[str] | None,
+    excused: list[ConfigError] | None,
 ) -> list[_Demand]:
     known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
     demands = []

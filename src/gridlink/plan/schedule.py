@@ -125,6 +125,11 @@ class RankSchedule(Struct, frozen=True, eq=False):
     part: Part
     gatherings: list[Gathering]
     """For each field group, unless packets go directly."""
+    reads: tuple[int, int] | None = None
+    """If the input has several plans: the first time that this serves, and the first after that
+    which it does not."""
+    ever_has_sources: bool = False
+    """Whether any of those plans gives the rank sources."""
 
 
 class WorkerPlan(Struct, frozen=True, eq=False):
@@ -141,7 +146,7 @@ class WorkerPlan(Struct, frozen=True, eq=False):
 
 
 class Change(IntEnum):
-    """How a plan differs from the one that Gridlink 0.4.0 stored, if that did."""
+    """How a plan differs from the one that it takes over from, if any."""
 
     NONE = 0
     WEIGHTS = 1
@@ -168,6 +173,8 @@ class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True
     workers: dict[str, WorkerPlan] = field(default_factory=dict, name="deputies")
     """If there are any, all rows come from them, in this order, and `tables` have only needs."""
     change: Change = Change.NONE
+    refusal: str = ""
+    """Why it must serve no read. It was made so that an earlier plan can finish its own."""
 
     @property
     def fault(self) -> str:

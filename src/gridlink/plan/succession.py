@@ -1,8 +1,9 @@
-"""How today's plan differs from the one that Gridlink 0.4.0 stored for the same cells."""
+"""How today's plan differs from the one that an earlier release stored for the same cells."""
 
 from collections.abc import Iterable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridlink.grids.arrays import Ints, distinct, starts_of
 from gridlink.plan import codec
@@ -13,9 +14,13 @@ Needs = dict[int, set[int]]
 
 
 def change(old: ShardSchedule, new: ShardSchedule) -> Change:
-    if codec.encode(old) == codec.encode(new.with_fault("")):
+    if _without_notes(old) == _without_notes(new):
         return Change.NONE
     return Change.CELLS if reads_other_cells([old], [new]) else Change.WEIGHTS
+
+
+def _without_notes(schedule: ShardSchedule) -> bytes:
+    return codec.encode(replace(schedule.with_fault(""), change=Change.NONE, refusal=""))
 
 
 def reads_other_cells(olds: Iterable[ShardSchedule], news: Iterable[ShardSchedule]) -> bool:
@@ -32,7 +37,7 @@ def needs_in(tables: Iterable[SendTable]) -> Needs:
     return needs
 
 
-def needs_of_both(*plans: Mapping[str, SendTable]) -> dict[str, SendTable]:
+def needs_of_all(*plans: Mapping[str, SendTable]) -> dict[str, SendTable]:
     """By producer shard, tables that have only needs."""
     shards = sorted(set[str]().union(*plans))
     found = {shard: needs_in(plan[shard] for plan in plans if shard in plan) for shard in shards}

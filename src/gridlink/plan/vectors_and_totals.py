@@ -1,6 +1,6 @@
 """Fields that are more than values for each unit of area: vectors' components, and totals."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import TypeVar
 
 import numpy as np
@@ -19,7 +19,7 @@ from gridlink.regrid.rows import Rows
 
 _ALIKE = 1e-6
 """How far copies of one cell may differ: in relative area, and in radians."""
-_WEIGHTS = "w2"
+_REVISION = 3
 """Raise it when a release gives any input other weights."""
 
 T = TypeVar("T")
@@ -81,23 +81,37 @@ def _turns_with_axes(term: Term, vectors: Vectors) -> bool:
     return not np.allclose(evaluate(term, turned), evaluate(term, fields), _ALIKE, 0, True)
 
 
-def plan_name(coupling: Coupling) -> str:
-    """What a plan is stored as. One with an earlier release's weights is made again."""
-    return f"{earlier_plan_name(coupling)}/{_WEIGHTS}"
+def todays_revision() -> int:
+    """Of the weights."""
+    return _REVISION
 
 
-def is_earlier(plan: str) -> bool:
-    """Whether a plan of this name has an earlier release's weights."""
-    return _WEIGHTS not in plan.split("/")
+def plan_name(coupling: Coupling, revision: int = 0) -> str:
+    """What a plan is stored as, by default today's. The first revision's have no number."""
+    revision, name = revision or _REVISION, _with_meanings(coupling)
+    return f"{name}/w{revision}" if revision > 1 else name
+
+
+def revision_of(plan: str) -> int:
+    return next((int(part[1:]) for part in plan.split("/")[1:] if part.startswith("w")), 1)
+
+
+def stored_revisions(plans: Iterable[str]) -> dict[str, dict[int, str]]:
+    """By coupling and revision, the last of these plans, whatever its fields meant."""
+    found: dict[str, dict[int, str]] = {}
+    for name in plans:
+        found.setdefault(name.partition("/")[0], {})[revision_of(name)] = name
+    return found
 
 
 def last_plan(plans: Mapping[str, T], coupling: Coupling) -> T | None:
-    """Of a stopped shard's plans, the one by which it last read this input."""
-    return plans.get(plan_name(coupling)) or plans.get(earlier_plan_name(coupling))
+    """Of a stopped shard's plans, the newest for this input."""
+    names = (plan_name(coupling, revision) for revision in range(_REVISION, 0, -1))
+    return next((plans[name] for name in names if name in plans), None)
 
 
-def earlier_plan_name(coupling: Coupling) -> str:
-    """Up to 0.4.0. A run keeps its plans, unless its fields gain another meaning."""
+def _with_meanings(coupling: Coupling) -> str:
+    """A run keeps its plans, unless its fields gain another meaning."""
     read = coupling.input
     meanings = (
         coupling.vectors[len(read.vectors) :],

@@ -23,10 +23,10 @@ from gridlink.regrid.weights import weights, whole_but_for_rounding
 
 _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
-_NEEDS_ALL_SOURCES = (
-    "if any source of its second-order map is masked or invalid, the cells beside it do not "
-    'conserve. Then give the input method = "conservative2" in place of weights.'
-)
+
+
+class GridRefused(ConfigError):
+    """It is a grid, and no map, that can keep no total."""
 
 
 class Weighting(NamedTuple):
@@ -49,12 +49,12 @@ def weighting(
     source: Cells,
     target: Cells,
     share: LocalCells,
-    excused: list[str] | None = None,
+    excused: list[ConfigError] | None = None,
     of_area: bool = False,
 ) -> Weighting:
     """`share` is that of any one of the target ranks.
 
-    With a list for them, refusals that 0.4.0 did not make are `excused` and added to it.
+    With a list for them, refusals that an earlier release did not make are only added to `excused`.
 
     Where rounding parts the two grids' edges, totals are kept, and the cover shows it. But one that
     is `of_area` is 1 there, as is that of a merge's part, which must leave nothing to the rest.
@@ -106,7 +106,7 @@ def _by_map(
     field_group: FieldGroup,
     source: Cells,
     target: Cells,
-    excused: list[str] | None,
+    excused: list[ConfigError] | None,
 ) -> tuple[Rows, str, Ints | None]:
     """The rows, the file by whose areas they conserve if any, and `sloped`."""
     from gridlink.regrid import mapfile
@@ -125,10 +125,9 @@ def _by_map(
     if (needs_negatives and is_shared_out) or (extensive and mapfile.misstates_overlaps(path)):
         return mapfile.true_overlaps(path, source, target), "", None
     is_second_order = needs_negatives and not mapfile.is_by_scrip(path)
-    if is_second_order and excused is not None:
-        excused.append(_NEEDS_ALL_SOURCES)
-    elif is_second_order:
-        return rows, path, mapfile.sloped_sources(path, source)
+    if is_second_order:
+        with _excusing(excused):
+            return rows, path, mapfile.sloped_sources(path, source)
     return rows, path, None
 
 
@@ -143,13 +142,13 @@ def budget_areas(coupling: Coupling, share: LocalCells) -> Floats | None:
 
 
 @contextmanager
-def _excusing(excused: list[str] | None) -> Iterator[None]:
+def _excusing(excused: list[ConfigError] | None) -> Iterator[None]:
     try:
         yield
     except ConfigError as refusal:
         if excused is None:
             raise
-        excused.append(str(refusal))
+        excused.append(refusal)
 
 
 def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
@@ -162,7 +161,7 @@ def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
         if role == "producer":
             wrong = extensive & (east - west <= edges.ROUND_OFF)
         if wrong[cells.unmasked().rows_and_columns()[1]].any():
-            raise ConfigError(
+            raise GridRefused(
                 f"the {role}'s lon_edges run from {cells.lon[0]:g} to {cells.lon[-1]:g}, so its "
                 "last columns overlap its first without repeating them, and no total can be kept. "
                 "End the edges after 360 degrees, or mask those columns."

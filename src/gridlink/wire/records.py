@@ -1,7 +1,6 @@
 """The coordinator's records that brokers follow."""
 
 from collections.abc import Sequence
-from os.path import basename
 from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
@@ -194,17 +193,25 @@ class Supervision(Struct, frozen=True, kw_only=True):
         return self.generation == run.generation and life <= self.exited.get(rank, 0)
 
 
-class WeightsChoice(Struct, frozen=True):
-    """Whether an input goes by the weights of Gridlink 0.4.0, in the job that began at `fence`."""
+class Changeover(Struct, frozen=True, kw_only=True):
+    """Which reads of an input have later weights than it began with."""
 
-    fence: int = 0
-    verdict: Literal["open", "kept", "replaced"] = "open"
+    plan: str = ""
+    """The name of the plan for which all the consumer's shards last agreed on this."""
+    starts: dict[int, int] = {}
+    """For each later revision, the first read that it served in `history`."""
+    history: int = 0
+    refusal: str = ""
+    """Why the last revision serves none of its reads, if a new run would be refused."""
+    impasse: tuple[int, str] | None = None
+    """The fence of a job in which no read would do, and why its gets were refused."""
     whole_from: int = 0
-    """Earlier reads may lack cells that today's weights need, since 0.4.0 edited the run."""
+    """Earlier reads may have cells that an edit filled in, without a note."""
+    verdict: str = ""
+    """Only `upgrade.weights` reads it."""
 
-    def verdict_in(self, fence: int) -> str:
-        """Each job chooses anew, until they have been replaced."""
-        return self.verdict if self.verdict == "replaced" or self.fence == fence else "open"
+    def impasse_in(self, fence: int) -> str:
+        return self.impasse[1] if self.impasse and self.impasse[0] == fence else ""
 
 
 class ComponentRecord(Struct, frozen=True, kw_only=True):
@@ -235,21 +242,16 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     supervision: Supervision | None = None
     excused: dict[str, str] | None = None
     """The inputs whose totals 0.4.0 had planned before an edit, with their map files' names."""
-    weights: dict[str, WeightsChoice] = {}
-    """For the inputs that 0.4.0 had planned."""
+    revision: int = 0
+    """Of the weights, when it was sealed. None of its inputs was planned before that."""
+    weights: dict[str, Changeover] = {}
 
-    def weights_of(self, input: str) -> WeightsChoice:
-        return self.weights.get(input, WeightsChoice())
+    def weights_of(self, input: str) -> Changeover:
+        return self.weights.get(input, Changeover())
 
     def was_edited_earlier(self, input: str) -> bool:
         """Whether it was 0.4.0 that last carried the input's steps over."""
         return self.excused is None and input in self.whole_from
-
-    def excuses(self, input: str, weights: str) -> bool:
-        """Whether only what 0.4.0 refused is refused. That release's own edits noted nothing."""
-        return self.was_edited_earlier(input) or (self.excused or {}).get(input) == basename(
-            weights
-        )
 
     def supervised(self, run: RunRecord) -> Supervision | None:
         """A fence ends every life, and so all that was said of them."""

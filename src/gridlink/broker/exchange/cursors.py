@@ -8,15 +8,16 @@ Both come before the get returns. Only its *receipt*, in a second word, shows th
 that, the read is offered again, and marked as repeated unless it is known not to have returned.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.planning.plan_loader import Loaded
 from gridlink.broker.sessions import RankSession
 from gridlink.broker.state.rank_state import Cursor, RankState
 from gridlink.config.coupling import Coupling
-from gridlink.plan.schedule import SendTable
+from gridlink.plan.succession import needs_in, needs_of_all
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 from gridlink.wire.segment import Segment, read_word
@@ -39,7 +40,8 @@ class CursorReporter:
         self._awaiting_receipt: set[int] = set()
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
-        self._unused: Mapping[int, list[int]] = {}
+        self._needed_from: dict[int, dict[int, int]] = {}
+        """For each rank, as in `GetLowWatermark`."""
         self.unmade: dict[str, int] = {}
         """For each that has said so, a read that no rank can have made."""
         self._endpoints: dict[str, tuple[Peer, int]] = {}
@@ -59,9 +61,18 @@ class CursorReporter:
         record = self._epoch.view.components.get(self._coupling.consumer)
         return record.detached_ranks if record else frozenset()
 
-    def follow(self, tables: Mapping[str, SendTable], unused: Mapping[int, list[int]]) -> None:
-        """A shard without a table is only told that nothing of it is needed."""
-        self._unused = unused
+    def follow(self, plans: Sequence[Loaded]) -> None:
+        """Producers keep steps for all the plans, which are in order of time.
+
+        A shard without a table is only told that nothing of it is needed.
+        """
+        tables = plans[0].followed
+        for plan in plans[1:]:
+            had = needs_in(tables.values())
+            for rank, producers in needs_in(plan.followed.values()).items():
+                further = dict.fromkeys(sorted(producers - had.get(rank, set())), plan.reads.start)
+                self._needed_from.setdefault(rank, {}).update(further)
+            tables = needs_of_all(tables, plan.followed)
         for shard in self._epoch.view.producers_for(self._coupling, self._epoch.shard):
             self.needs[shard] = tables[shard].needs if shard in tables else {}
 
@@ -224,7 +235,7 @@ class CursorReporter:
 
     def ask_low_watermark(self, shard: str, rank: int, ticket: int) -> None:
         if endpoint := self._endpoints.get(shard):
-            asked = rank, ticket, self._unused.get(rank, [])
+            asked = rank, ticket, self._needed_from.get(rank, {})
             endpoint[0].send(m.GetLowWatermark(shard, endpoint[1], *self._origin, *asked))
 
     def forget_closed(self) -> None:

@@ -34,10 +34,11 @@ class _Wish:
 
 class RegridWorker:
     def __init__(
-        self, epoch: ShardEpoch, registry: Registry, key: str, reader: str, cells: Body
+        self, epoch: ShardEpoch, registry: Registry, topic: str, reader: str, cells: Body
     ) -> None:
         self._epoch, self._registry = epoch, registry
-        self._key, self._reader, self._cells = key, reader, cells
+        self._key, _, revision = topic.partition("/")
+        self._revision, self._reader, self._cells = int(revision or 0), reader, cells
         self._loader: PlanLoader | None = None
         """None until this shard knows the coupling, which may be a new guest's."""
         self._schedule: ShardSchedule | None = None
@@ -77,10 +78,10 @@ class RegridWorker:
         if coupling is None or self._key not in epoch.view.couplings:
             return
         if self._loader is None:
-            request = PlanRequest(coupling, self._reader, self._cells)
+            request = PlanRequest(coupling, self._reader, self._cells, self._revision)
             self._loader = PlanLoader(epoch, self._registry, request, self._begin, self._fail_all)
         self._loader.review()
-        if self._planners and (planned := self._loader.planned):
+        if self._planners and (planned := self._schedule):
             outline = offload.outline(coupling, epoch.shard, self._cells.data.tobytes(), planned)
             self._advise(None, Body.of(codec.encode(outline)))
         if self.fetcher is not None:
@@ -106,7 +107,7 @@ class RegridWorker:
         self._ranks = [rank for rank, senders in schedule.senders.items() if senders]
         if self._ranks:  # A run with no sources under it is never pulled.
             self._packer = Packer(coupling, offload.deliveries_end_to_end(schedule), of_rows=True)
-        self.fetcher = Fetcher(self._epoch, coupling, schedule, loaded.tables, {}, self._answered)
+        self.fetcher = Fetcher(self._epoch, coupling, loaded, self._answered)
         self._schedule = schedule
         self.review()
         self._fetch(self.fetcher, list(self._wishes))

@@ -14,14 +14,16 @@ from msgspec.structs import replace
 from gridlink.broker.context import ShardEndpoint
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.registry import Ranks, Registry, as_failure
-from gridlink.broker.state.blob import Blob
 from gridlink.config.coupling import Coupling
+from gridlink.errors import ConfigError
 from gridlink.plan import codec, offload, planner, repeats, tiles
 from gridlink.plan.registration_set import unpack_registrations
-from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.splicing import splice
 from gridlink.plan.succession import change
-from gridlink.plan.vectors_and_totals import earlier_plan_name, plan_name
+from gridlink.plan.vectors_and_totals import plan_name, todays_revision
+from gridlink.plan.weighting import GridRefused
+from gridlink.upgrade.weights import excuses_grids, warning_of_grids, warning_of_totals
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
@@ -30,10 +32,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 _BEFORE_THE_TILES = -1
-_SHARED_ANEW = (
-    "no longer shares out totals by the source areas in CDO's map, as Gridlink 0.4.0 did, so what "
-    'falls on masked targets is now lost. To keep it, use strays = "nearest" and no map.'
-)
 
 
 class PlanRequest(NamedTuple):
@@ -42,19 +40,19 @@ class PlanRequest(NamedTuple):
     """The consumer shard."""
     assignment: Body | None = None
     """For a regrid worker: its run of that shard's cells."""
+    revision: int = 0
+    """Of its weights, unless those are today's. Such a plan is stored, and cannot be made again."""
 
     @property
     def name(self) -> str:
         """Its key in the shard. A job that never stored its plan may have assigned other cells."""
-        return self._of_its_cells(plan_name(self.coupling))
+        name = plan_name(self.coupling, self.revision)
+        return f"{name}/{self.assignment.digest.hex()}" if self.assignment else name
 
     @property
-    def earlier_name(self) -> str:
-        """Its key up to 0.4.0."""
-        return self._of_its_cells(earlier_plan_name(self.coupling))
-
-    def _of_its_cells(self, name: str) -> str:
-        return f"{name}/{self.assignment.digest.hex()}" if self.assignment else name
+    def topic(self) -> str:
+        """What the messages of its pulls and bundles have for `coupling`."""
+        return f"{self.coupling.key}/{self.revision}" if self.revision else self.coupling.key
 
 
 class PlanJob:
@@ -68,11 +66,14 @@ class PlanJob:
         self._epoch, self._registry, self._request = epoch, registry, request
         self._coupling = coupling = request.coupling
         self._failed = failed
-        self._earlier = earlier_plan(epoch, registry, request)
+        self._earlier = epoch.state.schedules.get(outgoing_plan(epoch, registry, request))
         record = epoch.view.components[coupling.consumer]
-        was_planned = self._earlier is not None
-        is_excused = was_planned or record.excuses(coupling.name, coupling.input.weights)
-        self._excused: list[str] | None = [] if is_excused else None
+        stored = registry.stored_plans.get(coupling.key, {})
+        self._excuses_grids = excuses_grids(record, coupling, stored)
+        self._excused: list[ConfigError] | None = None
+        """A stored plan still serves its reads, so a refusal must not stop the planning."""
+        if self._earlier or self._excuses_grids:
+            self._excused = []
         self._tiles: list[tiles.Tile] = []
         self._planned: list[ShardSchedule] = []
         self._schedule: Body | None = None
@@ -180,19 +181,27 @@ class PlanJob:
         """A plan of many tiles would hold up the shard's puts on its way down the chain."""
         many = len(self._planned) > 1
         schedule = splice(self._planned) if many else self._planned[0]
-        if self._excused:
-            fault = "goes on as Gridlink 0.4.0 began it, but a new run would be refused"
-            schedule = self._faulty(schedule, f"{fault}: {self._excused[0]}")
-        elif self._excused is not None and _has_totals_through_cdo(self._coupling):
-            schedule = self._faulty(schedule, _SHARED_ANEW)
+        fault = warning_of_totals(self._coupling) if self._excuses_grids else ""
+        for refusal in reversed(self._excused or ()):
+            text = f"input {self._coupling.key}: {refusal}"
+            if self._excuses_grids and isinstance(refusal, GridRefused):
+                fault = warning_of_grids(refusal)
+            elif self._earlier:
+                schedule = replace(schedule, refusal=text)
+            else:
+                raise ConfigError(text)
+        if fault:
+            log.warning("%s %s", self._coupling.key, fault)
+            schedule = schedule.with_fault(fault)
         return Body.of(codec.encode(schedule, compact=many))
 
     def _built(self, schedule: Body) -> None:
         def compare(earlier: list[Buffer]) -> Body:
             old, new = (codec.decode(each, ShardSchedule) for each in (*earlier, schedule.data))
-            if new.workers:  # Each has compared its own.
+            if new.workers and _assignments(old) == _assignments(new):  # Each has compared its own.
                 return schedule
-            return Body.of(codec.encode(replace(new, change=change(old, new)), compact=True))
+            found = Change.CELLS if new.workers else change(old, new)
+            return Body.of(codec.encode(replace(new, change=found), compact=True))
 
         def failed(error: Exception) -> None:
             self._failed(as_failure(error, self._coupling.consumer))
@@ -202,10 +211,6 @@ class PlanJob:
         else:
             self._epoch.compute("plan", [self._earlier], compare, self._store, failed)
 
-    def _faulty(self, schedule: ShardSchedule, fault: str) -> ShardSchedule:
-        log.warning("%s %s", self._coupling.key, fault)
-        return schedule.with_fault(fault)
-
     def _store(self, schedule: Body) -> None:
         self._schedule, self._tiles, self._planned = schedule, [], []
         self.review()
@@ -214,15 +219,15 @@ class PlanJob:
         self._registry.work(self._coupling.consumer, job, done, self._failed)
 
 
-def earlier_plan(epoch: ShardEpoch, registry: Registry, request: PlanRequest) -> Blob | None:
-    """That of 0.4.0 for the input, whatever its fields meant then."""
-    plans, last = epoch.state.schedules, registry.earlier_plans.get(request.coupling.key)
-    return plans.get(request.earlier_name) or plans.get(last) if last else None
+def outgoing_plan(epoch: ShardEpoch, registry: Registry, request: PlanRequest) -> str:
+    """The name of any stored plan that today's takes over from, whatever its fields meant."""
+    stored = registry.stored_plans.get(request.coupling.key, {})
+    earlier = registry.reads_by_revision(request.coupling).keys() - {todays_revision()}
+    if (revision := max(earlier, default=0)) not in stored:
+        return ""
+    name = request._replace(revision=revision).name
+    return name if name in epoch.state.schedules else stored[revision]
 
 
-def _has_totals_through_cdo(coupling: Coupling) -> bool:
-    if not (coupling.input.weights and any(each.extensive for each in coupling.fields.values())):
-        return False
-    from gridlink.regrid import mapfile
-
-    return mapfile.misstates_areas(coupling.input.weights)
+def _assignments(schedule: ShardSchedule) -> dict[str, bytes]:
+    return {name: each.assignment for name, each in schedule.workers.items()}

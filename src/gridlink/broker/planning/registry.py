@@ -10,13 +10,15 @@ from gridlink.broker.planning.cell_queries import CellQueryServer
 from gridlink.broker.planning.scatter_gather import Question, ScatterGather
 from gridlink.broker.planning.weights_report import kept_reads
 from gridlink.broker.storage.shard_store import Unreadable
+from gridlink.cluster.changeover import reads_by_revision
+from gridlink.config.coupling import Coupling
 from gridlink.errors import GridlinkError
 from gridlink.plan import codec
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import Footprint, find_fault, footprint
 from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
-from gridlink.plan.vectors_and_totals import is_earlier, plan_name
+from gridlink.plan.vectors_and_totals import plan_name, stored_revisions
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Peer
@@ -37,10 +39,8 @@ class Registry:
         self._cell_servers: dict[tuple[str, str], CellQueryServer] = {}
         """By component and grid."""
         self.queries: dict[str, ScatterGather] = {}
-        self.earlier_plans = {
-            name.partition("/")[0]: name for name in self._state.schedules if is_earlier(name)
-        }
-        """By coupling, the name of the last plan that Gridlink 0.4.0 stored."""
+        self.stored_plans = stored_revisions(self._state.schedules)
+        """Those that the epoch began with."""
         self.handlers: Handlers = {
             m.QueryKept: self._query_kept,
             m.QueryCells: self._query,
@@ -112,10 +112,6 @@ class Registry:
             record = self._view.components.get(component)
             if record is None or record.shards.get(shard) != len(members):
                 continue
-            for name, choice in record.weights.items():
-                key = f"{component}.{name}"
-                if choice.verdict == "open" and key not in self.earlier_plans:
-                    self.report(m.ReportWeights(key, shard, choice.fence))
             if component not in self._footprints:
                 self._footprints[component] = None
                 self._measure(component)
@@ -135,10 +131,12 @@ class Registry:
             if not peer.closed:
                 self._query(peer, query, body)
 
-    def report(self, report: m.ReportWeights) -> None:
-        context, topic = self._epoch.context, f"weights/{report.coupling}/{report.shard}"
-        if context.standing.get(topic) != report:
-            context.tell(report, topic)
+    def reads_by_revision(self, coupling: Coupling) -> dict[int, range]:
+        record, stored = (
+            self._view.components[coupling.consumer],
+            self.stored_plans.get(coupling.key, {}),
+        )
+        return reads_by_revision(record, coupling, self._state.rewinds, stored)
 
     def _measure(self, component: str) -> None:
         """Only what is wrong with the registrations themselves is the component's fault."""
@@ -212,7 +210,7 @@ class Registry:
 
     def _query_kept(self, peer: Peer, query: m.QueryKept, _: None) -> None:
         coupling = self._state.couplings.get(query.coupling.partition("/")[0])
-        answer = Body.of(codec.encode(kept_reads(self._state, coupling) if coupling else {}))
+        answer = Body.of(codec.encode(kept_reads(self._epoch, coupling) if coupling else {}))
         peer.send(m.QueryReply(*query.way_back(), None, query.tile), answer)
 
     def _reply(self, _: Peer, reply: m.QueryReply, body: Body | None) -> None:

@@ -1,66 +1,104 @@
-"""What a consumer shard knows of whether today's weights can take the place of 0.4.0's.
+"""What a consumer shard knows of the read from which today's weights can replace its stored ones.
 
-Producers kept steps only for the old ones. They release nothing until the shard subscribes, and it
-does that only once the coordinator has chosen, so the report stays true.
+Producers kept steps only for the stored ones. They release nothing until the shard subscribes, and
+it neither does that nor serves a read until the changeover is agreed. So the report stays true.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from gridlink.broker.epoch import ShardEpoch
-from gridlink.broker.state.shard_state import ShardState
+from gridlink.broker.state.rank_state import Cursor
 from gridlink.config.coupling import Coupling
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.succession import needs_in
+from gridlink.upgrade.weights import may_have_filled_cells
 from gridlink.wire import messages as m
 
+_GAINED = (
+    "has gained `vectors` or `extensive`, and so today's weights, which need cells that were not "
+    "kept of its saved steps. Nothing is lost. Stop the run, take the gain out of the run file, "
+    "and put it back after a job that has gone past those steps."
+)
+_UNPLANNED = (
+    "was planned for only some ranks, and not for those on {shard}, with weights that this release "
+    "corrects. Its read at t={time} would have both. Nothing is lost. Run one more job with the "
+    "earlier release, in which every rank gets that input, or rename the input."
+)
+
 KeptReads = dict[int, tuple[int, int]]
-"""By producer rank: the first read that it keeps, and the first that holds none of its puts."""
+"""By producer rank: the first read that it keeps, and the first that never had any of its puts."""
 
 
-def kept_reads(state: ShardState, coupling: Coupling) -> KeptReads:
-    members = state.members.get(coupling.producer, {})
-    streams = {rank: member.streams[coupling.input.output] for rank, member in members.items()}
-    return {
-        rank: (stream.feeds[coupling.key].floor, coupling.first_from(stream.next))
-        for rank, stream in streams.items()
-        if coupling.key in stream.feeds
-    }
+class Outgoing(NamedTuple):
+    """The plan that today's takes over from."""
+
+    revision: int
+    schedule: ShardSchedule
+    is_usable: bool
+    """It is not, once a field has gained another meaning."""
+
+
+def kept_reads(epoch: ShardEpoch, coupling: Coupling) -> KeptReads:
+    state, found = epoch.state, {}
+    checkpoint = epoch.view.components[coupling.consumer].checkpoint
+    for rank, member in state.members.get(coupling.producer, {}).items():
+        stream = member.streams[coupling.input.output]
+        unput = coupling.first_from(stream.next)
+        if state.loss_traced:
+            unput = state.first_unmade(coupling, [rank])
+        elif state.recovered and not state.syncs_reads and coupling.checkpoint_every:
+            unput = max(unput, coupling.first_from(coupling.overdue_from(checkpoint)))
+        if feed := stream.feeds.get(coupling.key):
+            found[rank] = feed.floor, unput
+    return found
 
 
 def report(
     epoch: ShardEpoch,
     coupling: Coupling,
-    plans: tuple[ShardSchedule, ShardSchedule],
+    outgoing: Outgoing | None,
+    todays: ShardSchedule,
     kept: Mapping[int, tuple[int, int]],
-    gained: bool,
 ) -> m.ReportWeights:
-    """Once a field has `gained` a meaning, the old plan is of no use, and to object is to refuse
-    the input. Only a saved read is worth that."""
-    old, new = (needs_in(plan.tables.values()) for plan in plans)
-    record, change = epoch.view.components[coupling.consumer], plans[1].change
-    found = m.ReportWeights(coupling.key, epoch.shard, epoch.view.run.fence)
-    found.differs = change != Change.NONE and not gained
-    if record.was_edited_earlier(coupling.name):
-        unput = max((read for _, read in kept.values()), default=0)
-        found.whole_from = record.weights_of(coupling.name).whole_from or unput
-    doubted = found.whole_from if found.differs and change == Change.CELLS else 0
-    spec = epoch.view.specs[coupling.consumer]
-    must_repeat = bool(spec.outputs) and spec.replay == "exact"
+    new = needs_in(todays.tables.values())
+    old = needs_in(outgoing.schedule.tables.values()) if outgoing else new
+    record = epoch.view.components[coupling.consumer]
 
-    def floor(producers: set[int]) -> int:
+    def floor(producers: Collection[int]) -> int:
         return max((kept[rank][0] for rank in producers if rank in kept), default=0)
 
-    for rank in old.keys() if gained else old.keys() | new.keys():
-        member = epoch.state.member(coupling.consumer, rank)
-        assert member is not None
-        cursor, oldest = member.cursors[coupling.name], floor(old.get(rank, set()))
-        if coupling.checkpoint_every:
-            wanted = coupling.first_after(record.checkpoint)
-            if must_repeat and rank in old and cursor.reached > wanted:
-                found.unread += [wanted, wanted + coupling.input.every]  # As if it were half made.
-        else:
-            wanted = max(cursor.kept, min(cursor.finished, cursor.unread))
-            found.unread += [max(cursor.unread, oldest)] * (rank in old)
-        whole_from = max(floor(new.get(rank, set())), doubted)
-        found.lacks_cells |= max(wanted, oldest) < whole_from
+    def unput(producers: Collection[int]) -> int:
+        return max((kept[rank][1] for rank in producers if rank in kept), default=0)
+
+    found = m.ReportWeights(coupling.key, epoch.shard, epoch.view.run.fence, todays.refusal)
+    if outgoing and may_have_filled_cells(record, coupling.name, outgoing.revision):
+        found.whole_from = record.weights_of(coupling.name).whole_from or unput(kept)
+    if is_usable := outgoing is not None and outgoing.is_usable:
+        found.differs = bool(todays.change or todays.refusal)
+        found.kept_from = found.whole_from if todays.change == Change.CELLS else 0
+    for rank in old.keys() | new.keys() if is_usable else old:
+        member = epoch.state.members[coupling.consumer][rank]
+        cursor, had, has = member.cursors[coupling.name], old.get(rank, set()), new.get(rank, set())
+        has_closed = cursor.finished == cursor.reached
+        unrecorded = cursor.reached + (0 if has_closed else cursor.every)
+        forgotten = unput(had | has) if member.recovered else 0
+        found.made = max(found.made, cursor.reached)
+        found.perhaps_made = max(found.perhaps_made, unrecorded, forgotten)
+        if floor(has) > floor(had):
+            found.kept_from = max(found.kept_from, floor(has))
+        wanted = first_wanted(coupling, record.checkpoint, cursor)
+        if not (outgoing or coupling.checkpoint_every):  # It has made no read to ask for again.
+            wanted = cursor.unread
+        found.wanted = min(found.wanted, max(wanted, floor(had)))
+    if not is_usable and found.wanted < m.ANY:
+        why = _GAINED if outgoing else _UNPLANNED.format(shard=epoch.shard, time=found.wanted)
+        found.unserved = f"{coupling.key} {why}"
     return found
+
+
+def first_wanted(coupling: Coupling, checkpoint: int, cursor: Cursor) -> int:
+    """The first read that a rank may need again."""
+    if coupling.checkpoint_every:
+        return coupling.first_after(checkpoint)
+    return max(cursor.kept, min(cursor.finished, cursor.unread))

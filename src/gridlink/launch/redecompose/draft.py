@@ -34,8 +34,8 @@ from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import ComponentRecord, Placement, RunRecord
 
 _CORRECTION = (
-    "any edit corrects the weights of Gridlink 0.4.0, as a gained `vectors` or `extensive` does, "
-    "and that"
+    "any edit corrects the weights of an earlier release, as a gained `vectors` or `extensive` "
+    "does, and that"
 )
 _GAIN = "a gained `vectors` or `extensive` gives it new weights, and that"
 
@@ -107,8 +107,13 @@ class _Change:
         for old in view.couplings.values():
             earlier_carryovers.note_filled_in(stored_run, old)
             fill_unread_cuts(stored_run, old)
+        reweighted = {
+            key
+            for key, old in view.couplings.items()
+            if earlier_plans.changes_weights(stored_run, old, unedited[key].input.weights)
+        }
         self._corrected = {
-            key: _CORRECTION if earlier_plans.has_one(stored_run, old) else _GAIN
+            key: _CORRECTION if key in reweighted else _GAIN
             for key, old in view.couplings.items()
             if earlier_plans.lack_producers(stored_run, old, unedited[key], staying[key])
         }
@@ -120,9 +125,9 @@ class _Change:
             refuse_within_a_read(stored_run, run, old, unedited[key])
             if not new_cells:
                 earlier_plans.refuse_unplannable(stored_run, old, new)
-            if earlier_plans.goes_by_one(stored_run, old):
+            if key in reweighted:
                 refusals.refuse_half_made_read(stored_run, old, archived=False)
-                refusals.refuse_corrected_replay(stored_run, old, run, reached)
+                refusals.refuse_corrected_replay(old, run, reached)
             if key in maps or changes_values(before, run, new):
                 archived = consumer in reached.archivers
                 refusals.refuse_half_made_read(stored_run, old, archived)

@@ -1,6 +1,6 @@
 """What an edit must know of the stored plans, since it begins every shard without them.
 
-Producers keep steps only for the plans in use. A plan of 0.4.0, or one from before a field gained
+Producers keep steps only for the plans in use. An earlier release's, or one from before a gain of
 `vectors` or `extensive`, may need fewer of their ranks than the one that takes its place.
 """
 
@@ -28,6 +28,8 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, needs_in, reads_other_cells
 from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
+from gridlink.plan.weighting import GridRefused
+from gridlink.upgrade.weights import excuses_grids
 from gridlink.wire.messages import ANY
 
 
@@ -37,10 +39,9 @@ def excused(stored_run: StoredRun, run: RunSpec, component: str) -> dict[str, st
     found = dict(record.excused or {})
     for each in couplings(with_settings(stored_run.view.spec, run).components).values():
         totals = each.input.budget or any(field.extensive for field in each.fields.values())
-        if each.consumer == component and totals:
-            weights = each.input.weights
-            if has_one(stored_run, each) or record.excuses(each.name, weights):
-                found[each.name] = basename(weights)
+        is_own = each.consumer == component
+        if is_own and totals and excuses_grids(record, each, stored_run.revisions(each)):
+            found[each.name] = basename(each.input.weights)
     return found
 
 
@@ -154,15 +155,17 @@ def _refusal(stored_run: StoredRun, coupling: Coupling) -> str:
         return ""
     sources, targets = (last_ranks(stored_run, name) for name in ends)
     record, read = stored_run.view.components[coupling.consumer], coupling.input
-    strictly = not (has_one(stored_run, coupling) or record.excuses(coupling.name, read.weights))
+    grids_pass = excuses_grids(record, coupling, stored_run.revisions(coupling))
+    refusals: list[ConfigError] = []
     try:
         if _have_grid(sources, coupling.output.grid) and _have_grid(targets, read.grid):
             if not all(each.grids[read.grid].has_whole_grid for each in targets.values()):
                 coupling = replace(coupling, input=replace(read, strays="drop"))
-            next(planned(stored_run, coupling, sources, [targets], strictly))
+            next(planned(stored_run, coupling, sources, [targets], refusals))
     except ConfigError as error:
         return str(error)
-    return ""
+    standing = (each for each in refusals if not (grids_pass and isinstance(each, GridRefused)))
+    return next((f"input {coupling.key}: {each}" for each in standing), "")
 
 
 def _have_grid(ranks: Ranks, grid: str) -> bool:
@@ -186,16 +189,16 @@ def planned(
     coupling: Coupling,
     sources: Ranks,
     shards: Iterable[Ranks],
-    strictly: bool = False,
+    excused: list[ConfigError] | None = None,
 ) -> Iterator[ShardSchedule]:
-    """`strictly` also refuses what 0.4.0 did not."""
+    """What an earlier release did not refuse is only added to `excused`."""
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
     index = CellIndex(coupling.output.grid, sources)
     for targets in shards:
         queries = planner.query(coupling, targets, producers)
         cells = {name: index.answer(query) for name, query in queries.items()}
         yield planner.build(
-            tiles.bundled(coupling), targets, cells, excused=None if strictly else []
+            tiles.bundled(coupling), targets, cells, excused=[] if excused is None else excused
         )
 
 
@@ -221,8 +224,8 @@ def plan_like(
     return planner.build(coupling, targets, cells, excused=[])
 
 
-def changes_weights(stored_run: StoredRun, coupling: Coupling) -> bool:
-    """Whether the input goes by weights of 0.4.0 that are not today's."""
+def changes_weights(stored_run: StoredRun, coupling: Coupling, map_file: str) -> bool:
+    """Whether the input goes by weights that may not be today's. Its map may have moved."""
     if not goes_by_one(stored_run, coupling) or not all_have_joined(stored_run, coupling):
         return False
     for shard, blob in stored_run.plans(coupling).items():
@@ -231,9 +234,12 @@ def changes_weights(stored_run: StoredRun, coupling: Coupling) -> bool:
                 return True
             continue
         old = stored_run.schedule(blob)
-        with suppress(ConfigError):
-            if change(old, plan_like(stored_run, coupling, shard, old)):
+        moved = replace(coupling, input=replace(coupling.input, weights=map_file))
+        try:
+            if change(old, plan_like(stored_run, moved, shard, old)):
                 return True
+        except ConfigError:
+            return True
     return False
 
 
@@ -243,13 +249,9 @@ def all_have_joined(stored_run: StoredRun, coupling: Coupling) -> bool:
     return whole and stored_run.view.sealed(coupling)
 
 
-def has_one(stored_run: StoredRun, coupling: Coupling) -> bool:
-    """Whether 0.4.0 had planned it."""
-    return bool(stored_run.earlier_plans(coupling))
-
-
 def goes_by_one(stored_run: StoredRun, coupling: Coupling) -> bool:
-    return not stored_run.has_replaced_weights(coupling) and has_one(stored_run, coupling)
+    """Whether a plan of an earlier release may yet serve a read."""
+    return bool(stored_run.earlier_plans(coupling))
 
 
 def last_ranks(stored_run: StoredRun, component: str) -> Ranks:

@@ -1,4 +1,4 @@
-"""An input that Gridlink 0.4.0 had planned for only some of its consumer's shards.
+"""An input that an earlier release had planned for only some of its consumer's shards.
 
 The others can have only today's weights. So if the planned ones have made a read with other
 weights, or must keep those, only that release can finish what it began.

@@ -14,7 +14,6 @@ from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.earlier_plans import changes_weights
 from gridlink.launch.redecompose.later_fields import reads_without
 from gridlink.launch.redecompose.outline import outline
 from gridlink.launch.redecompose.positions import needs_of, unfinished
@@ -85,15 +84,13 @@ def _readers(stored_run: StoredRun, old: Coupling) -> list[RankState]:
     return [member for member in readers if old.name in member.cursors]
 
 
-def refuse_corrected_replay(
-    stored_run: StoredRun, old: Coupling, run: RunSpec, reached: Progress
-) -> None:
-    """Any edit replaces the weights of 0.4.0, by which an exact model may have to read again."""
+def refuse_corrected_replay(old: Coupling, run: RunSpec, reached: Progress) -> None:
+    """An edit drops an earlier release's weights, by which an exact model may have to replay."""
     spec, past = run.components[old.consumer], reached.past_restart
     repeats = old.key in past and any(f"{old.consumer}.{name}" in past for name in spec.outputs)
-    if repeats and spec.replay == "exact" and changes_weights(stored_run, old):
+    if repeats and spec.replay == "exact":
         raise ConfigError(
-            f"any edit corrects the weights that Gridlink 0.4.0 gave {old.key}, and {old.consumer} "
+            f"any edit corrects the weights that {old.key} began with, and {old.consumer} "
             "must repeat reads past its restart_time that it made with those. First let it end a "
             "job at a checkpoint, or go back to one with `gridlink rewind`. If you can do neither, "
             'give it replay = "keep-first" until it has a checkpoint past those reads.'

@@ -9,12 +9,14 @@ from tempfile import TemporaryDirectory
 import msgspec
 
 from gridlink.broker.disk import FolderDisk
+from gridlink.broker.planning.weights_report import first_wanted
 from gridlink.broker.state.blob import Blob, MemoryBudget, Place
 from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.cluster.admission import why_old
+from gridlink.cluster.changeover import reads_by_revision
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.rewinding import Gap, cuts_with
@@ -27,7 +29,7 @@ from gridlink.launch.redecompose.last_edit import stored_run_spec
 from gridlink.launch.redecompose.outline import outline
 from gridlink.plan import codec
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.vectors_and_totals import is_earlier, plan_name
+from gridlink.plan.vectors_and_totals import plan_name, stored_revisions, todays_revision
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
 from gridlink.wire.folder import RunFolder
@@ -69,7 +71,7 @@ class StoredRun:
         return found
 
     def schedules(self, key: str) -> list[ShardSchedule]:
-        """Those of 0.4.0 too. None, unless each of the consumer's shards has today's."""
+        """Earlier ones too. None, unless each of the consumer's shards has today's."""
         if not (coupling := self.view.couplings.get(key)):
             return []
         shards = self.view.components[coupling.consumer].shards
@@ -176,25 +178,35 @@ class StoredRun:
         ranks = sorted(int(file.name) for file in place.glob("*") if file.name.isdigit())
         return {rank: load(place / str(rank), RankCarryover) for rank in ranks}
 
-    def earlier_plans(self, coupling: Coupling) -> dict[str, Blob]:
-        """By shard, the last that Gridlink 0.4.0 stored for the input. Some may be workers'."""
-        return {
-            shard: blob
-            for shard, state in self.states.items()
-            for name, blob in state.schedules.items()
-            if name.partition("/")[0] == coupling.key and is_earlier(name)
-        }
+    def revisions(self, coupling: Coupling) -> set[int]:
+        """Of the weights, for which any shard has a plan of the input."""
+        stored = (stored_revisions(state.schedules) for state in self.states.values())
+        return {revision for each in stored for revision in each.get(coupling.key, ())}
 
-    def has_replaced_weights(self, coupling: Coupling) -> bool:
-        record = self.view.components[coupling.consumer]
-        return record.weights_of(coupling.name).verdict == "replaced"
+    def earlier_plans(self, coupling: Coupling) -> dict[str, Blob]:
+        """By shard, the plan of the first read that may yet be needed, unless that is today's.
+
+        Some may be regrid workers'.
+        """
+        record, found = self.view.components[coupling.consumer], {}
+        cursors = (
+            each.cursors.get(coupling.name) for each in self.members(coupling.consumer).values()
+        )
+        wanted = [first_wanted(coupling, record.checkpoint, each) for each in cursors if each]
+        read = min(wanted, default=0)
+        for shard, state in self.states.items():
+            stored = stored_revisions(state.schedules).get(coupling.key, {})
+            served = reads_by_revision(record, coupling, self.view.run.rewinds, stored)
+            for revision in stored.keys() - {todays_revision()}:
+                if read in served.get(revision, ()):
+                    found[shard] = state.schedules[stored[revision]]
+        return found
 
     def plans(self, coupling: Coupling) -> dict[str, Blob]:
-        """For each of the consumer's shards that has one, the plan by which it last read."""
+        """For each of the consumer's shards that has one, the plan that it goes on by."""
         name, states = plan_name(coupling), self.states
         found = {s: state.schedules[name] for s, state in states.items() if name in state.schedules}
-        if not self.has_replaced_weights(coupling):
-            found |= self.earlier_plans(coupling)
+        found |= self.earlier_plans(coupling)
         return {s: blob for s, blob in found.items() if coupling.consumer in states[s].members}
 
     def schedule(self, blob: Blob) -> ShardSchedule:

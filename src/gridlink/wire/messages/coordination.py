@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.messages.base import Message
+from gridlink.wire.messages.base import ANY, Message
 from gridlink.wire.records import DiskState, Holder, Mark, Placement, Stamp
 from gridlink.wire.report import Failure, Health, Pace, ProgressSummary, RankReport, WaitEdge
 
@@ -176,17 +176,26 @@ class ReportFootprint(Message):
 
 
 class ReportWeights(Message):
-    """What a consumer shard knows of today's weights for an input that 0.4.0 had planned."""
+    """What a consumer shard knows of the read from which an input can have today's weights."""
 
     coupling: str
     shard: str
     fence: int
-    lacks_cells: bool = False
-    """They need cells that were not kept, of a read that a rank may still ask for."""
+    refusal: str = ""
+    """What a new run would be told instead of being given them."""
     differs: bool = False
-    unread: list[int] = []
-    """Where its ranks go on from. With checkpoints: two reads if any must be repeated exactly."""
+    """Whether it has a plan to go on with, which would not serve a read as today's does."""
+    made: int = 0
+    """The read after the last that any of its ranks is known to have made."""
+    perhaps_made: int = 0
+    """The same, with reads whose record may have been lost."""
+    kept_from: int = 0
+    """Earlier reads lack cells that only today's weights need."""
     whole_from: int = 0
+    wanted: int = ANY
+    """The first read that any of its ranks may still need."""
+    unserved: str = ""
+    """Why it has no plan for the reads before the changeover, if it has none."""
 
 
 class GuestsWired(Message):

@@ -1,0 +1,47 @@
+"""What 0.4.0 and 0.5.0 left unsaid, or said otherwise, of the weights that an input goes by."""
+
+from collections.abc import Container
+from os.path import basename
+
+from gridlink.config.coupling import Coupling
+from gridlink.wire.records import ComponentRecord
+
+UP_TO_0_4, OF_0_5 = 1, 2
+"""Their revisions of the weights."""
+
+
+def first_revision(record: ComponentRecord, input: str, stored: Container[int]) -> int:
+    """That of the reads before any changeover, at a shard with plans of the `stored` revisions."""
+    if record.revision:
+        return record.revision
+    is_kept = UP_TO_0_4 in stored and record.weights_of(input).verdict != "replaced"
+    return UP_TO_0_4 if is_kept else OF_0_5
+
+
+def may_have_filled_cells(record: ComponentRecord, input: str, revision: int) -> bool:
+    """An edit by 0.4.0 made the cells that its weights did not read invalid, and kept no note."""
+    return revision == UP_TO_0_4 and record.was_edited_earlier(input)
+
+
+def excuses_grids(record: ComponentRecord, coupling: Coupling, stored: Container[int]) -> bool:
+    """0.4.0 took grids that can keep no total. No edit changes a grid, so such an input goes on."""
+    noted = (record.excused or {}).get(coupling.name) == basename(coupling.input.weights)
+    return noted or UP_TO_0_4 in stored or record.was_edited_earlier(coupling.name)
+
+
+def warning_of_totals(coupling: Coupling) -> str:
+    """For an input that 0.4.0 began, if it has totals that today's weights may lose."""
+    if not (coupling.input.weights and any(each.extensive for each in coupling.fields.values())):
+        return ""
+    from gridlink.regrid import mapfile
+
+    if not mapfile.misstates_areas(coupling.input.weights):
+        return ""
+    return (
+        "no longer shares out totals by the source areas in CDO's map, as Gridlink 0.4.0 did, so "
+        'what falls on masked targets is now lost. To keep it, use strays = "nearest" and no map.'
+    )
+
+
+def warning_of_grids(refusal: Exception) -> str:
+    return f"goes on as Gridlink 0.4.0 began it, but a new run would be refused: {refusal}"
