@@ -34,6 +34,8 @@ class RollCall:
         if card.machines:
             self._machines = card.machines
             self._shares.add(int(card.share.partition("/")[0]))
+        elif card.seed and card.job:  # The first node of `gridlink run` under Slurm.
+            self._shares.add(0)
 
     def has_another_run(self, card: BrokerInfo) -> None:
         self._earlier[card.name] = card
