@@ -29,8 +29,16 @@ A disk that cannot write removes its file, which a full one still can, and then 
 disk is full. If after a power cut neither holder has a whole file, a producer's join raises `ReplayMismatch`, until the run is
 rewound, or is stopped and started again. While both disks are stuck, or can neither write nor remove, puts wait and the shard moves.
 
-What remains takes two bad disks beside the power cut: one is stuck or an old copy, and the other is lost or fills up. The first then
-has the bytes of a sound disk and an earlier cut. Only a third disk could tell, and then three bad ones would do the same.
+A stuck disk has the bytes of a sound disk and an earlier cut, so beside a lost or full one it passed for whole. Only a third disk can tell.
+Far therefore does without a disk only once the coordinator has recorded that it lags. So puts beside a stuck disk need a coordinator, once.
+
+| Option | Verdict |
+| --- | --- |
+| A file that has lagged never counts as whole | No. On a shared file system both may lag in turn, and a plain power cut would need the operator. Two files together lack nothing |
+| The record stands for the whole epoch | No. After one slow second, the loss of the other disk weeks later would need the operator |
+| **Far takes it back when the disk has caught up, and numbers its reports** | Built. It costs two records for each stall of over a second |
+
+What remains is one disk that is lost, and the other restored from seconds before the cut.
 
 The file is written anew after 128 KiB of appends. At 1 MiB, its rise and fall on two holders now and then failed the
 test that a long run's disk stays flat.

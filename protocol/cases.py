@@ -168,8 +168,11 @@ CASES = [
     flaw("trace", "far_alone", TWO_VERSIONS, "BAD_DISKS=1"),
     flaw("trace", "stop_waiting", TWO_VERSIONS, "BAD_DISKS=1"),
     flaw("trace", "keep_failed_log", TWO_VERSIONS),
-    flaw("trace", "discard_counts_as_written", TWO_VERSIONS),
+    flaw("trace", "discard_counts_as_written", "untraced"),
     flaw("trace", "no_log_no_loss", TWO_VERSIONS),
     flaw("trace", "needs_both_logs", "never refused", "BAD_DISKS=1"),
-    Case("trace", "stuck_and_lost", "STUCK_AND_LOST=true", TWO_VERSIONS),
+    flaw("trace", "lag_unrecorded", TWO_VERSIONS),
+    flaw("trace", "lag_only_told", TWO_VERSIONS),
+    flaw("trace", "lag_ends_early", TWO_VERSIONS),
+    flaw("trace", "both_lagged_refused", "never refused"),
 ]

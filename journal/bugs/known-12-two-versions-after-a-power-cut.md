@@ -40,3 +40,8 @@ says so, and advises `gridlink rewind`.
 
 **A second reading.** A developer (a model) who had not written the change found the old case wrong: no promise has puts go on with every
 disk stuck. The new ones are stricter about the replay. At its request, 200 exchanges now also run beside stuck disks.
+
+## A stuck disk beside a lost one
+
+The stuck disk's file passed for whole. The coordinator now records that it lags before far does without it, so the producers are refused.
+The test is in `tests/known_issues/test_disks.py`.

@@ -13,7 +13,6 @@ from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, restar
 from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, crash, cut_short, recorded_mark, wipe
 
 
-@open_bug("known/12")
 def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  # noqa: F811
     def replay():
         put(link := restart(run, [ocean, air], lost=[near]), 20)

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import time
+from itertools import count
 
 import pytest
 
@@ -117,6 +118,29 @@ def test_beside_one_bad_disk_the_last_step_is_compared(begin, fault, holder):
     spoil(run, fault, holders[holder]), spoil(run, "slow", holders[1 - holder])
     exchange(ocean, air, 30)
     assert_compared(restart(run, [ocean, air], [holders[holder]] * (fault == "lost")))
+
+
+@pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])
+def test_a_stuck_disk_beside_a_full_one_does_not_pass_for_whole(begin, holder):
+    run, ocean, air = begin()
+    holders = run.holders("ocean")
+    spoil(run, "stuck", *set(EVERY_BROKER) - {holders[1 - holder]})
+    exchange(ocean, air, 30)
+    cut_power(run, [ocean, air]), mend(run)
+    for file in run.folder.data_dir(holders[1 - holder]).glob("*.digests"):
+        file.unlink()
+    with pytest.raises(gridlink.ReplayMismatch):
+        put(ocean := run.up().link("ocean", broker="b1"), 20), put_other_values(ocean, 30)
+
+
+def test_a_disk_that_has_caught_up_is_trusted_again(begin):
+    run, ocean, air = begin()
+    spoil(run, "stuck", run.holders("ocean")[1])
+    exchange(ocean, air, 30)
+    mend(run)
+    times = count(40, 10)
+    wait_until(lambda: exchange(ocean, air, next(times)) or not placement(run).lagging)
+    assert_compared(restart(run, [ocean, air], run.holders("ocean")[:1]))
 
 
 @pytest.mark.parametrize("fault", ["stuck", "broken"])

@@ -165,6 +165,8 @@ class Coordinator:
             self._collector.collect(broker, message)
         elif isinstance(message, m.Ready):
             self._holder_ready(broker, message)
+        elif isinstance(message, m.DigestsLag):
+            self._note_lag(message)
         elif isinstance(message, m.EpochFailed):
             earlier = self._broken.get(message.shard, message)
             self._broken[message.shard] = max(earlier, message, key=lambda b: (b.epoch, b.damaged))
@@ -223,18 +225,12 @@ class Coordinator:
         if identity is None or not (self._agreement.confirmed or last_call):
             return
         if identity != recorded:
-            self._take_identity(identity)
+            self._publish("run", replace(self.view.run, identity=identity))
         held, self._held = self._held or [], None
         self._identity_alarm.cancel()
         self._tick_alarm.set(TICK)
         for peer, message in held:
             self.receive(peer, message)
-
-    def _take_identity(self, identity: Identity) -> None:
-        """If the records had another, all that their shards have served was that run's."""
-        run, placements = self.view.run, self.view.placements.values()
-        own = (placement.complete_in + 1 for placement in placements if run.identity.run)
-        self._publish("run", replace(run, identity=identity, branched_in=max(own, default=0)))
 
     def _leave_if_outvoted(self) -> None:
         if refusal := self._agreement.why_outvoted():
@@ -284,7 +280,7 @@ class Coordinator:
         recorded = self.view.run.identity
         identity = run_identity(recorded, self._card, enlist.card, first=not self._brokers.known)
         if identity != recorded:
-            self._take_identity(identity)
+            self._publish("run", replace(self.view.run, identity=identity))
         if foreign := why_foreign(enlist.card, identity):
             log.warning("broker %s is refused: its disk is another run's", enlist.card.name)
             if enlist.disks:
@@ -418,6 +414,12 @@ class Coordinator:
             self._brokers.changed = True
         return bool(waiting)
 
+    def _note_lag(self, lag: m.DigestsLag) -> None:
+        old = self.view.placements.get(lag.shard)
+        if old and old.active and old.epoch == lag.epoch and old.lag_report < lag.number:
+            new = replace(old, lagging=lag.brokers, lag_report=lag.number)
+            self._publish(f"placement/{lag.shard}", new)
+
     def _holder_ready(self, broker: Broker, ready: m.Ready) -> None:
         placement = self.view.placements.get(ready.shard)
         if placement is None or placement.active or placement.epoch != ready.epoch:
@@ -443,6 +445,8 @@ class Coordinator:
             complete_in=placement.generation,
             synced=placement.durable,
             traced=not placement.durable,
+            lagging=(),
+            lag_report=0,
             floor=(placement.epoch, 0) if stored else (0, 0),
             acked=(0, 0),
             written_off=(),

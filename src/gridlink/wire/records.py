@@ -83,6 +83,10 @@ class Placement(Struct, frozen=True, kw_only=True):
     """Whether that epoch was durable."""
     traced: bool = False
     """Whether its puts' digests were kept on disk instead, and no loss has been told since."""
+    lagging: tuple[str, ...] = ()
+    """The holders whose disks may lack digests that only the other's has."""
+    lag_report: int = 0
+    """The number of the `DigestsLag` that says so."""
     floor: Stamp = (0, 0)
     """A state on disk that is older than this is out of date."""
     acked: Stamp = (0, 0)
@@ -142,8 +146,6 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     failed: str = ""
     """The machine whose failure last stopped the run, if that did."""
     identity: Identity = Identity()
-    branched_in: int = 0
-    """If it began as a copy of another run, the first generation that is its own."""
     rewinds: tuple[int, ...] = ()
     """The cut at which each later history began. All that is stored says how many it has heeded."""
     finished: bool = False

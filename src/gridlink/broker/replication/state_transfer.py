@@ -109,7 +109,9 @@ class Donor:
         if own := self._made:
             self._state.note_lost(own.puts)
             self._state.note_lost(msgpack.decode(made.data.data, type=LostPuts) if made else {})
-            if self._placement.traced and not (own.whole or request.whole):
+            placement, me = self._placement, self._context.me
+            sound = {h.name for h in placement.holders if (own if h == me else request).whole}
+            if placement.traced and len(sound) < 2 and sound.issubset(placement.lagging):
                 log.error("%s: no disk has the digests of its lost steps", request.shard)
                 self._state.untraced = "untold"
             self._state.loss_traced &= self._placement.traced and not self._state.untraced

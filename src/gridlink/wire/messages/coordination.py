@@ -123,6 +123,15 @@ class Ready(Message):
     """False from a source whose disk fails. It can still pass the shard on."""
 
 
+class DigestsLag(Message):
+    """The holders whose logs of digests far does not wait for. It is numbered within the epoch."""
+
+    shard: str
+    epoch: int
+    number: int
+    brokers: tuple[str, ...]
+
+
 class EpochFailed(Message):
     """This epoch cannot go on, though both holders may live."""
 
