@@ -16,7 +16,8 @@ meanings, "this job is over" and "I am done", and nothing can tell them apart.
 | **Wait for `lost`, and then raise `PeerLost` with the remedy** | Built. `protocol/detach.m` checks it |
 
 `lost` counts from the later of the close and the put, so that the operator always has that long to detach. The cost is that a
-reader which stops early must say so.
+reader which stops early must say so, even under `gridlink run`. A close from before a cold start gets `stalled` instead, as a rank that
+has yet to join does: with `lost`, a reader that merely started late failed its producer (`failures/12`).
 
 ## Where a rank's detach is kept
 

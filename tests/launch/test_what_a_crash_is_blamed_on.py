@@ -13,7 +13,7 @@ from gridlink.launch.false_ends import FalseEnds
 from gridlink.launch.tasks import tasks_of
 from gridlink.wire.status import RankStatus, Status
 from tests.harness import gridlink_command
-from tests.runs.stories import pair
+from tests.runs.stories import pair, table
 
 
 @pytest.fixture
@@ -93,3 +93,24 @@ def test_if_it_had_detached_itself_its_crash_fails_that_job_and_not_the_next(sta
     assert process.wait() == 1 and "air was detached" in process.output
     again = run.start(gridlink_command("run", run.file, "--dir", run.dir))
     assert "goes on without it" in again.result()
+
+
+STOPS_EARLY = """
+import os
+import gridlink
+from tests.runs.stories import GRID, put, read
+
+with gridlink.join(os.environ["GRIDLINK_COMPONENT"], grid=GRID) as link:
+    put(link, *range(0, 500, 10)) if link.component == "ocean" else read(link, 0)
+"""
+
+
+@pytest.mark.parametrize("detaches", [False, True])
+def test_a_reader_that_stops_early_fails_the_job_at_once_unless_it_says_so(start_run, detaches):
+    command = {"command": "python model.py"}
+    text = pair(command | {"checkpoint_every": 1000}, command | {"detach_on_close": detaches})
+    run = start_run(table("timeouts", lost=6) + text, up=False)
+    (run.path / "model.py").write_text(STOPS_EARLY)
+    process = run.start(gridlink_command("run", run.file, "--dir", run.dir))
+    assert process.wait() == (not detaches) and "Restarting" not in process.output
+    assert detaches or "gridlink detach air" in process.output

@@ -63,3 +63,14 @@ def test_its_unread_steps_outlast_a_second_close(returned):
     for rank, cells in zip(rejoin(), HALVES, strict=True):
         assert rank.next_time("ocean") == 1020
         read(rank, 1020, 1030, cells=cells)
+
+
+def test_it_may_go_on_to_its_next_checkpoint(returned):
+    _, ocean, ranks, rejoin = returned
+    for t in range(1010, 1100, 10):
+        put(ocean, t)
+        for rank, cells in zip(ranks, HALVES, strict=True):
+            read(rank, t, cells=cells)
+    for rank in ranks:
+        rank.checkpoint(1100)
+    assert [rank.restart_time for rank in rejoin()] == [1100, 1100]

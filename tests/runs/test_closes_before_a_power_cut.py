@@ -78,3 +78,15 @@ def test_a_model_that_joins_before_the_supervisor_has_spoken_passes_no_old_close
         begin_supervised_job(run)
         read(run.link("air"), 20, 30, 40)
         putting.result()
+
+
+def test_if_nothing_says_that_a_job_begins_a_closed_reader_has_as_long_as_any_to_join(story):
+    run = story(table("timeouts", lost=4, stalled=8) + TEXT, simulate_machines=False)
+    begin_supervised_job(run)
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0, 10)
+    air.close()
+    cut_power(run, [ocean])
+    with pytest.raises(gridlink.PeerStalled, match="air rank 0"):
+        put(run.up().link("ocean"), 20, 30)
+    read(run.link("air"), 20)

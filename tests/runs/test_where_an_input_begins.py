@@ -5,7 +5,7 @@ import pytest
 
 import gridlink
 from tests.harness import wait_until
-from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read
+from tests.runs.stories import GRID, Pending, check, model, pair, put
 from tests.runs.test_calls_that_are_broken_off import raising, striking
 from tests.runs.test_polling import poll, polled
 from tests.runs.test_redecompose import resume
@@ -150,21 +150,6 @@ def test_a_merge_s_next_life_begins_where_the_last_was_to(uneven):
     assert guest.next_time("all") == 60
     Pending(put, ice, *range(10, 70, 10)), put(sea, 60)
     check(guest.get("all", 60, timeout=30), 60)
-
-
-def test_a_consumer_whose_subscription_had_ended_may_go_on_to_its_next_checkpoint(story):
-    run = story(pair(air={"checkpoint_every": 60}))
-    ocean, air = run.link("ocean"), run.link("air")
-    exchange(ocean, air, 0)
-    air.close()
-    put(ocean, *range(10, 310, 10))
-    air = run.link("air")
-    first = air.next_time("ocean")
-    assert first > 180
-    puts = Pending(put, ocean, *range(310, 370, 10))
-    read(air, *range(first, 360, 10))
-    air.checkpoint(360)
-    puts.result()
 
 
 def test_next_time_does_not_spoil_a_merge_s_replay_whose_first_get_has_begun(story):

@@ -47,7 +47,6 @@ from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.identity import Identity
 from gridlink.wire.records import NEVER, STOPPED, Placement, not_back
 from gridlink.wire.report import Failure
 

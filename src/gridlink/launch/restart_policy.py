@@ -11,6 +11,7 @@ from gridlink.errors import GridlinkError
 from gridlink.launch.crash_report import Crash
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.records import NO_ROOM
 
 _FROM_OUTSIDE = (SIGHUP, SIGINT, SIGKILL, SIGTERM)
 _PATIENCE = 2.0
@@ -32,6 +33,8 @@ class RestartPolicy:
             return "It has outputs but no checkpoint_every, so it cannot restart."
         if crash.error and not crash.doubtful:
             return f"A restart would meet the same {crash.error}."
+        if NO_ROOM in crash.complaint:
+            return "A restart would wait for the same consumer."
         step = self._look(crash.task, group)
         tries = self.counts[crash.task]
         if tries >= self._most:

@@ -115,6 +115,10 @@ class Placement(Struct, frozen=True, kw_only=True):
         return self.source is not None and self.source.life in self.damaged
 
 
+NO_ROOM = "has closed, with no room to keep more reads"
+"""Of a consumer. No restart of those who wait for it can help."""
+
+
 def not_back(names: Sequence[str]) -> str:
     """Why a shard waits for these brokers, and the remedy."""
     return (

@@ -53,6 +53,8 @@ class RankReport(Struct, array_like=True):
     joined: bool = False
     """Since the run last resumed."""
     closed: bool = False
+    is_old: bool = False
+    """It joined before all brokers last started, and so perhaps in an earlier job."""
     host: str = ""
     pid: int = 0
     outputs: dict[str, int] = {}

@@ -41,6 +41,7 @@ def report(
             since = view.run.generation if void else view.run.fence
             found.registered, found.joined = True, member.generation >= since
             found.closed, found.time = member.closed and not void, member.time
+            found.is_old = member.generation < view.run.generation
             found.ended = member.closed and not member.unwinding
             found.host, found.pid, found.marks = member.host, member.pid, member.marks
             found.outputs = {

@@ -6,7 +6,7 @@ from math import inf
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
-from gridlink.wire.records import not_back, stalled_disks
+from gridlink.wire.records import NO_ROOM, not_back, stalled_disks
 from gridlink.wire.report import Failure, RankReport, WaitEdge
 from gridlink.wire.status import CauseKind
 
@@ -72,7 +72,7 @@ class RootCauseClassifier:
             state = f'has no plan for "{coupling.name}": {why.text.rstrip(".")}'
             return _failing("brokers", key, time, state, why.kind, 0)
         if report.closed:
-            return self._closed(key, coupling, puts, time, min(waited, report.away or report.idle))
+            return self._closed(key, coupling, puts, time, waited)
         if report.away != 0:
             return self._departed(key, report, time, where)
         if shard in self.stalled and not puts:
@@ -99,13 +99,16 @@ class RootCauseClassifier:
         checkpoint = self._view.components[key[0]].checkpoint
         overdue = coupling.checkpoint_every and coupling.overdue_from(checkpoint) <= time
         state = (
-            f'has closed, with no room to keep more reads of "{coupling.name}" for it. If it is '
-            f"done for good, give `gridlink detach {key[0]}`, call link.detach(), or set its "
-            "detach_on_close"
+            f'{NO_ROOM} of "{coupling.name}" for it. If it is done for good, give `gridlink detach '
+            f"{key[0]}`, call link.detach(), or set its detach_on_close"
         )
         if overdue and self._is_at_work(key[0]):
             state = "has closed, though no checkpoint of its component can be complete without it"
-        return _failing("closed", key, time, state, "PeerLost", self._view.spec.lost - waited)
+        spec, report = self._view.spec, self._ranks[key]
+        # A new job may have begun, in which it is yet to join.
+        error, most = ("PeerStalled", spec.stalled) if report.is_old else ("PeerLost", spec.lost)
+        left = most - min(waited, report.away or report.idle)
+        return _failing("closed", key, time, state, error, left)
 
     def left_to_join(self, component: str, waited: float) -> float:
         """A guest none of whose ranks has been heard of for `lost` has died as it attached."""
