@@ -14,6 +14,7 @@ from gridlink.broker.storage.ack_mark import read_marks
 from gridlink.broker.storage.batch import Batch
 from gridlink.config.runfile import parse
 from gridlink.errors import ConfigError
+from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.wire.body import Body
 from gridlink.wire.folder import RunManifest
 from tests.harness import gridlink_command, wait_until
@@ -133,6 +134,17 @@ def test_a_folder_that_cannot_be_listed_is_not_empty(held, error):
     failing = Mock(side_effect=error)
     with patch.multiple(os, listdir=failing, scandir=failing), pytest.raises(type(error)):
         held.brokers()
+
+
+def test_an_edit_does_not_take_steps_that_it_cannot_read_for_damaged(story):
+    run = story(pair())
+    put(run.link("ocean"), 0)
+    run.down()
+    stored = StoredRun(run.folder)
+    (placement,) = stored.view.placements.values()
+    logs = stored._logs(stored._listed(), placement)
+    with patch.object(FolderDisk, "read", side_effect=STALE), pytest.raises(OSError, match="Stale"):
+        list(stored._sound(placement.shard, logs))
 
 
 def test_a_mark_that_cannot_be_read_is_not_passed_over(tmp_path):

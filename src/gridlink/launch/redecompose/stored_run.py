@@ -213,13 +213,16 @@ class StoredRun:
         return codec.decode(self.read(blob), ShardSchedule)
 
     def read(self, blob: Blob) -> Buffer:
-        """Raises LookupError if no copy is sound."""
+        """Raises LookupError if no copy is sound, or OSError if one that may be cannot be read."""
+        failure: Exception = LookupError(blob.digest)
         for disk, shard, place in self._copies.get(blob.digest, ()):
-            with suppress(OSError, ValueError):
+            try:
                 body = Body(disk.read(shard, *place, blob.size))
                 if body.digest == blob.digest:
                     return body.data
-        raise LookupError(blob.digest)
+            except OSError as error:
+                failure = failure if isinstance(error, FileNotFoundError) else error
+        raise failure
 
     def _listed(self) -> list[tuple[FolderDisk, dict[str, dict[int, int]]]]:
         disks = [FolderDisk(path) for path in sorted(self.folder.data_dir("").glob("*/"))]
