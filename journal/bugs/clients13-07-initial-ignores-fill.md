@@ -1,6 +1,6 @@
 # A read from an `initial` file ignores `fill`
 
-`clients13/07`, open.
+`clients13/07`
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -10,6 +10,12 @@
 
 **Built, and not kept.** Filling every unmasked cell that the file lacks passed the bug's test. But a file that is a saved read is right today, and its invalid cell then came back filled, while the next read had it missing.
 
-**Not built.** `coverage` could tell the two apart. But it waits for the producer's ranks to join, which such a get does not, and it does not name the source that `"nearest"` needs.
+**Rejected.** `link.coverage` tells the two apart only for conservative weights. With `nearest`, `bilinear`, a map or `strays`, other cells have no source.
 
-**Test.** An expected failure in `tests/known_issues/test_masks.py`.
+**Fix.** If the file lacks cells of a field with `fill`, the rank asks its near holder for the cover of the input's own plan, and fills where that is none. `"nearest"` takes the nearest cell of the whole
+grid that the file has at any level, so the decomposition does not matter. A vector is turned to the new cell's axes.
+
+**Cost.** Such a get waits until both components have joined. With `"nearest"`, a rank that has cells to fill reads the whole record, and with own corners fetches all ranks' cells.
+Where the nearest source is invalid, later reads are missing, but this one takes the next cell.
+
+**Tests.** `tests/runs/test_initial_fill.py`, and `tests/known_issues/test_masks.py`.

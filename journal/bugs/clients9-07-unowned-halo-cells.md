@@ -1,6 +1,6 @@
 # A cell that is in halos only is read as missing
 
-`clients9/07`, open. A fix was built, and undone.
+`clients9/07`. A fix was built, undone, and then completed.
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -23,4 +23,8 @@ The audit that whole grids use would bring all the corners to one broker. A firs
 **A wrong guess.** The check at first ran whenever a registration was open, as it is after every edit. But 0.4.0 ran and edited a regional model whose outer ghost cells are unmasked halo.
 Its next edit would have been refused for good, since a run's mask cannot change. So cells that were carried over went unchecked.
 
-**Tests.** An expected failure in `tests/known_issues/test_masks.py`. Any later fix must pass `test_cyclic_columns_may_be_halos_with_indices_that_no_rank_owns`.
+**The fix.** The attempt's search by index comes first. Only if it leaves cells over, two more rounds fetch their corners, and ask each shard whether it owns a cell with those, masked or not.
+So no broker gathers more corners than those of the cyclic columns. An edit runs the same search on the stored cells, and records the outcome: the next registration is checked unless the old one
+already had such a cell. That closes `values14/05`, and stored runs go on. A new regional model with outputs must own or mask its outer ghost cells, as with a whole grid.
+
+**Tests.** `tests/runs/test_halo_owners.py`, and `tests/known_issues/test_masks.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** The fix of `clients9/07` sought an owner by index, and these copies have indices of their own.
 
-**Fix.** That fix was undone, so [its bug](clients9-07-unowned-halo-cells.md) is open again.
+**Fix.** That fix was undone. [The later one](clients9-07-unowned-halo-cells.md) compares corners too.
 
 **Test.** `test_cyclic_columns_may_be_halos_with_indices_that_no_rank_owns`.

@@ -21,8 +21,7 @@ fields, and naming them in the registration would lock stored runs out.
 **A guest that comes first** saw no note. It now looks again when its first frame of each input has come, before that is handed over, and every rank of
 the stand-in writes the note before it puts (`test_a_guest_that_comes_first_is_refused_such_a_vector_at_each_get`).
 
-**What is left.** A guest on a machine that shares a folder with no rank of the stand-in sees no note. The note would have to go into the run's records,
-which changes the protocol and the store; that was not tried. Refusing all such guests would refuse every true vector of a model on a turned grid.
-The expected failure hides the note from the guest.
+**A guest with another folder** saw no note. The note is now in the component's record, which edits carry over. Unlike a role, it is not cleared when rank 0 joins, since other ranks may have put by then.
+A guest that reads vectors asks the coordinator for it at `attach` and at each input's first get.
 
 **Test.** `test_eastward_winds_are_not_turned_though_no_pair_names_them`.

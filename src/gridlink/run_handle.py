@@ -17,7 +17,6 @@ from gridlink.client.earlier_grids import (
     stored_cells,
     stored_grids,
 )
-from gridlink.client.eastward_fields import note_eastward
 from gridlink.client.join import as_archiver
 from gridlink.client.mask_gate import note_masks
 from gridlink.client.sourceless import sourceless_ranks
@@ -203,7 +202,7 @@ class RunHandle:
 
     def declare_eastward(self, component: str, fields: Mapping[str, set[str]]) -> None:
         """Names, by output, components that ignore the grid's angle. No guest may pair them."""
-        note_eastward(self._folder, component, fields)
+        admin.declare_eastward(self._folder, component, fields)
 
     def declare_masking(self, component: str) -> None:
         """Says that a later job may need a wider mask, so no rank begins one before it joins."""

@@ -1,4 +1,4 @@
-"""Open bugs of input that is hard to tell from other input: it is misread or refused."""
+"""Input that is hard to tell from other input is not misread."""
 
 import numpy as np
 import xarray as xr
@@ -9,7 +9,7 @@ from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_labels import winds_on_a_turned_grid
 from tests.bindings.test_forcing_times import uniform
 from tests.bindings.test_level_order import DEPTHS, at_depths, started
-from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.known_issues.verdict import outcome, promised
 
 
 def test_files_that_are_missing_at_a_forecasts_spacing_are_a_gap(tmp_path):
@@ -18,12 +18,10 @@ def test_files_that_are_missing_at_a_forecasts_spacing_are_a_gap(tmp_path):
     promised(isinstance(got, ConfigError), "two of three records are interpolated")
 
 
-@open_bug("values4/04")
 def test_eastward_winds_are_not_turned_for_a_guest_with_another_folder(start_run, tmp_path):
     run, stand_in, guest = winds_on_a_turned_grid(start_run, tmp_path)
     with guest("a", "b") as link:
         run.start(stand_in).result()
-        (run.folder.path / "files.eastward").unlink()  # It is only in the stand-in's folder.
         got = outcome(link.get, "in", 0, timeout=60)
     promised(isinstance(got, ConfigError) or np.allclose(got["a"], 1), "they are turned")
 

@@ -45,7 +45,6 @@ def test_a_read_that_a_second_order_map_refused_has_one_order_at_all_ranks(story
     promised(len({np.ma.allclose(half[::2], half[1::2]) for half in halves}) == 1, halves)
 
 
-@open_bug("clients9/07")
 def test_a_cell_of_own_corners_that_is_only_in_halos_is_refused(start_run):
     run, whole = run_of(start_run, '["t"]', 2), curvilinear()
 
@@ -68,7 +67,6 @@ def test_halos_that_differ_from_their_owners_cells_can_be_redecomposed(story):
     promised(got == before, got)
 
 
-@open_bug("clients13/07")
 def test_a_read_from_an_initial_file_is_filled_where_later_reads_are(start_run, tmp_path):
     is_sea = np.arange(8).reshape(2, 4) < 4
     dataset(np.where(is_sea, 280.0, np.nan)).to_netcdf(tmp_path / "first.nc")

@@ -1,11 +1,14 @@
-"""Where ranks give only their own corners, a halo may differ from its owner's cells."""
+"""Where ranks give only their own corners, a halo needs an owner, but may differ from it."""
 
 import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid
+from gridlink.broker.planning.halo_owners import Question, answer, conclude
+from gridlink.plan.registration import register
 from tests.bindings.test_arrays_as_meant import curvilinear
 from tests.runs.test_redecompose import resume
+from tests.simulator.scenario import component
 
 WHOLE = curvilinear()
 RUN = """
@@ -14,14 +17,17 @@ components.b = { ranks = 1, inputs.in = "a.out" }
 """
 MASKED = "Hoooh.....", "..........", "...hOoo.oo"
 """Each rank's ten columns: `o`wned, `h`alo, and in capitals also masked."""
+SOUND = "oooh......", "..hooooh..", "......hooo"
+SLIPPED = "oooh......", "..hoooh...", "......hooo"
+UNOWNED = "a: cell 6 of the grid belongs to no rank"
 BROKERS = pytest.mark.parametrize("brokers", ["000", "012", "210", "011"])
 
 
-def join(run, rank, picture, broker="0"):
+def join(run, rank, picture, broker="0", shape=WHOLE.shape):
     kinds = np.tile(list(picture), 4)
     cells = np.flatnonzero(kinds != ".")
     mask, halo = np.char.islower(kinds[cells]), np.char.lower(kinds[cells]) == "h"
-    own = Grid.polygons(WHOLE.lon[cells], WHOLE.lat[cells], mask, cells=cells, shape=WHOLE.shape)
+    own = Grid.polygons(WHOLE.lon[cells], WHOLE.lat[cells], mask, cells=cells, shape=shape)
     return run.link("a", rank, f"b{broker}", grid=own, cells=cells, halo=halo), cells
 
 
@@ -63,6 +69,51 @@ def test_a_masked_halo_cannot_become_its_ranks_own_in_an_edit(story):
         join(edited(run), 0, "oooO......")
 
 
+@BROKERS
+def test_a_cell_that_is_only_in_halos_is_refused(story, brokers):
+    with pytest.raises(ConfigError, match=UNOWNED):
+        exchange(story(RUN), SLIPPED, brokers)
+
+
+def test_ranks_whose_grids_differ_are_told_that_first(story):
+    run = story(RUN)
+    with pytest.raises(ConfigError, match="differs between rank 0"):
+        for rank, rows in enumerate([4, 4, 5]):
+            join(run, rank, SLIPPED[rank], rank, (rows, 10))
+        run.link("b", grid=WHOLE).get("in", 0)
+
+
+@pytest.mark.parametrize("t", [0, 1], ids=["from the start", "by a redecomposition"])
+def test_refused_cells_stay_refused_after_an_edit_until_they_are_mended(story, t):
+    run = story(RUN)
+    if t:
+        exchange(run, SOUND)
+        edited(run)
+    for _ in range(2):
+        with pytest.raises(ConfigError, match=UNOWNED):
+            exchange(run, SLIPPED, t=t)
+        edited(run)
+    assert exchange(run, SOUND, t=t) == without()
+
+
+@pytest.mark.parametrize("owner_has_masked", [False, True])
+def test_a_copy_in_another_shard_counts_however_large_the_grid(owner_has_masked):
+    def shard(cells, columns, halo, mask, turn=0):
+        lon, lat = (WHOLE.lon[columns] + turn).astype("f4"), WHOLE.lat[columns]
+        grid = Grid.polygons(lon, lat, mask, cells=cells, shape=(2**30 + 9,))
+        return {0: register(component(1), {"": grid}, {"": cells}, {"": halo})}
+
+    copy, slip = 2**30, 2**30 + 1
+    shards = [
+        shard([5, copy, slip], [5, 0, 6], [False, True, True], None, turn=360),
+        shard([0, 1], [0, 1], [False, False], [not owner_has_masked, True]),
+    ]
+    step = Question([""])
+    while isinstance(step, Question):
+        step = conclude("a", step, [answer(step, ranks) for ranks in shards])
+    assert f"cell {slip} of the grid" in step
+
+
 def test_cyclic_columns_may_be_halos_with_indices_that_no_rank_owns(story):
     run = story("""
         [components]
@@ -79,7 +130,7 @@ def test_cyclic_columns_may_be_halos_with_indices_that_no_rank_owns(story):
         cells = WHOLE.index[:, 4 * rank : 4 * rank + 6].ravel()
         i, halo = (cells % 10 - 1) % 8, np.isin(np.arange(24) % 6, (0, 5))
         own = Grid.polygons(*corners(cells // 10, i), cells=cells, shape=WHOLE.shape)
-        links.append((run.link("a", rank, grid=own, cells=cells, halo=halo), i))
+        links.append((run.link("a", rank, f"b{rank}", grid=own, cells=cells, halo=halo), i))
     for link, i in links:
         link.put("out", 0, {"t": 1.0 * i})
     for link, i in links:

@@ -3,7 +3,7 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from math import inf
 from typing import Any, Literal
@@ -30,7 +30,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 from gridlink.wire.plan_report import PlanReport
-from gridlink.wire.records import Placement
+from gridlink.wire.records import EastwardFields, Placement
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
 
@@ -238,6 +238,12 @@ def rewind(
 
 def declare_role(folder: RunFolder, component: str, role: Literal["stand-in", "archive"]) -> None:
     _ask(folder, m.DeclareRole(1, component, role), _REWIND + folder.manifest().run.lost)
+
+
+def declare_eastward(folder: RunFolder, component: str, fields: Mapping[str, set[str]]) -> None:
+    run, named = folder.manifest().run, {key: sorted(each) for key, each in fields.items() if each}
+    note = EastwardFields(run.components[component].command, named) if named else None
+    _ask(folder, m.DeclareEastward(1, component, note), _REWIND + run.lost)
 
 
 def saved_piece(folder: RunFolder, placement: Placement, name: str) -> Body | None:

@@ -15,26 +15,32 @@ from msgspec.structs import replace
 
 from gridlink.client.frame import Budget
 from gridlink.errors import PeerStalled, Timeout
-from gridlink.plan.registration import LocalCells, Registration
+from gridlink.grids.cells import Cells
+from gridlink.plan.registration import LocalCells
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 
+AllCells = Callable[[str], Cells]
+"""From a grid's name to the cells that any of the component's ranks has."""
 
-def share_with_repeats(
-    folder: RunFolder, component: str, own: Registration, grid: str
-) -> LocalCells:
+
+def with_repeats(share: LocalCells, all_cells: Cells) -> LocalCells:
+    places = np.searchsorted(all_cells.index, share.cells.index)
+    return replace(share, repeats=all_cells.repeats()[places])
+
+
+def cells_of_all_ranks(folder: RunFolder, component: str, grid: str) -> Cells:
     from gridlink.client.earlier_grids import joined_cells
 
-    share, deadline = own.grids[grid], time.monotonic() + folder.manifest().run.stalled
+    deadline = time.monotonic() + folder.manifest().run.stalled
     while time.monotonic() < deadline:
         if folder.stopped_file.exists():
             raise STOPPED.error()
         with suppress(Timeout):
             if cells := joined_cells(folder, component):
-                places = np.searchsorted(cells[grid].index, share.cells.index)
-                return replace(share, repeats=cells[grid].repeats()[places])
+                return cells[grid]
         time.sleep(0.2)
-    raise PeerStalled(f"This budget needs all of {component}'s ranks to have joined.", component)
+    raise PeerStalled(f"This needs all of {component}'s ranks to have joined.", component)
 
 
 class LateBudgets(Mapping[str, Budget]):

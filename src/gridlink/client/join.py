@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike
 from gridlink.client.carryover import inherit
 from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame, Out, copy_out
-from gridlink.client.initial_budgets import share_with_repeats
+from gridlink.client.initial_budgets import AllCells, cells_of_all_ranks
 from gridlink.client.input import Input
 from gridlink.client.link import Link
 from gridlink.client.mask_gate import open_own_gate
@@ -41,7 +41,7 @@ from gridlink.grids.earlier_release import copies_unchecked, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
-from gridlink.plan.registration import LocalCells, Registration, grid_label, register
+from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.util.file_errors import StrictPath
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -189,14 +189,19 @@ def attach(
     folder = find_folder(run)
     manifest = folder.manifest()
     spec = guest(manifest.run, name, ranks, inputs, why_no_shares)
-    refuse = partial(refuse_eastward_vectors, folder, manifest.run, name, spec)
-    refuse()
     check_world(name, ranks)
     rank = find_rank(name, ranks, rank)
     locator = RunLocator.of_rank(folder, manifest, name, rank)
     link = enter(
         Poller(folder, manifest.run), locator, name, spec, rank, grid, cells, None, guest=True
     )
+    patience = max(manifest.run.lost, _START_PATIENCE)
+    refuse = partial(refuse_eastward_vectors, folder, manifest.run, name, spec, patience)
+    try:
+        refuse()
+    except GridlinkError:
+        link.close()
+        raise
     link._first_checks = dict.fromkeys(link.couplings, refuse)  # A stand-in may be yet to join.
     return link
 
@@ -288,8 +293,10 @@ def enter(
     }
     starting = {i.coupling.input.grid for i in inputs.values() if i.coupling.input.initial}
     kept = {name: (grids[name], registration.grids[name]) for name in starting}
-    repeats = cache(partial(share_with_repeats, locator.folder, component, registration))
-    initial = partial(_initial, present, kept, bool(run.start), repeats if spec.ranks > 1 else None)
+    all_cells = cache(partial(cells_of_all_ranks, locator.folder, component))
+    initial = partial(
+        _initial, session, present, kept, bool(run.start), all_cells if spec.ranks > 1 else None
+    )
     link = make_link(locator.folder, run, spec, registration, session, outputs, inputs, initial)
     link.couplings = present
     return link
@@ -355,16 +362,20 @@ def _grids(spec: ComponentSpec, names: set[str], given: Grids) -> dict[str, Grid
 
 
 def _initial(
+    session: Session,
     inputs: dict[str, Coupling],
     grids: dict[str, Any],
     dated: bool,
-    with_repeats: Callable[[str], LocalCells] | None,
+    all_cells: AllCells | None,
     name: str,
     time: int,
     out: Out | None,
+    deadline: float,
 ) -> Frame:
     from gridlink.client.offline.initial import initial_frame
+    from gridlink.client.offline.initial_fill import uncovered_cells
 
     coupling = inputs[name]
     grid, share = grids[coupling.input.grid]
-    return copy_out(initial_frame(coupling, grid, share, time, dated, with_repeats), out)
+    uncovered = partial(uncovered_cells, session, coupling, time, deadline)
+    return copy_out(initial_frame(coupling, grid, share, time, dated, all_cells, uncovered), out)

@@ -352,7 +352,7 @@ class Coordinator:
             reply = registry.restart(request)
         elif isinstance(request, m.Rewind):
             reply = self._rewind(request)
-        elif isinstance(request, m.DeclareRole):
+        elif isinstance(request, m.DeclareRole | m.DeclareEastward):
             reply = registry.declare(request)
         elif isinstance(request, m.Relaunch | m.Exited):
             reply = registry.hear_supervisor(request)

@@ -48,6 +48,11 @@ class ClusterMetadata:
             elif kind in _KINDS and (name or kind == "run"):
                 self.set(key, msgspec.msgpack.decode(value, type=_KINDS[kind]))
 
+    def checks_halos(self, component: str) -> bool:
+        """Not where an earlier release let a cell that is only in halos pass."""
+        is_carried = component in (self.spec.carryovers or ())
+        return not is_carried or self.components[component].had_halo_owners
+
     def failure(self, component: str) -> Failure | None:
         """Why the component's registration cannot be used."""
         record = self.components[component]

@@ -364,11 +364,15 @@ class RankRegistry:
         if new != record.supervision:
             self._change(component, supervision=new)
 
-    def declare(self, request: m.DeclareRole) -> m.Reply:
+    def declare(self, request: m.DeclareRole | m.DeclareEastward) -> m.Reply:
         if request.component not in self._view.spec.components:
             return refusal(request, f"The run has no component {request.component}.")
-        role = request.role
-        self._change(request.component, timeless=role == "stand-in", archives=role == "archive")
+        if isinstance(request, m.DeclareEastward):
+            if request.fields != self._view.components[request.component].eastward:
+                self._change(request.component, eastward=request.fields)
+        else:
+            role = request.role
+            self._change(request.component, timeless=role == "stand-in", archives=role == "archive")
         return m.Okay(request.ticket)
 
     def is_replaced(self, component: str, rank: int, life: int) -> bool:

@@ -68,8 +68,8 @@ def _patch(shares: list[LocalCells]) -> Patch:
 def is_sound(spec: ComponentSpec, footprints: Sequence[Footprint]) -> bool:
     """Do all ranks have the same grids, and does each cell that is put have one owner?
 
-    Where ranks know only their own cells, nobody knows which cells ought to have an owner, and a
-    cell with two is found by the planner.
+    Where ranks know only their own cells, there is no sum to expect. A cell with no owner is then
+    found by `halo_owners`, and one with two by the planner.
     """
     written = {output.grid for output in spec.outputs.values()}
     for name in {name for each in footprints for name in each.grids}:
@@ -142,6 +142,10 @@ def _unowned(shares: Mapping[int, LocalCells], grid: str) -> str:
             if not len(unowned):
                 return ""
             cell = int(unowned[0])
+    return no_owner(cell, grid)
+
+
+def no_owner(cell: int, grid: str) -> str:
     return (
         f"cell {cell} of {grid_label(grid)} belongs to no rank. Give every unmasked cell to one "
         "rank, outside its halo, or mask it."

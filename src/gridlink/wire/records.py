@@ -220,6 +220,14 @@ class Changeover(Struct, frozen=True, kw_only=True):
         return self.impasse[1] if self.impasse and self.impasse[0] == fence else ""
 
 
+class EastwardFields(Struct, frozen=True):
+    """A stand-in's components of vectors that do not lie along their grid's axes."""
+
+    command: str
+    """A model may take the stand-in's place."""
+    by_output: dict[str, list[str]]
+
+
 class ComponentRecord(Struct, frozen=True, kw_only=True):
     shards: dict[str, int] = {}
     """How many of its ranks each shard has, once all are known."""
@@ -244,6 +252,9 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     """Its puts depend on their time alone, as the stand-in's do, so it can begin anywhere."""
     archives: bool = False
     """It is the archiver, whatever its command says."""
+    eastward: EastwardFields | None = None
+    had_halo_owners: bool = False
+    """The last edit found an owner for each cell of its halos. An earlier release did not look."""
     history: int = 0
     supervision: Supervision | None = None
     excused: dict[str, str] | None = None

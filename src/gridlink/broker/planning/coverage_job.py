@@ -16,6 +16,8 @@ from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan import codec, planner, tiles
 from gridlink.plan.coverage import coverage, plain
+from gridlink.plan.field_groups import field_groups
+from gridlink.plan.schedule import ShardSchedule
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
@@ -23,11 +25,46 @@ from gridlink.wire.report import Failure
 T = TypeVar("T")
 
 
-class CoverageJob:
+class _Questions:
+    def __init__(self) -> None:
+        self._asking: dict[int, tuple[RankSession, int]] = {}
+
+    def begin(self, session: RankSession, ticket: int) -> None:
+        self._asking[session.rank] = session, ticket
+
+    def awaited_by(self, session: RankSession) -> bool:
+        return session.rank in self._asking and session.waits_on(self._asking[session.rank][1])
+
+    def fail(self, failure: Failure) -> None:
+        asking, self._asking = self._asking, {}
+        for session, ticket in asking.values():
+            if session.waits_on(ticket):
+                session.fail(ticket, failure)
+
+    def _reply(self, shares_of: Callable[[int], list[Floats]]) -> None:
+        asking, self._asking = self._asking, {}
+        for rank, (session, ticket) in asking.items():
+            if session.waits_on(ticket):
+                shares = np.concatenate(shares_of(rank)).astype("<f8")
+                session.reply(m.Coverage(ticket), Body.of(shares.tobytes()))
+
+
+class PlannedCoverage(_Questions):
+    """By the input's own weights. A read from an `initial` file is filled where that is none."""
+
+    def answer(self, coupling: Coupling, schedule: ShardSchedule) -> None:
+        def covers(rank: int) -> list[Floats]:
+            groups = zip(field_groups(coupling), schedule.parts[rank].finishes, strict=True)
+            return [finish.cover for group, finish in groups if not group.budget]
+
+        self._reply(covers)
+
+
+class CoverageJob(_Questions):
     def __init__(self, epoch: ShardEpoch, registry: Registry, coupling: Coupling) -> None:
         self._epoch, self._registry, self._input = epoch, registry, coupling
         self._topic = f"{coupling.key}/coverage"
-        self._asking: dict[int, tuple[RankSession, int]] = {}
+        super().__init__()
         self._tiles: list[tiles.Tile] | None = None
         """Those that are left, once it has begun."""
         self._asked = 0
@@ -38,12 +75,6 @@ class CoverageJob:
     def unanswered(self) -> list[str]:
         scatter = self._registry.queries.get(self._topic)
         return list(scatter.unanswered) if scatter else []
-
-    def begin(self, session: RankSession, ticket: int) -> None:
-        self._asking[session.rank] = session, ticket
-
-    def awaited_by(self, session: RankSession) -> bool:
-        return session.rank in self._asking and session.waits_on(self._asking[session.rank][1])
 
     def review(self) -> None:
         if not self._asking:
@@ -60,12 +91,6 @@ class CoverageJob:
                 return tiles.cut(coupling, targets, self._producers)
 
             self._registry.compute(consumer, cut, self._next, self._give_up)
-
-    def fail(self, failure: Failure) -> None:
-        asking, self._asking = self._asking, {}
-        for session, ticket in asking.values():
-            if session.waits_on(ticket):
-                session.fail(ticket, failure)
 
     def _give_up(self, failure: Failure) -> None:
         self._tiles = None
@@ -102,11 +127,7 @@ class CoverageJob:
         self._work(queries, scatter)
 
     def _answer(self) -> None:
-        asking, self._asking = self._asking, {}
-        for rank, (session, ticket) in asking.items():
-            if session.waits_on(ticket):
-                shares = np.concatenate(self._found[rank]).astype("<f8")
-                session.reply(m.Coverage(ticket), Body.of(shares.tobytes()))
+        self._reply(self._found.__getitem__)
 
     def _work(self, job: Callable[[], T], done: Callable[[T], None]) -> None:
         self._registry.work(self._input.consumer, job, done, self._give_up)

@@ -6,6 +6,7 @@ from functools import partial
 from typing import TypeVar
 
 from gridlink.broker.epoch import Handlers, ShardEpoch
+from gridlink.broker.planning import halo_owners
 from gridlink.broker.planning.cell_queries import CellQueryServer
 from gridlink.broker.planning.scatter_gather import Question, ScatterGather
 from gridlink.broker.planning.weights_report import kept_reads
@@ -28,6 +29,8 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Ranks = dict[int, Registration]
+_OWNERS = "/owners"
+"""After a component's name, the topic of a question of `halo_owners`."""
 
 
 class Registry:
@@ -158,7 +161,42 @@ class Registry:
                 self._blame(component, as_failure(error, component))
 
         job = partial(footprint, self._view.specs[component])
-        self._compute(component, job, partial(self._reported, component), failed)
+        self._compute(component, job, partial(self._measured, component), failed)
+
+    def _measured(self, component: str, found: Footprint) -> None:
+        """The first shard's footprint waits for the check that no sum of footprints can make."""
+        view, question = self._view, None
+        record = view.components.get(component)
+        if record and record.registration == "open" and view.checks_halos(component):
+            is_first = self._epoch.shard == min(record.shards, default="")
+            question = (
+                halo_owners.first_question(view.specs[component], found) if is_first else None
+            )
+        self._seek_owners(component, found, question or "")
+
+    def _seek_owners(
+        self, component: str, found: Footprint, step: halo_owners.Question | str
+    ) -> None:
+        if not step:
+            return self._reported(component, found)
+        if isinstance(step, str):
+            return self._blame(component, Failure("ConfigError", step))
+
+        def answered(answers: dict[str, Buffer]) -> None:
+            def conclude(ranks: Ranks) -> halo_owners.Question | str:
+                own = halo_owners.answer(step, ranks)
+                return halo_owners.conclude(component, step, [own, *answers.values()])
+
+            self.compute(component, conclude, partial(self._seek_owners, component, found), failed)
+
+        def failed(failure: Failure) -> None:
+            """It is no fault of the cells. A shard that cannot read its own says so itself."""
+            log.error("could not check the halos of %s; trying again: %s", component, failure.text)
+            self._epoch.retry(partial(self._measure, component))
+
+        others = sorted(self._view.components[component].shards.keys() - {self._epoch.shard})
+        questions = dict.fromkeys(others, Body.of(codec.encode(step)))
+        self.scatter(component + _OWNERS, m.QueryCells, questions, answered, failed, step.number)
 
     def _reported(self, component: str, found: Footprint) -> None:
         shard = self._epoch.shard
@@ -186,7 +224,7 @@ class Registry:
 
     def _query(self, peer: Peer, query: m.QueryCells, body: Body | None) -> None:
         coupling = self._view.couplings.get(query.coupling.partition("/")[0])
-        component = query.coupling
+        component = query.coupling.removesuffix(_OWNERS)
         if coupling:  # With no query, a consumer's shard asks its fellows for their cells.
             component = coupling.consumer if body is None else coupling.producer
         if not self.whole(component):
@@ -198,6 +236,8 @@ class Registry:
         def failed(failure: Failure) -> None:
             peer.send(m.QueryReply(*query.way_back(), failure, query.tile))
 
+        if body is not None and query.coupling == component + _OWNERS:
+            return self.compute(component, partial(_owners, body), done, failed)
         if coupling is None or body is None:
             return self.compute(component, _packed, done, failed)
         place = component, coupling.output.grid
@@ -263,3 +303,7 @@ def as_failure(error: Exception, component: str) -> Failure:
 
 def _packed(ranks: Ranks) -> Body:
     return Body.of(pack_registrations(ranks))
+
+
+def _owners(question: Body, ranks: Ranks) -> Body:
+    return Body.of(halo_owners.answer(codec.decode(question.data, halo_owners.Question), ranks))

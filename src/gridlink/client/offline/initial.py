@@ -1,17 +1,19 @@
 """Reads before an input's first window, answered from its `initial` file."""
 
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from gridlink.client.budgets import budgeted, from_storage
 from gridlink.client.frame import Budget, Frame, copy_of
-from gridlink.client.initial_budgets import LateBudgets
+from gridlink.client.initial_budgets import AllCells, LateBudgets, with_repeats
+from gridlink.client.offline.initial_fill import filled
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Floats
+from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import LocalCells
 from gridlink.plan.weighting import budget_areas
@@ -29,44 +31,61 @@ def initial_frame(
     share: LocalCells,
     t: int,
     dated: bool = False,
-    with_repeats: Callable[[str], LocalCells] | None = None,
+    all_cells: AllCells | None = None,
+    uncovered: Callable[[], dict[str, Bools]] = dict,
 ) -> Frame:
     """The file is on the consumer's grid. It has one record for all such reads, or one for each.
 
-    Only a run that is `dated` heeds how far apart they are. If there are other ranks,
-    `with_repeats` gives a grid's share with their cells taken into account.
+    Only a run that is `dated` heeds how far apart they are. `all_cells` is given if there are
+    other ranks. `uncovered` is asked only if the file lacks cells of a field that has a `fill`.
     """
     from gridlink.client.offline.stored_field import GridCheck, StoredField, check_together
     from gridlink.grids.files.netcdf import open_file
 
-    index, absent = share.cells.index[share.places], ~share.cells.mask[share.places]
-    specs = coupling.fields
-    stored, values, check = {}, {}, GridCheck(grid)
-    described = {}
+    specs, check = coupling.fields, GridCheck(grid)
+    stored, described, records = {}, {}, {}
     for name, read in coupling.input.fields.items():
         with open_file(coupling.input.initial) as file:
             theirs = name not in file and read.source in file and not read.conversion
             variable = read.source if theirs else name
             stored[name] = StoredField(file, variable, specs[name], check)
             described[name] = any(file.text(variable, each) for each in _STATING_AXES)
-            record = _record(file, stored[name], coupling, t, dated)
-        stored[name].refuse_zeros_over_land(record, index[~absent])
-        values[name] = np.where(absent, np.nan, stored[name].read(record, index))
+            records[name] = _record(file, stored[name], coupling, t, dated)
+        stored[name].refuse_zeros_over_land(records[name], share.cells.index[share.cells.mask])
     check_together(stored.values())
-    for x, y in coupling.vectors:
-        values[x], values[y] = _along_axes(
-            stored[x], stored[y], values[x], values[y], share, described[x] or described[y]
-        )
-    fields: dict[str, Any] = {
-        name: np.ma.MaskedArray(plain.astype(specs[name].dtype), np.isnan(plain))
-        for name, plain in values.items()
-    }
-    fractions = {name: (~values.mask).astype(np.float64) for name, values in fields.items()}
-    is_late = with_repeats and share.partial and coupling.input.budget
-    as_read = {name: field.copy() for name, field in fields.items()} if is_late else fields
+
+    def values_on(cells: Cells) -> dict[str, Floats]:
+        found = {
+            name: np.where(cells.mask, field.read(records[name], cells.index), np.nan)
+            for name, field in stored.items()
+        }
+        for x, y in coupling.vectors:
+            found[x], found[y] = _along_axes(
+                stored[x], stored[y], found[x], found[y], cells, described[x] or described[y]
+            )
+        return found
+
+    def whole_grid() -> Cells:
+        return all_cells(coupling.input.grid) if all_cells and share.partial else grid.cells()
+
+    @cache
+    def whole() -> tuple[Cells, dict[str, Floats]]:
+        return (cells := whole_grid()), values_on(cells)
+
+    def masked(values: dict[str, Floats]) -> dict[str, Any]:
+        return {
+            name: np.ma.MaskedArray(plain.astype(specs[name].dtype), np.isnan(plain))
+            for name, plain in values.items()
+        }
+
+    values = {name: each.take(share.places, -1) for name, each in values_on(share.cells).items()}
+    as_read = masked(values)
+    fields = masked(filled(coupling, share, values, cache(uncovered), whole))
+    fractions = {name: (~field.mask).astype(np.float64) for name, field in as_read.items()}
+    is_late = all_cells and share.partial and coupling.input.budget
 
     def integrate() -> dict[str, Budget]:
-        counted = with_repeats(coupling.input.grid) if with_repeats and is_late else share
+        counted = with_repeats(share, whole_grid()) if is_late else share
         return from_storage(coupling, budget_areas(coupling, counted), as_read, fractions)
 
     budgets = LateBudgets(budgeted(coupling), integrate) if is_late else integrate()
@@ -114,20 +133,20 @@ def _check_steps(file: "File", field: "StoredField", coupling: Coupling, times: 
 
 
 def _along_axes(
-    x: "StoredField", y: "StoredField", u: Floats, v: Floats, share: LocalCells, is_described: bool
+    x: "StoredField", y: "StoredField", u: Floats, v: Floats, cells: Cells, is_described: bool
 ) -> tuple[Floats, Floats]:
     """A vector as later reads give it: along the grid's axes, and missing if either part is."""
     from gridlink.client.offline.stored_field import check_vector
 
     check_vector(x, y)
-    cells, stated = share.cells, x.component or y.component
+    stated = x.component or y.component
     if stated in ("x", "y") and cells.angle is None and not cells.rectilinear:
         raise ConfigError(
             f"{x} lies along the grid's axes, but the grid has no angle, so later reads are "
             "eastward and northward. Give the grid its angle, or turn the file's vectors."
         )
     if stated in ("eastward", "northward") and cells.angle is not None:
-        turn = np.radians(cells.angle[share.places])
+        turn = np.radians(cells.angle)
         changes = (turn != 0) & (np.hypot(u, v) > 0)
         if changes.any() and not is_described:  # The producer's names speak of its own axes.
             raise ConfigError(

@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from gridlink.broker.planning import halo_owners
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.broker.state.shard_state import output_name
@@ -55,12 +56,9 @@ def bequeath(
     and the carryover that they were to take stands.
     """
     spec, members = stored_run.view.specs[component], stored_run.members(component)
-    registrations = {
-        rank: codec.decode(stored_run.read(member.registration), Registration)
-        for rank, member in members.items()
-    }
+    registrations = _registrations(stored_run, component)
     everyone = len(members) == spec.ranks
-    if everyone and is_sound(spec, [footprint(spec, registrations)]):
+    if everyone and _are_sound(stored_run, component, registrations):
         return _write(stored_run, component, readings, registrations, inexact, place)
     if stored_run.view.components[component].registration == "sealed":
         raise ConfigError(
@@ -79,6 +77,33 @@ def bequeath(
             for file in (stored_run.folder.inheritance_dir / component).iterdir():
                 write_whole(place / file.name, file.read_bytes())
     return standing
+
+
+def _registrations(stored_run: StoredRun, component: str) -> dict[int, Registration]:
+    return {
+        rank: codec.decode(stored_run.read(member.registration), Registration)
+        for rank, member in stored_run.members(component).items()
+    }
+
+
+def _are_sound(stored_run: StoredRun, component: str, ranks: dict[int, Registration]) -> bool:
+    """A cell that is only in halos counts against them only if the brokers have refused it."""
+    spec, fault = stored_run.view.specs[component], stored_run.view.components[component].fault
+    found = footprint(spec, ranks)
+    is_refused = fault and fault == halo_owners.find_fault(component, spec, found, ranks)
+    return not is_refused and is_sound(spec, [found])
+
+
+def has_halo_owners(stored_run: StoredRun, component: str) -> bool:
+    """False if an earlier release may have let it run with a cell that is only in halos."""
+    view, spec = stored_run.view, stored_run.view.specs[component]
+    if view.components[component].registration != "sealed":
+        return view.checks_halos(component)
+    found = next(iter(view.footprints[component].values()))
+    if not halo_owners.first_question(spec, found):
+        return True
+    ranks = _registrations(stored_run, component)
+    return not (ranks and halo_owners.find_fault(component, spec, found, ranks))
 
 
 def _write(

@@ -15,7 +15,12 @@ from gridlink.config.edits import changes_values, edited, needs_more, with_setti
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
 from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_edit, refusals
-from gridlink.launch.redecompose.carryover import bequeath, fill_unread_cuts, refuse_uneven_puts
+from gridlink.launch.redecompose.carryover import (
+    bequeath,
+    fill_unread_cuts,
+    has_halo_owners,
+    refuse_uneven_puts,
+)
 from gridlink.launch.redecompose.gained_sources import keep_their_reads
 from gridlink.launch.redecompose.gains import refuse_within_a_read
 from gridlink.launch.redecompose.positions import Reading, reading
@@ -221,6 +226,8 @@ class _Change:
             detached=old.detached,
             detached_ranks=old.detached_ranks if name in self._same_ranks else frozenset(),
             timeless=old.timeless,
+            eastward=old.eastward,
+            had_halo_owners=not known or has_halo_owners(self._stored_run, name),
             archives=old.archives and is_archiver(self._stored_run, self.run, name),
             history=view.run.history,
             excused=earlier_plans.excused(self._stored_run, self.run, name) if known else {},

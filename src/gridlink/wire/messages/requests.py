@@ -4,6 +4,7 @@ from typing import Literal
 
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.messages.base import Message, Reply
+from gridlink.wire.records import EastwardFields
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
 
@@ -104,6 +105,13 @@ class DeclareRole(Request):
 
     component: str
     role: Literal["stand-in", "archive"]
+
+
+class DeclareEastward(Request):
+    """A stand-in's word before it puts. It stands until the next."""
+
+    component: str
+    fields: EastwardFields | None
 
 
 class Finish(Request):
