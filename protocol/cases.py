@@ -44,6 +44,17 @@ CASES = [
     Case("detach", "guest_returns", "GUEST=true"),
     Case("trace", "trace", "BAD_DISKS=2"),
     Case("take_back", "take_back", "LIVES=3 INTERRUPTS=2"),
+    Case("together", "together", "FAULTS=2"),
+    Case("together", "together_short_lag", "FAULTS=2 PERIOD=2 LAG=1"),
+    # Recovering together
+    flaw("together", "no_copy", LOST),
+    flaw("together", "release_before_copy", LOST),
+    flaw("together", "checkpoint_in_memory", LOST),
+    flaw("together", "sync_only_the_cut", LOST),
+    flaw("together", "join_past_the_cut", TWO_VERSIONS),
+    flaw("together", "join_after_rollback", TWO_VERSIONS),
+    flaw("together", "own_checkpoint", "restart file"),
+    flaw("together", "stale_cut", "restart file"),
     # Rule 1
     flaw("put", "overwrite", TWO_VERSIONS),
     flaw("put", "direct_repeat", TWO_VERSIONS),

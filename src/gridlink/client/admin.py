@@ -24,7 +24,7 @@ from gridlink.plan.footprint import expand
 from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import unpack_registrations, whole_grid
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.summary import summarize, worst_disk
+from gridlink.plan.summary import storage_advice, summarize, worst_disk
 from gridlink.util.durable import write_whole
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -215,7 +215,8 @@ def rewind(
     before = browse(folder, timeout)
     if history not in (None, before.run.history):
         return before.run.rewinds[-1], before
-    refuse_lost(before, [shard for shard, each in before.placements.items() if each.lost])
+    if not before.spec.recovers_together:  # or else the new generation looks on the disks
+        refuse_lost(before, [shard for shard, each in before.placements.items() if each.lost])
     gaps: set[Gap] = set()
     for shard in [shard for shard, p in before.placements.items() if p.complete and not p.lost]:
         if answer := _ask_shard(folder, before.placements, m.GetLackingCuts(shard, 0), timeout):
@@ -226,14 +227,31 @@ def rewind(
         return list(_as_schedules(_inspect(folder, before, consumer, "schedule", key, timeout)))
 
     cut = choose_cut(before, wanted, cuts_with(gaps, schedules))
-    _ask(folder, m.Rewind(1, cut, before.run.history), timeout)
-    made = browse(folder, timeout).run.rewinds[before.run.history :]
+    latest = before.last_cut() if wanted is None else None
+    _ask(folder, m.Rewind(1, cut, before.run.history, latest), timeout)
+    after = browse(folder, timeout)
+    made = after.run.rewinds[before.run.history :]
+    if not made and latest not in (None, after.last_cut()):
+        return rewind(folder, wanted, history)
     if not made or (history is None and made != (cut,)):  # A late request is answered too.
         raise GridlinkError(
             f"The rewind to t={cut} is not on record: another came first, or the coordinator has "
             "changed. Give the command again."
         )
     return made[-1], before
+
+
+def models_past_cut(folder: RunFolder, shard: str | None, timeout: float) -> set[str]:
+    """Those that could join only after a rewind, by the word of one shard or of all."""
+    view, found = browse(folder, timeout), set[str]()
+    for name, placement in list(view.placements.items()):
+        if placement.lost:
+            return set(view.spec.components)
+        if placement.complete and shard in (None, name):
+            query = m.GetModelsPast(name, 0, view.last_cut())
+            if answer := _ask_shard(folder, view.placements, query, timeout):
+                found |= msgspec.msgpack.decode(answer.data.data, type=set[str])
+    return found
 
 
 def declare_role(folder: RunFolder, component: str, role: Literal["stand-in", "archive"]) -> None:
@@ -269,6 +287,7 @@ def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
             )
             for holder in view.placements[shard].holders:
                 report.storage[holder.name] = report.storage.get(holder.name, 0) + worst
+    report.advice = storage_advice(view.spec, max(report.storage.values(), default=0))
     return report
 
 
@@ -334,7 +353,7 @@ def _as_schedules(bodies: list[Body] | None) -> Iterator[ShardSchedule]:
 def _ask_shard(
     folder: RunFolder,
     placements: dict[str, Placement],
-    request: m.Inspect | m.GetLackingCuts,
+    request: m.Inspect | m.GetLackingCuts | m.GetModelsPast,
     timeout: float,
 ) -> Body | None:
     """A shard drops what is sent to an epoch that has ended, so it is followed if it moves.
@@ -347,7 +366,7 @@ def _ask_shard(
             if attempt > 1:
                 placements |= browse(folder, timeout).placements
             placement = placements[request.shard]
-            early = placement.source if isinstance(request, m.GetLackingCuts) else None
+            early = None if isinstance(request, m.Inspect) else placement.source
             holder = placement.near if placement.active else early
             if holder and (placement.epoch > asked or not caller.open):
                 asked = placement.epoch

@@ -258,6 +258,7 @@ def enter(
             name = callee(component, rank, session.life)
             address = poller.listen(session.bootstrap.local_host(), name, sender.receive)
         join = m.Join(socket.gethostname(), os.getpid(), address, rank_carryover is not None)
+        join.restart_time = session.restart_time
         call = session.submit(join, m.Joined, rank_carryover or registered)
         joined = session.wait(call, patience=patience)
         begins = _await_start(session, patience) if guest else None

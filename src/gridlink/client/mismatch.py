@@ -18,6 +18,7 @@ MISMATCHES = {
     "exact": ("differs", "replaces"),
     "keep-first": (),
     "rewind": ("differs", "forgotten", "replaces"),
+    "together": ("differs",),  # Only a stand-in replays.
 }
 """For each setting of `replay`, the outcomes of a put that it does not let pass."""
 
@@ -35,7 +36,7 @@ def explain(
     text = f"{DIFFERS}." if piece else "it cannot be compared with the step that was saved."
     if outcome == "replaces":
         text = f"{REPLACES}. For one version of each step, go back with `gridlink rewind`."
-    if spec.replay == "rewind":
+    if spec.replay in ("rewind", "together"):
         return f"{text} `gridlink run` now rewinds; without it, use `gridlink rewind`."
     if outcome == "replaces":
         return f'{text} If the model does not restart to the same bits, set replay = "rewind".'

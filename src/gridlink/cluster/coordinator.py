@@ -385,7 +385,7 @@ class Coordinator:
     def _rewind(self, rewind: m.Rewind) -> m.Reply:
         """It begins a generation, so every shard gets a new epoch, and no earlier rank goes on."""
         view, run = self.view, self.view.run
-        if rewind.history == run.history:
+        if rewind.history == run.history and rewind.latest in (None, view.last_cut()):
             if rewind.cut not in (view.spec.begin, *view.cuts()):
                 return refusal(rewind, f"The cut at t={rewind.cut} is no longer kept.")
             log.warning("the run is rewound to t=%d", rewind.cut)

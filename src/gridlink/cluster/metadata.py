@@ -121,6 +121,13 @@ class ClusterMetadata:
         common = set.intersection(*each) if each else set()
         return sorted(t for t in common if t > self.spec.begin)[-self.spec.keep_checkpoints :]
 
+    def last_cut(self) -> int:
+        return max(self.cuts(), default=self.spec.begin)
+
+    def restart_time(self, component: str) -> int:
+        own = self.components[component].checkpoint
+        return min(own, self.last_cut()) if self.specs[component].restarts_at_cut else own
+
     def checkpointing(self) -> list[ComponentRecord]:
         """Of the components that a cut must suit. One that is detached still puts."""
         return [

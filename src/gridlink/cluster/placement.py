@@ -404,6 +404,7 @@ class Placer:
         names = (h.name for h in old.complete if h.name not in (source.name, partner.name))
         records = (self._brokers.known[name] for name in names)
         spares = (record.card.holder for record in records if not record.given_up)
+        run = self._view.spec
         new = replace(
             old,
             spare=next(spares, None),
@@ -414,7 +415,8 @@ class Placer:
             source=source,
             start=start,
             active=False,
-            durable=self._view.spec.durability == "disk" or far.machine == near.machine,
+            durable=run.durability == "disk"
+            or (far.machine == near.machine and not run.recovers_together),
             lost="",
             awaits=(),
             unheld=0,

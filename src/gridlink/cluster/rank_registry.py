@@ -136,7 +136,7 @@ class RankRegistry:
             life,
             shard,
             generation,
-            record.checkpoint,
+            view.restart_time(component),
             run_id,
             record.restarts,
             view.run.rewinds,
@@ -167,7 +167,7 @@ class RankRegistry:
                 kept = self._with_checkpoint(component, mark.time)
                 self._change(component, checkpoint=mark.time, checkpoints=kept)
             self._records.write(f"ranks/{component}", ranks)
-        return m.CommitCheckpointReply(mark.ticket, self._view.components[component].checkpoint)
+        return m.CommitCheckpointReply(mark.ticket, self._view.restart_time(component))
 
     def _with_checkpoint(self, component: str, time: int) -> tuple[int, ...]:
         """The component's checkpoints that are cuts, and the newest of those that may be."""

@@ -58,7 +58,8 @@ class Room:
                     f"the disk of broker {self._machines[machine][0].holder.name} may have to keep "
                     f"{self._need(held) / 2**20:,.0f} MiB, a failover included, but its steps and "
                     f"free disk come to {self.size(machine) / 2**20:,.0f} MiB. Lower max_behind or "
-                    "checkpoint_every, or use more machines or a larger disk."
+                    'checkpoint_every, set storage.recover = "together", '
+                    "or use more machines or a larger disk."
                 )
         return ""
 

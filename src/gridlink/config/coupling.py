@@ -29,6 +29,13 @@ class Coupling(Struct, frozen=True):
     output: OutputSpec
     checkpoint_every: int = 0
     """The consumer's."""
+    together: bool = False
+    """Whether the consumer goes back only with its producer."""
+
+    @property
+    def rereads(self) -> bool:
+        """Whether every read since the consumer's checkpoint is kept for it."""
+        return self.checkpoint_every > 0 and not self.together
 
     @property
     def key(self) -> str:
@@ -154,7 +161,7 @@ class Coupling(Struct, frozen=True):
         The producer may end its own job: it may catch up with that rank, whatever the lag, or go on
         to its own next checkpoint, of which it takes one every `interval`.
         """
-        if self.checkpoint_every:
+        if self.rereads:
             return self.overdue_from(checkpoint) + interval
         return max(self.held_from(unread), unread)
 
@@ -221,7 +228,14 @@ def _merged(name: str, merge: MergeSpec, parts: dict[str, Coupling]) -> MergedCo
     read = whole(first.input)
     output = replace(first.output, every=mean.output.every, fields=fields, vectors=())
     return MergedCoupling(
-        first.consumer, name, read, output, first.checkpoint_every, merge=merge, parts=parts
+        first.consumer,
+        name,
+        read,
+        output,
+        first.checkpoint_every,
+        first.together,
+        merge=merge,
+        parts=parts,
     )
 
 
@@ -229,7 +243,9 @@ def _coupling(components: Mapping[str, ComponentSpec], consumer: str, name: str)
     component = components[consumer]
     spec = component.inputs[name]
     output = components[spec.producer].outputs[spec.output]
-    return Coupling(consumer, name, spec, output, component.checkpoint_every)
+    return Coupling(
+        consumer, name, spec, output, component.checkpoint_every, component.restarts_at_cut
+    )
 
 
 def couplings(

@@ -4,7 +4,10 @@ import math
 import re
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
+
 from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.document import Table
 from gridlink.config.spec import ComponentSpec, RunSpec
 
 PENDING = 6
@@ -38,6 +41,48 @@ def most_cuts(run: RunSpec) -> int:
     """That a producer may keep at once."""
     pending = pending_cuts(couplings(run.components, all_versions=False).values())
     return run.keep_checkpoints + pending if cut_period(run) else 0
+
+
+def with_recovery(
+    storage: Table, tables: Mapping[str, Table], components: dict[str, ComponentSpec]
+) -> dict[str, ComponentSpec]:
+    """Applies `storage.recover`, and refuses a run that could not rewind as it asks to."""
+    together = storage.choice("recover", ("alone", "together"), "alone") == "together"
+    asked = [(storage, "recover", "together")] * together
+    asked += [
+        (tables[n], "replay", "rewind") for n, c in components.items() if c.replay == "rewind"
+    ]
+    if asked and (fixed := cannot_go_back(components)):
+        table, key, value = asked[0]
+        table.fail(
+            key,
+            f'"{value}" takes every component back, and {fixed[0]} could not go. It has no '
+            "checkpoint_every, and its command is not Gridlink's archiver, viewer or stand-in.",
+        )
+    if not together:
+        return components
+    for name, spec in components.items():
+        if "replay" in tables[name] and spec.replay != "rewind":
+            tables[name].fail("replay", 'with recover = "together" no model replays. Remove this.')
+    models = [name for name, spec in components.items() if spec.checkpoint_every]
+    if not models:
+        storage.fail("recover", '"together" goes back to a cut. Give the models checkpoint_every.')
+    coupled = _coupled_to(models[0], components)
+    if apart := [name for name in models if name not in coupled]:
+        storage.fail(
+            "recover",
+            f'"together" needs cuts that all models share, but no chain of inputs keeps {apart[0]} '
+            f"in step with {models[0]}. Give each its own run.",
+        )
+    return {name: replace(spec, replay="together") for name, spec in components.items()}
+
+
+def _coupled_to(name: str, components: Mapping[str, ComponentSpec]) -> set[str]:
+    links = [{n, read.producer} for n, spec in components.items() for read in spec.inputs.values()]
+    reached = {name}
+    while further := set().union(*(link for link in links if link & reached)) - reached:
+        reached |= further
+    return reached
 
 
 def cannot_go_back(components: Mapping[str, ComponentSpec]) -> list[str]:

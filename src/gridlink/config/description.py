@@ -20,9 +20,10 @@ def describe(run: RunSpec) -> str:
     ]
     for name in run.components:
         lines.extend(_component(run, name))
-    if any(component.replay == "rewind" for component in run.components.values()):
+    if any(component.replay in ("rewind", "together") for component in run.components.values()):
+        setting = 'recover = "together"' if run.recovers_together else 'replay = "rewind"'
         lines.append(
-            'With replay = "rewind", every component restarts at the last checkpoint that all '
+            f"With {setting}, every component restarts at the last checkpoint that all "
             f"have. Those are {duration_text(cut_period(run))} apart, and each model must keep its "
             "restart files back to the latest."
         )

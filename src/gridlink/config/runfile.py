@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gridlink.config import extent, quantities
 from gridlink.config.coupling import couplings
-from gridlink.config.cuts import cannot_go_back
+from gridlink.config.cuts import with_recovery
 from gridlink.config.cycles import find_cycle
 from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text
 from gridlink.config.fields import MAX_FIELDS
@@ -77,7 +77,7 @@ def from_table(root: Table) -> RunSpec:
     run, timeouts, storage = root.table("run"), root.table("timeouts"), root.table("storage")
     run.allow("name", "start", "calendar", "begin", "end")
     timeouts.allow("lost", "stalled")
-    storage.allow("memory", "durability", "disposable", "keep_checkpoints")
+    storage.allow("memory", "durability", "disposable", "keep_checkpoints", "recover")
     network = root.table("network")
     network.allow("tls")
     default = RunSpec(components={})
@@ -136,13 +136,7 @@ def _components(root: Table, begin: int, end: int) -> dict[str, ComponentSpec]:
         if read > MAX_READ_FIELDS:
             table.fail("inputs", f"the run reads more than {MAX_READ_FIELDS:,} fields in all.")
     _require_room(root, components)
-    for name, spec in components.items():
-        if spec.replay == "rewind" and (fixed := cannot_go_back(components)):
-            tables[name].fail(
-                "replay",
-                f'"rewind" takes every component back, and {fixed[0]} could not go. It has no '
-                "checkpoint_every, and its command is not Gridlink's archiver, viewer or stand-in.",
-            )
+    components = with_recovery(root.table("storage"), tables, components)
     if cycle := find_cycle(components):
         coupling, message = cycle
         name, _, part = coupling.name.partition(".")

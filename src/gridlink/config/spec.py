@@ -194,7 +194,8 @@ class ComponentSpec(Struct, frozen=True, kw_only=True):
     command: str = ""
     checkpoint_every: Duration = 0
     """0 if the component takes no checkpoints."""
-    replay: Literal["exact", "keep-first", "rewind"] = "exact"
+    replay: Literal["exact", "keep-first", "rewind", "together"] = "exact"
+    """`storage.recover = "together"` sets the last, for every component."""
     grids: dict[str, GridSource] = {}
     outputs: dict[str, OutputSpec] = {}
     inputs: dict[str, InputSpec] = {}
@@ -204,6 +205,15 @@ class ComponentSpec(Struct, frozen=True, kw_only=True):
     cwd: str | UnsetType = UNSET
     env: dict[str, str] | UnsetType = UNSET
     detach_on_close: bool | UnsetType = UNSET
+
+    @property
+    def restarts_alone(self) -> bool:
+        """Whether it may go back to its own checkpoint, while the others wait."""
+        return self.checkpoint_every > 0 and self.replay != "together"
+
+    @property
+    def restarts_at_cut(self) -> bool:
+        return self.checkpoint_every > 0 and self.replay == "together"
 
 
 class RunSpec(Struct, frozen=True, kw_only=True):
@@ -229,6 +239,10 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     """How often its steps were carried over, by a release that counts."""
     carryovers: dict[str, str] | UnsetType = UNSET
     """By component, the digest of what the last edit left to its ranks."""
+
+    @property
+    def recovers_together(self) -> bool:
+        return any(spec.replay == "together" for spec in self.components.values())
 
     @property
     def ranks(self) -> int:

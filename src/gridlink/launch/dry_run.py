@@ -16,7 +16,7 @@ from gridlink.plan import planner
 from gridlink.plan.footprint import footprint, may_need
 from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.summary import summarize, worst_disk
+from gridlink.plan.summary import storage_advice, summarize, worst_disk
 from gridlink.wire.plan_report import PlanReport
 
 
@@ -61,6 +61,7 @@ def forecast(run: RunSpec, count: int) -> PlanReport:
             own[shard] += worst_disk(
                 run.components[name], ranks, each.piece_bytes, readers, most_cuts(run)
             )
+    storage = {b: own[b] + max(own[other] for other in brokers if other != b) for b in brokers}
     return PlanReport(
         inputs={
             key: summarize(coupling, _schedules(coupling, components))
@@ -68,7 +69,8 @@ def forecast(run: RunSpec, count: int) -> PlanReport:
             else None
             for key, coupling in inputs.items()
         },
-        storage={b: own[b] + max(own[other] for other in brokers if other != b) for b in brokers},
+        storage=storage,
+        advice=storage_advice(run, max(storage.values())),
     )
 
 

@@ -131,6 +131,10 @@ class Launcher(ABC):
             return admin.rewind(self.folder, None)[0]
         return admin.browse(self.folder, self.run.lost).run.rewinds[-1]
 
+    def models_past_cut(self, timeout: float) -> set[str]:
+        """Those whose ranks here could join only after a rewind."""
+        return admin.models_past_cut(self.folder, None, timeout)
+
     def was_rewound(self) -> bool:
         """Whether another launcher has done so since the tasks here were started."""
         return False

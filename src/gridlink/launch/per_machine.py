@@ -187,6 +187,11 @@ class PerMachineLauncher(Launcher):
         self._restarts = view.restarts()
         return view.run.rewinds[-1]
 
+    def models_past_cut(self, timeout: float) -> set[str]:
+        """The history is noted first, so that machines which start together rewind once."""
+        self._restarts.setdefault(REWINDS, admin.browse(self.folder, timeout).run.history)
+        return admin.models_past_cut(self.folder, self._config.name, timeout)
+
     def was_rewound(self) -> bool:
         heard = self._heard_restarts.get(REWINDS)
         return heard is not None and heard > self._restarts.setdefault(REWINDS, heard)

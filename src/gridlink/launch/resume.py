@@ -127,7 +127,7 @@ def refuse_unchecked(run: RunSpec, folder: RunFolder) -> None:
 
 def refuse_memory_only(run: RunSpec) -> None:
     """For a run whose brokers all share a machine."""
-    if run.durability == "memory":
+    if run.durability == "memory" and not run.recovers_together:
         raise ConfigError(
             'storage.durability = "memory" needs brokers on two machines: here both copies would '
             'be lost in one crash. Use "auto", or --simulate-machines for a test.'

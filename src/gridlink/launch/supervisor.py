@@ -5,6 +5,7 @@ import signal
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from queue import Empty
@@ -16,7 +17,7 @@ from gridlink.client.mask_gate import awaited_unknowns, know, open_gate, set_gat
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
-from gridlink.errors import ConfigError, GridlinkError, RunStopped
+from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
 from gridlink.launch import locks, staying
 from gridlink.launch.asking import ask
 from gridlink.launch.crash_report import Crash, RunFailed, diagnosed, failure, root_cause
@@ -201,6 +202,8 @@ class _Supervisor:
 
     def _supervise(self) -> None:
         launcher = self._launcher
+        if launcher.run.recovers_together:
+            self._begin_at_cut()
         if launcher.heir:
             self._restart(self._tasks)
         else:
@@ -225,6 +228,18 @@ class _Supervisor:
             is_gated = is_gated and self._open_for_joined()
         if reason := launcher.folder.displacement():
             raise RunStopped(reason)
+
+    def _begin_at_cut(self) -> None:
+        """Spares the models a start that would be refused. If a shard is silent, they name it."""
+        launcher, specs = self._launcher, self._launcher.run.components
+        past = {task.component for task in self._tasks if specs[task.component].checkpoint_every}
+        with suppress(Timeout, PeerLost):
+            if not launcher.heir:
+                question = partial(launcher.models_past_cut, self._patience)
+                past &= ask(question, 0, self._mind_the_run)
+            if past:
+                cut = time_text(ask(partial(launcher.rewind, True), 0, self._mind_the_run))
+                log.warning("%s did not stop at a cut. Rewound to %s.", min(past), cut)
 
     def _open_for_joined(self) -> bool:
         """For producers that may not write to the run's folder. False once none is awaited."""
@@ -382,6 +397,7 @@ class _Supervisor:
         if self._follow_rewind(crashes):
             return
         restarting: dict[Task, None] = {}
+        together = self._launcher.run.recovers_together
         for crash in sorted(crashes, key=lambda crash: bool(crash.complaint)):
             if crash.task in restarting:
                 continue
@@ -397,8 +413,13 @@ class _Supervisor:
             if not self._tries.counts[crash.task]:
                 self._launcher.check_first_start(crash)
             group = self._restart_group(crash.task)
+            if together and crash.error == "ReplayMismatch":  # Its join was refused.
+                crash = replace(crash, error="")
             if reason := self._tries.why_not(crash, group):
                 raise self._find_cause(crash, reason)
+            if together and self._takes_all_back(crash):
+                count = f"{self._tries.counts[crash.task]} of {self._restarts}"
+                return self._go_back(f"{crash} ({count}). Rewound", needed=True)
             restarting |= dict.fromkeys(group)
             what = "it" if len(group) == 1 else f"all of {crash.task.component}"
             tries = self._tries.counts[crash.task]
@@ -477,14 +498,22 @@ class _Supervisor:
         elsewhere = self._launcher.was_rewound() or any(REWOUND in c.complaint for c in crashes)
         if not (inexact or elsewhere):
             return False
-        cut = self._launcher.rewind(needed=not elsewhere)
         why = "The run was rewound" if elsewhere else f"{inexact} did not restart exactly. Rewound"
+        self._go_back(why, needed=not elsewhere)
+        return True
+
+    def _takes_all_back(self, crash: Crash) -> bool:
+        """Under `recover = "together"`. An archiver that has lost nothing starts again alone."""
+        spec = self._launcher.run.components[crash.task.component]
+        return bool(spec.checkpoint_every or spec.outputs) or "DataLost: " in crash.words
+
+    def _go_back(self, why: str, needed: bool) -> None:
+        cut = self._ask(partial(self._launcher.rewind, needed))
         self._relaunch(self._lives)
         self._end(list(self._lives))
         log.warning("%s to %s. Every component starts again.", why, time_text(cut))
         self._relaunch(self._tasks, job=True)
         self._start(self._tasks)
-        return True
 
     def _stopped(self, task: Task) -> RunStopped:
         """Seeds end a run whose ranks have all closed, even if one then crashes."""
@@ -497,7 +526,7 @@ class _Supervisor:
 
     def _restart_group(self, task: Task) -> list[Task]:
         spec = self._launcher.run.components[task.component]
-        if spec.checkpoint_every:
+        if spec.checkpoint_every or (spec.outputs and spec.replay == "together"):
             return self._tasks_of(task.component)
         return [] if spec.outputs else [task]
 

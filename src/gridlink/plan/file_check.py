@@ -1,21 +1,24 @@
 """What can be told of a run from the grid files and map files that it names."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
 import numpy as np
 
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.meaning import put_vectors
-from gridlink.config.spec import RunSpec, Vectors
+from gridlink.config.spec import SCALARS, RunSpec, Vectors
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
+from gridlink.plan.field_groups import planes_of, width_of
+from gridlink.plan.summary import reads_kept, storage_advice
 from gridlink.plan.vectors_and_totals import lone_components, refuse_doubts, undeclared
 from gridlink.regrid import mapfile
 from gridlink.regrid.weights import weights
 
 _Place = tuple[str, str]
 """A component, and one of its grids."""
+_ASSUMED_CELLS = 10**6
 
 
 def check_files(run: RunSpec) -> Iterator[str]:
@@ -35,6 +38,28 @@ def check_files(run: RunSpec) -> Iterator[str]:
         with _about(key := f"components.{coupling.consumer}.inputs.{coupling.name}"):
             notes = [*_notes(coupling, origin, grids.get((coupling.consumer, coupling.input.grid)))]
         yield from (f"{key}: {note}" for note in notes)
+    yield from _kept_steps(run, grids)
+
+
+def _kept_steps(run: RunSpec, grids: Mapping[_Place, Grid]) -> Iterator[str]:
+    """Of the input whose replay takes the most room, if all together may outgrow a broker."""
+    kept: dict[_Place, tuple[int, str]] = {}
+    for coupling in couplings(run.components).values():
+        if coupling.rereads and coupling.output.grid != SCALARS:
+            grid = grids.get((coupling.producer, coupling.output.grid))
+            cells = _ASSUMED_CELLS if grid is None else int(grid.mask.sum())
+            reads = reads_kept(coupling, run.components[coupling.producer].checkpoint_every)
+            size = (
+                reads
+                * cells
+                * sum(planes_of(f) * width_of(f) for f in coupling.output.fields.values())
+            )
+            text = f"{coupling.key} may keep {reads:,} reads, or {size / 2**20:,.0f} MiB"
+            output = coupling.producer, coupling.input.output
+            found = size, text + " for a million cells" * (grid is None)
+            kept[output] = max(kept.get(output, found), found)
+    if advice := storage_advice(run, sum(size for size, _ in kept.values())):
+        yield f"{max(kept.values())[1]}. {advice}"
 
 
 def _key(place: _Place) -> str:

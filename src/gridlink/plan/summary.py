@@ -6,8 +6,8 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
-from gridlink.config.coupling import Coupling
-from gridlink.config.spec import ComponentSpec, OutputSpec
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
 from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.disk_use import most_on_disk, slack
 from gridlink.plan.early_sums import begun_early
@@ -70,7 +70,17 @@ def reads_kept(coupling: Coupling, interval: int = 0) -> int:
     read = coupling.input
     unread = math.ceil((coupling.held_after_close(0, 0, interval) + read.lag) / read.every)
     # Without checkpoints, the last one read is kept until the next is asked for.
-    return unread if coupling.checkpoint_every else unread + 1
+    return unread if coupling.rereads else unread + 1
+
+
+def storage_advice(run: RunSpec, most: float) -> str:
+    """For a run in which a broker may have to keep so many bytes."""
+    if most <= run.memory or not any(c.rereads for c in couplings(run.components).values()):
+        return ""
+    return (
+        "Every read is kept back to its consumer's checkpoint, and what outgrows storage.memory "
+        'goes to disk. With storage.recover = "together", only unread steps and the cuts are kept.'
+    )
 
 
 def worst_storage(
@@ -119,7 +129,7 @@ def worst_disk(
     blobs += sum(_pieces_kept(c, interval) for c in readers if c.reduced)
     blobs += cuts * sum(map(_kept_by_a_cut, readers))
     digests = sum(
-        max(_LEAST_DIGESTS, 2 * spec.checkpoint_every // output.every)
+        max(_LEAST_DIGESTS, 2 * interval // output.every if spec.restarts_alone else 0)
         for output in spec.outputs.values()
     )
     snapshot = ranks * (_RANK_ENTRY + blobs * _BLOB_ENTRY + digests * _DIGEST)

@@ -28,7 +28,7 @@ from gridlink.wire.identity import (
 )
 from gridlink.wire.records import Holder
 
-FORMAT = 3
+FORMAT = 4
 """The earlier ones have no identity or digest, and in format 1 no value in etcd is deflated."""
 _DIGEST = b',"digest":"'
 _NOWHERE = Path("/proc/removed")

@@ -10,3 +10,4 @@ class PlanReport(Struct, kw_only=True):
     """By coupling key. None while a rank at either end has not joined."""
     storage: dict[str, int]
     """The most bytes that each broker may have to keep, over all the shards that it holds."""
+    advice: str = ""

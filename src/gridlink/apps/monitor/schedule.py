@@ -32,3 +32,5 @@ def show(report: PlanReport) -> None:
     console.print("\nThe most that each broker may have to keep:", style="bold")
     sizes = [f"{broker} {decimal(size)}" for broker, size in report.storage.items()]
     console.print(Columns(sizes, padding=(0, 3), column_first=True))
+    if report.advice:
+        console.print(f"\n{report.advice}", soft_wrap=True)

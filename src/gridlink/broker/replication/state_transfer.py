@@ -48,6 +48,8 @@ def begin_epoch(
             # The donor takes this back unless the digests are whole.
             state.loss_traced = not state.has_unknown_loss
             state.recovered_in, state.checkpoints_at_loss = len(state.rewinds), {}
+            if context.view.spec.recovers_together:
+                state.untraced, state.loss_traced = "unkept", False
     state.follow(context.view.run.rewinds, context.view.couplings)
     if state.recovered_in == len(state.rewinds) and not state.checkpoints_at_loss:
         names, records = context.view.spec.components, context.view.components

@@ -82,6 +82,16 @@ def _between(feed: Retention, coupling: Coupling, first: int, cut: int) -> Reten
     )
 
 
+def is_past(couplings: Mapping[str, Coupling], component: str, member: RankState, cut: int) -> bool:
+    """Whether `rewind` would forget a checkpoint, a put or a read."""
+    wired = ((couplings.get(f"{component}.{name}"), each) for name, each in member.cursors.items())
+    return (
+        member.checkpoint > cut
+        or any(stream.next >= cut + stream.period for stream in member.streams.values())
+        or any(coupling and cursor.unread > coupling.first_after(cut) for coupling, cursor in wired)
+    )
+
+
 def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState, cut: int) -> None:
     """Forget the rank's puts at the cut and later, and its reads that are to be made again."""
     member.checkpoint, member.marks = min(member.checkpoint, cut), ()

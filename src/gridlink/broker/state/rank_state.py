@@ -165,6 +165,7 @@ class RankState(Struct):
     streams: dict[str, OutputState]
     cursors: dict[str, Cursor]
     checkpointing: bool
+    """Whether it may replay from its own checkpoint."""
     life: int = 0
     generation: int = 0
     host: str = ""

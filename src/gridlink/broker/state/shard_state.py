@@ -56,8 +56,9 @@ class ShardState(Struct):
     """Whether its cursors are on both disks before they are answered. Not so before 0.5.0."""
     lost: LostPuts = {}
     """The puts that a power cut has taken, and that have not been made again."""
-    untraced: Literal["", "untold", "told"] = ""
-    """Whether it may have taken others too, and whether a producer has been refused for that."""
+    untraced: Literal["", "untold", "told", "unkept"] = ""
+    """Whether it may have taken others too, and whether a producer has been refused for that. If
+    the run kept no digests on purpose, only a rewind ends this."""
     loss_traced: bool = False
     """Whether `lost` was given all the puts that each power cut took."""
     checkpoints_at_loss: dict[str, int] = {}
@@ -135,7 +136,8 @@ class ShardState(Struct):
         if member.life != entry.attachment[0]:
             member.marks = ()
         member.life, member.generation, member.closed = entry.attachment[0], self.generation, False
-        if self.cannot_compare(spec):
+        member.checkpointing = spec.restarts_alone
+        if self.cannot_compare(spec) and self.untraced == "untold":
             self.untraced = "told"
         member.host, member.pid, member.address = join.host, join.pid, join.address
 
@@ -286,7 +288,21 @@ class ShardState(Struct):
     def needs_rewind(self, spec: ComponentSpec) -> bool:
         """Whether an inexact model could put steps anew that were read, and nobody would notice."""
         lost = self.recovered_in == len(self.rewinds)
-        return lost and spec.replay == "rewind" and bool(spec.outputs)
+        return lost and (spec.restarts_at_cut or (spec.replay == "rewind" and bool(spec.outputs)))
+
+    def is_past(self, cut: int, component: str, rank: int) -> bool:
+        """Whether the rank could begin at the cut only after a rewind."""
+        return cuts.is_past(self.couplings, component, self.members[component][rank], cut)
+
+    def models_past(self, cut: int, specs: Mapping[str, ComponentSpec]) -> set[str]:
+        """Those of which a rank here could."""
+        return {
+            name
+            for name, spec in specs.items()
+            if spec.checkpoint_every
+            if self.needs_rewind(spec)
+            or any(self.is_past(cut, name, rank) for rank in self.members.get(name, ()))
+        }
 
     def cannot_compare(self, spec: ComponentSpec) -> bool:
         """Whether the component relies on a comparison of its replay that cannot be made."""
@@ -312,7 +328,7 @@ class ShardState(Struct):
                     cursor.offer(cursor.advance, 0)
             if member.generation < fence:
                 member.end_job()
-        if exact:  # `down` has told of it, or the run has been rewound.
+        if exact and self.untraced != "unkept":  # `down` has told of it.
             self.untraced = ""
         self.generation = generation
         self.recovered |= not exact

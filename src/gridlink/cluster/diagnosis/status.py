@@ -59,7 +59,7 @@ def overview(
                 ranks=spec.ranks,
                 joined=sum(rank.state != "absent" for rank in ranks),
                 time=min(times, default=None),
-                restart_time=record.checkpoint,
+                restart_time=view.restart_time(name),
                 detached=record.detached,
                 guest=record.guest is not None,
             )

@@ -57,6 +57,7 @@ def prepare(
     Raises `ConfigError`. With no `draft` it writes nothing, and refuses just the same.
     """
     stored_run.open_states()
+    refusals.refuse_past_the_cut(stored_run, run)
     change = _Change(run, stored_run, new_cells, maps)
     if draft:
         draft.inheritance_dir.mkdir(parents=True, mode=0o700)

@@ -117,6 +117,18 @@ def refuse_repeated_reads(stored_run: StoredRun, name: str, carried: ComponentCa
             )
 
 
+def refuse_past_the_cut(stored_run: StoredRun, run: RunSpec) -> None:
+    """A run that recovers together keeps only what its cuts need."""
+    view = stored_run.view
+    if view.spec.recovers_together or run.recovers_together:
+        for state in stored_run.states.values():
+            if past := state.models_past(view.last_cut(), view.spec.components):
+                raise ConfigError(
+                    f"{min(past)} did not stop at the last cut, t={view.last_cut()}, where "
+                    'recover = "together" has every job begin. Use `gridlink rewind` first.'
+                )
+
+
 def refuse_untraced(stored_run: StoredRun, run: RunSpec) -> None:
     """A new shard would not know that a power cut has taken puts, and their digests too."""
     for state in stored_run.states.values():

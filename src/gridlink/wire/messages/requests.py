@@ -98,6 +98,8 @@ class Rewind(Request):
 
     cut: int
     history: int
+    latest: int | None = None
+    """If given, the last cut must still be this: a model may remove the files of earlier ones."""
 
 
 class DeclareRole(Request):

@@ -1,0 +1,36 @@
+# Recovering together
+
+## The problem
+
+A model may restart alone, so every read was kept back to its checkpoint, and every put waited for its digest to reach two
+disks. Brokers wrote 2.5 bytes for each byte put. For Halvard on 8 brokers, `plan` gave 708 GB a broker with monthly
+restarts. Real coupled models all restart from one common set of files, and seldom to the same bits.
+
+## The design
+
+Cuts and rewinds existed. `storage.recover = "together"` makes them the only way back, and switches off what served the
+other way: kept reads, the digest log, writing ahead, and syncing on one machine. It adds one rule: a model's rank joins
+only if it has no checkpoint, put or read past the cut that it was told, and its shard has not come back from a disk.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where the setting lives | In the run, or in each component | It resolves to a fourth value of `replay`. Every check of `replay == "exact"` then switches itself off, and it is editable between jobs, as `replay` is |
+| Who refuses a join | The coordinator, or near | Near: only the shard knows the rank's puts. The join carries the cut that the coordinator told the rank, since near's own view of the cuts may be early or late |
+| Who rewinds | The coordinator at each new job; a supervisor always; a supervisor if needed | The last. The first would make `up` and `down` forget steps. The second gives a century 1,200 histories, and under `--share` each late machine would rewind the others |
+| How a supervisor knows | Let the join be refused; or ask the shards | It asks, since a model's start can take minutes. Under `--share` it asks only its own shard, or there would be N² questions. A refused join still leads to a rewind |
+| Edits between cuts | Carry over what is left; or refuse | Refuse, naming `rewind`. The carryover assumes that reads are kept |
+| Models that no input connects | Keep cuts without bound; or refuse | Refuse. Only the rule on overdue checkpoints keeps a producer within the cuts that it holds ready, and that acts along inputs |
+
+Two hazards showed while the model, `protocol/together.m`, was being written:
+
+- The surviving models run on while a supervisor chooses the cut. A later cut can complete meanwhile, and a model then removes
+  the older restart file. So `Rewind` names the last cut that its sender knew, and does nothing if there is a later one
+  (`stale_cut`). `replay = "rewind"` shares the fix.
+- A power cut under `together` leaves no digests. If the next job drops the setting, a replay cannot be compared, and `down`
+  would have cleared the mark that says so. That mark, `untraced = "unkept"`, now ends only with a rewind.
+
+With three faults the model holds in 10.0 and 37.8 million states, which take five minutes. `make model` uses two.
+
+## Figures
+
+Single runs on a busy host. Two models that checkpoint every 24 of 49 steps write 0.48 bytes for each byte put, from 2.54.
