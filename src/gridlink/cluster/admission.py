@@ -22,8 +22,9 @@ class RollCall:
     share of one before every machine has shown its disk.
     """
 
-    def __init__(self, view: ClusterMetadata, known: Iterable[BrokerInfo]) -> None:
-        self._view, self._machines = view, 0
+    def __init__(self, view: ClusterMetadata, known: Iterable[BrokerInfo], apart: bool) -> None:
+        """Unless the machines are `apart`, their folder has shown every disk already."""
+        self._view, self._apart, self._machines = view, apart, 0
         self._shares: set[int] = set()
         self._earlier: dict[str, BrokerInfo] = {}
         for card in known:
@@ -31,11 +32,9 @@ class RollCall:
 
     def admitted(self, card: BrokerInfo) -> None:
         self._earlier.pop(card.name, None)
-        if card.machines:
+        if card.machines and self._apart:
             self._machines = card.machines
             self._shares.add(int(card.share.partition("/")[0]))
-        elif card.seed and card.job:  # The first node of `gridlink run` under Slurm.
-            self._shares.add(0)
 
     def has_another_run(self, card: BrokerInfo) -> None:
         self._earlier[card.name] = card

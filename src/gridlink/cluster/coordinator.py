@@ -88,7 +88,8 @@ class Coordinator:
         self._backlogs = Backlogs(self._brokers)
         self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
-        self._roll_call = RollCall(self.view, (each.card for each in self._brokers.known.values()))
+        cards = (each.card for each in self._brokers.known.values())
+        self._roll_call = RollCall(self.view, cards, self._apart)
         self._served: set[str] = set()
         """The shards of which this coordinator has made an epoch active."""
         self._ready: dict[str, dict[int, m.Ready]] = {}
