@@ -19,6 +19,10 @@ meanings, "this job is over" and "I am done", and nothing can tell them apart.
 reader which stops early must say so, even under `gridlink run`. A close from before a cold start gets `stalled` instead, as a rank that
 has yet to join does: with `lost`, a reader that merely started late failed its producer (`failures/12`).
 
+The commonest early stop is a model's, beside a stand-in whose files go on for longer (`reports/16`). So a stand-in ends well on that error
+if all its readers have closed, and gets it at once if they have exited. If another reader still wants its steps, the job fails
+until the first says that it is done (`connectors/03`): ending there would cut the other's stream short.
+
 ## Where a rank's detach is kept
 
 | Option | Verdict |

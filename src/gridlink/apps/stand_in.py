@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from gridlink import ConfigError, EndOfStream, GridlinkError, Link, RunHandle, join
 from gridlink.apps.wider_masks import as_stored_or_wider
+from gridlink.errors import PeerLost, PeerStalled
 from gridlink.forcing import Forcing, ForcingData, HiddenValues, date_at
 from gridlink.util.durable import write_whole
 
@@ -43,7 +44,22 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
     with link:
         if link.run_id and data.origin is not None:
             _keep_origin(handle, link, *data.origin, is_stated=bool(forcing.origin))
-        _serve(link, data)
+        try:
+            _serve(link, data)
+        except (PeerLost, PeerStalled) as error:
+            if not _has_outlasted_its_readers(handle, component, error):
+                raise
+            log.warning("%s stops before its files end, since its readers have closed.", component)
+
+
+def _has_outlasted_its_readers(handle: RunHandle, component: str, error: GridlinkError) -> bool:
+    """There is then no room for more puts, and no use for them until the next job."""
+    with suppress(GridlinkError):
+        status = handle.status()
+        readers = {each.consumer for each in status.inputs if each.producer == component}
+        states = {rank.state for rank in status.ranks if rank.component in readers}
+        return error.component in readers and states == {"closed"}
+    return False
 
 
 def _keep_origin(

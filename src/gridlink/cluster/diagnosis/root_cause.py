@@ -6,6 +6,7 @@ from math import inf
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
+from gridlink.config.cuts import own_program
 from gridlink.wire.records import NO_ROOM, not_back, stalled_disks
 from gridlink.wire.report import Failure, RankReport, WaitEdge
 from gridlink.wire.status import CauseKind
@@ -52,6 +53,7 @@ class RootCauseClassifier:
         self._ranks, self._unserved = findings.ranks, findings.unserved
         self.stalled = {s: t for s, t in findings.stalled.items() if s not in self._unserved}
         self._at_work: set[str] | None = None
+        self._unread: dict[str, bool] = {}
         self.grace = min(view.spec.lost / 2, _GRACE + _GRACE_A_SHARD * len(view.placements))
         """For how long brokers that are not known to have failed count as only slow."""
 
@@ -108,7 +110,22 @@ class RootCauseClassifier:
         # A new job may have begun, in which it is yet to join.
         error, most = ("PeerStalled", spec.stalled) if report.is_old else ("PeerLost", spec.lost)
         left = most - min(waited, report.away or report.idle)
+        if self._is_an_unread_stand_in(coupling.producer):
+            left = 0
         return _failing("closed", key, time, state, error, left)
+
+    def _is_an_unread_stand_in(self, producer: str) -> bool:
+        """Whether all its readers have exited well. It ends its job on the put's error."""
+        view = self._view
+        if producer not in self._unread:
+            readers = {c.consumer for c in view.couplings.values() if c.producer == producer}
+            self._unread[producer] = own_program(view.specs[producer]) == "stand-in" and all(
+                (said := view.components[name].supervised(view.run))
+                and said.has_exited(rank, life, view.run)
+                for name in readers
+                for rank, life in enumerate(self._registry.ranks(name).lives)
+            )
+        return self._unread[producer]
 
     def left_to_join(self, component: str, waited: float) -> float:
         """A guest none of whose ranks has been heard of for `lost` has died as it attached."""
