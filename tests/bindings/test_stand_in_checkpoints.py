@@ -46,6 +46,7 @@ with gridlink.join("air", grid=grid_of(4)) as link:
 
 def test_a_stand_in_ends_with_its_readers_and_their_next_job_misses_nothing(start_run):
     run = start_run(SHORT_JOBS, up=False)
+    (run.path / "air.py").write_text(TWO_DAYS)
     days = np.arange(20.0)[:, None, None] * np.ones((2, 4))
     dataset(days, days=range(20)).to_netcdf(run.path / "x.nc")
     for got in [0, 1], [2, 3]:
