@@ -1,0 +1,1 @@
+"""What coupling adds to a step of ranks that have a core each."""
