@@ -17,7 +17,7 @@ from msgspec import structs
 
 from gridlink.apps.demo import driver
 from gridlink.apps.demo.ledger import Ledger
-from gridlink.apps.demo.overhead import Overhead
+from gridlink.apps.demo.overhead import ProcessorTime
 from gridlink.apps.demo.scenario import HALVARD, MODELS, STEP, Scenario
 from gridlink.apps.demo.summary import exchange_seconds
 from gridlink.config import runfile
@@ -37,10 +37,10 @@ def exchanges(scenario: Scenario, directory: Path) -> str:
     if not all(records[name]["ended"][:, steps].all() for name in MODELS):
         sys.exit("FAILED: a step was left out")
     low, median, high = np.percentile(1e3 * exchange_seconds(records)[steps], [25, 50, 75])
-    cost = Overhead.of(scenario, records, steps[:-1])
+    cost = ProcessorTime.of(scenario, records, steps[:-1])
     return (
         f"p50 {median:.1f} ms (quartiles {low:.1f} and {high:.1f}, of {len(steps)} steps); "
-        f"processor {cost.rank_cpu_ms:.0f} ms a step in ranks, {cost.broker_cpu_ms:.0f} in brokers"
+        f"processor {cost.ranks:.0f} ms a step in ranks, {cost.brokers:.0f} in brokers"
     )
 
 

@@ -91,11 +91,11 @@ def _prepare(options: argparse.Namespace, hosts: list[str], spares: list[str]) -
         steps=phases.hold + 1,
         step_seconds=max(options.step_seconds, default=0.2),
         checkpoint_steps=CHECKPOINT_STEPS,
-        free_steps=whole.free_steps * steady,
+        controls=steady,
     )
     driver.prepare(wanted, options.dir)
     command = f"exec {shlex.quote(options.python)} -m benchmarks.scale_rank"
-    (options.dir / driver.RUN_FILE).write_text(wiring.run_file(wanted, command))
+    (options.dir / driver.RUN_FILE).write_text(wiring.run_file(wanted, command, disposable=False))
     for name in ("results", "logs"):
         (options.dir / name).mkdir()
     return phases

@@ -13,7 +13,6 @@ from typing import Self
 from msgspec import Struct, json
 
 from gridlink import Link
-from gridlink.apps.demo.allreduce import Allreduce
 from gridlink.apps.demo.model import Model
 
 CHECKPOINT_STEPS = 12
@@ -34,7 +33,8 @@ class Phases(Struct, frozen=True):
 
     @property
     def together(self) -> range:
-        return range(CHECKPOINT_STEPS, CHECKPOINT_STEPS + self.exchanges)
+        """Like each of the demo's rounds, it begins just after a multiple of four."""
+        return range(CHECKPOINT_STEPS + 1, CHECKPOINT_STEPS + 1 + self.exchanges)
 
     @property
     def working(self) -> dict[float, range]:
@@ -66,9 +66,6 @@ class PhasedModel(Model):
         super()._begin(link, step, directory)
         self._phases = Phases.load(directory)
         self._place = self._scenario.places(self._name)[self._rank]
-        if step < self._phases.together.stop and self._phases.exchanges:
-            self._all = Allreduce(self._scenario, "all", self._place, directory)
-            self._all.connect()
 
     def _seconds(self, step: int) -> float:
         return next((s for s, steps in self._phases.working.items() if step in steps), 0.0)
@@ -76,15 +73,15 @@ class PhasedModel(Model):
     def _exchange(self, link: Link, step: int) -> None:
         phases = self._phases
         if phases and step in phases.together:
-            with self._own_code():
-                self._all.sum()
-                instant = self._all.sum((time.time() + phases.behind) * (self._place == 0))
+            with self._meter.own_code():
+                self._sum.sum()
+                instant = self._sum.sum((time.time() + phases.behind) * (self._place == 0))
                 instant += phases.lead - phases.behind
                 time.sleep(max(0, instant - time.time()))
             super()._exchange(link, step)
             self._record["exchange"][step] = self._record["ended"][step] - instant
-            with self._own_code():
-                self._all.sum()  # Checking would take the core from ranks that still exchange.
+            with self._meter.own_code():
+                self._sum.sum()  # Checking would take the core from ranks that still exchange.
         else:
             super()._exchange(link, step)
         if phases and phases.holds and step == phases.hold:

@@ -17,7 +17,7 @@ from benchmarks import scale_usage
 from benchmarks.scale_phases import Phases
 from gridlink import GridlinkError
 from gridlink.apps.demo.ledger import Ledger, Records
-from gridlink.apps.demo.overhead import Overhead
+from gridlink.apps.demo.overhead import Overhead, ProcessorTime
 from gridlink.apps.demo.scenario import MODELS, Scenario
 from gridlink.apps.demo.summary import summarize
 from gridlink.apps.demo.synthetic import Floats
@@ -55,7 +55,7 @@ def report(options: argparse.Namespace, notes: Notes) -> Figures:
             found |= _exchanges(scenario, records, phases.together, samples)
         for seconds, steps in phases.working.items():
             if done >= steps.stop:
-                found |= _work(Overhead.of(scenario, records, steps), seconds, len(steps))
+                found |= _work(scenario, records, steps, seconds)
         found |= _idle(notes["idle"])
         if samples:
             sizes = np.array([each[:, -2:].max(axis=0) for each in samples])
@@ -119,7 +119,7 @@ def _exchanges(
     ends = (models["ended"][:, step].max() for step in (steps.start - 1, steps.stop - 1))
     span, busy = list(ends), scale_usage.COLUMNS.index("machine")
     used = sum(np.ptp(np.interp(span, each[:, 0], each[:, busy])) for each in samples)
-    cost = Overhead.of(scenario, records, steps)
+    cost = ProcessorTime.of(scenario, records, steps)
     return {
         "exchange_ms_p50_p99": np.percentile(ms, [50, 99]),
         "usual_exchange_ms_p50_p99": np.percentile(ms[~checkpoints], [50, 99]),
@@ -127,19 +127,25 @@ def _exchanges(
         "checkpoint_step_ms_p50_most": _p50_most(ms[checkpoints]),
         "checkpoint_step_in_usual_ones": np.median(ms[checkpoints]) / np.median(ms[~checkpoints]),
         "exchange_cpu_ms_ranks_brokers_machines": [
-            cost.rank_cpu_ms,
-            cost.broker_cpu_ms,
+            cost.ranks,
+            cost.brokers,
             1e3 * used / len(steps),
         ],
     }
 
 
-def _work(cost: Overhead, seconds: float, steps: int) -> Figures:
-    return {
-        f"overhead_percent_{seconds:g}s": cost.percent,
-        f"free_step_ms_{seconds:g}s": 1e3 * cost.free_seconds / steps,
-        f"cpu_ms_ranks_brokers_{seconds:g}s": [cost.rank_cpu_ms, cost.broker_cpu_ms],
+def _work(scenario: Scenario, records: dict[str, Records], steps: range, seconds: float) -> Figures:
+    overhead = Overhead.of(scenario, records, steps)
+    figures = {
+        "overhead_percent_margin": overhead.percent,
+        "overhead_p99_percent": overhead.p99_percent,
+        "null_percent_margin": overhead.null_percent,
+        "known_percent_margin": overhead.known_percent,
+        "lost_work_percent_margin": overhead.lost_work_percent,
+        "free_step_ms": 1e3 * overhead.free_step_seconds,
+        "cpu_ms_ranks_brokers_consumers_at_rest": ProcessorTime.of(scenario, records, steps),
     }
+    return {f"{name}_{seconds:g}s": figure for name, figure in figures.items()}
 
 
 def _idle(percents: dict[int, list[float]]) -> Figures:

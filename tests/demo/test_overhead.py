@@ -1,9 +1,11 @@
 """The global sum, and the overhead that follows from the models' records."""
 
 import ast
+import math
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 import msgspec
@@ -11,49 +13,112 @@ import numpy as np
 import pytest
 
 from gridlink.apps import demo
+from gridlink.apps.demo import rounds
 from gridlink.apps.demo.allreduce import Allreduce
 from gridlink.apps.demo.ledger import Ledger
-from gridlink.apps.demo.overhead import Overhead
+from gridlink.apps.demo.model import Model
+from gridlink.apps.demo.overhead import Estimate, Overhead, ProcessorTime
 from gridlink.apps.demo.scenario import MODELS, WORKSTATION, Scenario
 from gridlink.apps.demo.summary import Summary
 from tests.harness import PATIENCE
 
+SCENARIO = Scenario(ranks=dict.fromkeys(MODELS, 2), machines=3, steps=48, step_seconds=1)
 
-@pytest.mark.parametrize("group", ["atmosphere", "all"])
+
+def in_every_rank(scenario, directory, member):
+    (directory / "results").mkdir()
+    ranks = [(name, rank) for name in MODELS for rank in range(scenario.ranks[name])]
+
+    def run(who):
+        return member(Allreduce(scenario, *who, directory), *who)
+
+    with ThreadPoolExecutor(len(ranks)) as threads:
+        return list(threads.map(run, ranks, timeout=PATIENCE))
+
+
 @pytest.mark.parametrize("hosts", [0, 1])
-def test_a_sum_waits_for_its_last_member_and_gives_all_the_same(tmp_path, group, hosts):
+def test_a_sum_waits_for_its_last_member_and_gives_all_the_same(tmp_path, hosts):
     scenario = Scenario(ranks={"ocean": 3, "atmosphere": 23, "ice": 1}, machines=12)
     if hosts:
         with socket.create_server(("127.0.0.1", 0)) as taken:
             own = f"127.1.{taken.getsockname()[1] >> 8}.{taken.getsockname()[1] & 255}"
         scenario = scenario.spread_over([own] * 12)
-    (tmp_path / "results").mkdir()
-    places = scenario.places(group)
 
-    def member(place):
-        allreduce = Allreduce(scenario, group, place, tmp_path)
-        allreduce.connect()
-        time.sleep(0.1 * (place == places[-2]))
-        return [allreduce.sum(place * turn) for turn in (1, 2)]
+    def member(allreduce, name, rank):
+        place = scenario.places(name)[rank]
+        own = allreduce.sum(place)
+        allreduce.widen()
+        time.sleep(0.1 * (place == 24))
+        return own, allreduce.sum(place), allreduce.sum(2 * place)
 
-    with ThreadPoolExecutor(len(places)) as threads:
-        sums = list(threads.map(member, places, timeout=PATIENCE))
-    assert sums == [[sum(places), 2 * sum(places)]] * len(places)
+    assert in_every_rank(scenario, tmp_path, member) == [
+        (sum(scenario.places(name)), 351, 702) for name in MODELS for _ in scenario.places(name)
+    ]
 
 
-def test_overhead_is_against_the_free_steps_of_the_slowest_model(tmp_path):
-    scenario = Scenario(ranks=dict.fromkeys(MODELS, 2), machines=3, steps=24, step_seconds=1)
-    free_steps = np.array([scenario.free_steps_after(step) for step in range(25)])
-    assert free_steps.sum() == 12
-    ended = 100 + 2.1 * np.arange(25) + 2.0 * (free_steps.cumsum() - free_steps)
-    records = {name: Ledger(tmp_path).gather(scenario, name) for name in MODELS}
-    for (name, some), seconds in zip(records.items(), (1.5, 2.0, 1.0), strict=True):
-        some["started"], some["ended"], some["free"] = 100, ended, seconds * free_steps
-        some["home"], some["cpu"], some["broker_cpu"] = name.encode(), 0.001, 0.01
-    overhead = Overhead.of(scenario, records, range(24))
-    assert overhead.free_seconds == pytest.approx(48)
-    assert overhead.percent == pytest.approx(5)
-    assert (overhead.rank_cpu_ms, overhead.broker_cpu_ms) == pytest.approx((6, 30))
+@pytest.mark.parametrize("leaver", MODELS)
+def test_when_a_model_leaves_the_sum_the_others_learn_it_once_and_go_on(tmp_path, leaver):
+    def member(allreduce, name, rank):
+        allreduce.widen()
+        assert allreduce.sum(1) == 6
+        return name == leaver or (math.isnan(allreduce.sum(1)) and allreduce.sum(1) == 2)
+
+    assert all(in_every_rank(SCENARIO, tmp_path, member))
+
+
+class Scripted(Model):
+    """A rank whose steps take no time, and are said to take a drifting second or so.
+
+    A coupled step takes 3% more. A checkpoint slows the next three steps by 8%, of whatever kind.
+    """
+
+    def __init__(self, record):
+        self._scenario, self._record, self._rank = SCENARIO, record, 0
+        self._sum = self._meter = self
+        self._at_rest, self._measuring, self._is_first_here = [], True, True
+        self._step = self._summed_at = self.completed = 0
+        self._owed = []
+        self.own_code = nullcontext
+
+    def _exchange(self, link, step):
+        self._owed = [0.03 + sum(self._owed[:1]), *self._owed[1:], *[0.08] * 3 * (step % 12 == 0)]
+
+    def _advance(self, seconds, again):
+        self._paid = self._owed.pop(0) if self._owed else 0
+        self.completed += (seconds + self._paid) * (1 + self._record["rounds"] // 3 / 10)
+        return 1000 if again else 990
+
+    def lap(self):
+        return 0, 0.01 + self._paid, 0
+
+    def sum(self, value):
+        return value
+
+
+def test_work_that_coupled_steps_leave_behind_is_theirs_and_drift_cancels(tmp_path):
+    records = {name: Ledger(tmp_path).gather(SCENARIO, name) for name in MODELS}
+    rank, steps = Scripted(records["ocean"][0, ...]), range(1, 49)
+    for number in range(12):
+        rank._round(None, number)
+    overhead = Overhead.of(SCENARIO, records, steps)
+    assert (overhead.steps, overhead.free_step_seconds) == pytest.approx((48, 1.15))
+    assert overhead.percent.mean == pytest.approx(3 + 3 * 8 / 12)
+    assert overhead.null_percent == pytest.approx((0, 0), abs=1e-9)
+    assert overhead.known_percent == pytest.approx((2, 0), abs=1e-9)
+    assert overhead.lost_work_percent == pytest.approx((1, 0), abs=1e-9)
+    assert ProcessorTime.of(SCENARIO, records, steps) == pytest.approx((0, 60, 0, 10))
+    assert Overhead.of(SCENARIO, records, range(2, 11)).steps == 4
+
+
+def test_every_arm_comes_at_every_place_in_a_round():
+    assert len({tuple(rounds.order(number)) for number in range(200)}) == 24
+
+
+def test_an_interval_holds_the_truth_95_times_in_100_though_checkpoints_cost_far_more():
+    draw, checkpoints = np.random.default_rng(0), np.arange(24) % 3 == 2
+    runs = draw.normal(0.01 + 0.3 * checkpoints, 0.01 + 0.03 * checkpoints, (2000, 24))
+    means, margins = np.array([Estimate.of(run, np.ones(24), checkpoints) for run in runs]).T
+    assert np.mean(abs(means - 11) < margins) == pytest.approx(0.95, abs=0.015)
 
 
 def test_the_models_import_only_the_public_api_so_that_they_can_drive_any_release():
@@ -70,6 +135,7 @@ def test_the_models_import_only_the_public_api_so_that_they_can_drive_any_releas
 
 def test_a_large_overhead_on_one_host_comes_with_its_reasons():
     numbers = {field.name: 1.0 for field in msgspec.structs.fields(Summary)}
+    numbers |= dict.fromkeys(["null_percent", "known_percent", "lost_work_percent"], (1.0, 1.0))
     summary = Summary(**numbers | {"scenario": WORKSTATION, "checkpoint_ms": 24})
     assert "Why" not in summary.text()
     summary.overhead_percent = 30

@@ -33,6 +33,8 @@ def main(directory: Path, component: str, alone: bool, model: type[Model] = Mode
         if component in MODELS:
             model(world, component, rank, split(rank), record).run(directory)
         else:
+            record["home"] = os.environ.get("GRIDLINK_BROKER", "").encode()
+            record["pid"] = os.getpid()
             run_consumer(world, component, rank, record, directory)
 
     if alone:

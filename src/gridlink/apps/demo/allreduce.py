@@ -10,7 +10,7 @@ import socket
 import struct
 import time
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from itertools import count
 from pathlib import Path
@@ -29,22 +29,67 @@ _GRACE_SECONDS = 20.0
 
 
 class Allreduce:
-    def __init__(self, scenario: Scenario, group: str, place: int, directory: Path) -> None:
-        """`group` is a model or "all". `place` counts through the ranks of all the models."""
+    """Over one model's ranks, and after `widen` over those of all the models."""
+
+    def __init__(self, scenario: Scenario, model: str, rank: int, directory: Path) -> None:
+        self._own = _Tree(scenario, model, scenario.places(model), rank, directory)
+        roots = [scenario.places(name)[0] for name in MODELS]
+        self._across = _Tree(scenario, "all", roots, MODELS.index(model), directory)
+        self._is_root, self._is_wide = rank == 0, False
+        self.completed = 0.0
+        """When this rank had the last total. Passing it on may cost the rank its core."""
+        self._own.connect()
+
+    def widen(self) -> None:
+        if self._is_root:
+            self._across.connect()
+            self._is_wide = True
+
+    def sum(self, value: float = 0.0) -> float:
+        """Returns when every member has called it, with the same bits in each.
+
+        A model may restart alone. The others then get NaN once, and sum by themselves from then on.
+        """
+        try:
+            value = self._own.gather(value)
+            self.completed = time.monotonic()
+            if self._is_wide:
+                value = self._sum_across(value)
+            self._own.scatter(value)
+        except OSError:
+            time.sleep(_GRACE_SECONDS)
+            raise
+        return value
+
+    def _sum_across(self, value: float) -> float:
+        try:
+            value = self._across.gather(value)
+            self.completed = time.monotonic()
+            self._across.scatter(value)
+        except OSError:
+            self._across.close()
+            self._is_wide, value = False, float("nan")
+        return value
+
+
+class _Tree:
+    def __init__(
+        self, scenario: Scenario, group: str, places: Sequence[int], member: int, directory: Path
+    ) -> None:
+        """`places` count through the ranks of all the models, and `member` is an index in them."""
         self._scenario, self._group, self._directory = scenario, group, directory
-        self._place, self._places = place, scenario.places(group)
-        self._machines = range(self._machine(self._places[0]), self._machine(self._places[-1]) + 1)
+        self._places, self._member = places, member
         self._children: list[socket.socket] = []
         self._parent: socket.socket | None = None
 
     def connect(self) -> None:
-        machine = self._machine(self._place)
+        machine = self._machine(self._member)
         here = range(self._first(machine), self._first(machine + 1))
-        if self._place != here.start:
+        if self._member != here.start:
             self._parent = self._reach(machine, far=False)
             return
-        firsts = sorted({self._first(machine) for machine in self._machines})
-        index = firsts.index(self._place)
+        firsts = sorted(set(map(self._first, range(self._machine(0), self._machine(-1) + 1))))
+        index = firsts.index(self._member)
         below = len(firsts[index * _FAN_OUT + 1 : (index + 1) * _FAN_OUT + 1])
         apart = bool(self._scenario.hosts)
         if apart:
@@ -53,27 +98,28 @@ class Allreduce:
         if index:
             self._parent = self._reach(self._machine(firsts[(index - 1) // _FAN_OUT]), apart)
 
-    def sum(self, value: float = 0.0) -> float:
-        """Returns when every member has called it, with the same bits in each."""
-        try:
-            for child in self._children:
-                value += _receive(child)
-            if self._parent:
-                self._parent.sendall(_NUMBER.pack(value))
-                value = _receive(self._parent)
-            for child in self._children:
-                child.sendall(_NUMBER.pack(value))
-        except OSError:
-            time.sleep(_GRACE_SECONDS)
-            raise
+    def gather(self, value: float) -> float:
+        for child in self._children:
+            value += _receive(child)
+        if self._parent:
+            self._parent.sendall(_NUMBER.pack(value))
+            value = _receive(self._parent)
         return value
 
-    def _machine(self, place: int) -> int:
-        return self._scenario.machine_of(place)
+    def scatter(self, total: float) -> None:
+        for child in self._children:
+            child.sendall(_NUMBER.pack(total))
+
+    def close(self) -> None:
+        for link in filter(None, [self._parent, *self._children]):
+            link.close()
+
+    def _machine(self, member: int) -> int:
+        return self._scenario.machine_of(self._places[member])
 
     def _first(self, machine: int) -> int:
-        """The group's first place on that machine or a later one."""
-        return self._places.start + bisect_left(self._places, machine, key=self._machine)
+        """The first member on that machine or a later one."""
+        return bisect_left(self._places, machine, key=self._scenario.machine_of)
 
     def _accept(self, machine: int, children: int, far: bool) -> None:
         if children:

@@ -7,10 +7,19 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from gridlink.apps.demo.rounds import Arm, round_of
 from gridlink.apps.demo.scenario import Scenario
 
 Records = NDArray[Any]
 UNREAD = -1
+_COST = np.dtype(
+    [
+        ("steps", "i8"),
+        ("seconds", "f8"),
+        ("turns", "i8"),  # of arithmetic
+        ("cpu", "f8", (3,)),  # the coupler's seconds in the rank, its broker and the consumers
+    ]
+)
 
 
 def _record(steps: int) -> np.dtype[Any]:
@@ -29,11 +38,10 @@ def _record(steps: int) -> np.dtype[Any]:
             ("wrong", "i8"),  # values, in all its lives
             ("home", "S64"),  # that broker's name
             ("home_pid", "i8"),
-            ("turn_cpu", "f8"),  # processor seconds for a turn of its work, as calibrated
-            ("check_cpu", "f8"),  # and for checking and filling a step's fields
-            ("free", "f8", each_step),  # seconds in the steps without the coupler that followed
-            ("cpu", "f8", each_step),  # processor seconds of the step outside the model's own code
-            ("broker_cpu", "f8", each_step),  # and of its broker meanwhile
+            ("pid", "i8"),  # a consumer's own
+            ("rounds", "i8"),  # completed with a sum across all the models
+            ("coupled", _COST, each_step),
+            ("uncoupled", _COST, (round_of(steps) + 1, len(Arm) - 1)),  # by round and arm
             ("ended", "f8", each_step),  # the wall clock when the step's last get returned
             ("exchange", "f8", each_step),  # seconds from the step's first call until then
             ("put", "f8", each_step),  # seconds that its put took

@@ -15,7 +15,6 @@ STEP = 1800
 DAY = 86400
 MODELS = ("ocean", "atmosphere", "ice")
 CONSUMERS = ("archiver", "viewer")
-_BLOCK = 12
 
 Shape = tuple[int, int]
 """Rows and columns."""
@@ -34,8 +33,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     step_seconds: float = 2.0
     working: bool = True
     """Otherwise the models sleep and make no global sum, to load the brokers alone."""
-    free_steps: int = 6
-    """How many steps without the coupler are run for each twelve with it."""
+    controls: bool = True
+    """Whether steps without the coupler take turns with the others, to measure the overhead."""
     imbalance: float = 0.2
     """The share of a step by which the quickest ranks finish early."""
     checkpoint_steps: int = DAY // STEP
@@ -99,12 +98,6 @@ class Scenario(Struct, frozen=True, kw_only=True):
         """As `gridlink broker --share` deals them out."""
         return ((place + 1) * self.machines - 1) // len(self.places())
 
-    def free_steps_after(self, step: int) -> int:
-        """They come late in each block, so that the work of a checkpoint or a day's end is over."""
-        last = min(_BLOCK - 1, self.steps) - 1
-        due = self.working and step % _BLOCK == last and step < self.steps
-        return min(self.free_steps, self.steps) * due
-
     def load_of(self, rank: int) -> float:
         """Even ranks compute for the whole step, and odd ones finish early by various amounts."""
         return 1 - self.imbalance * scatter(rank) * (rank % 2)
@@ -148,7 +141,6 @@ WORKSTATION = Scenario(
     ranks={"ocean": 12, "atmosphere": 16, "ice": 4, "archiver": 1, "viewer": 1},
     machines=3,
     step_seconds=0.2,
-    free_steps=3,
     checkpoint_steps=12,  # A whole day's steps would fill a laptop's memory.
 )
 HALVARD = Scenario(

@@ -1,5 +1,6 @@
 """A finished run's figures and verdict, from the ledger."""
 
+import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -9,7 +10,8 @@ from msgspec import Struct
 
 from gridlink.apps.demo.archive_check import check_archive
 from gridlink.apps.demo.ledger import UNREAD, Ledger, Records
-from gridlink.apps.demo.overhead import Overhead
+from gridlink.apps.demo.overhead import Overhead, ProcessorTime
+from gridlink.apps.demo.rounds import KNOWN_SHARE
 from gridlink.apps.demo.scenario import DAY, HALVARD, MODELS, STEP, Scenario
 from gridlink.apps.demo.synthetic import Floats
 from gridlink.apps.demo.wiring import BUDGETS, FEEDS
@@ -29,11 +31,20 @@ class Summary(Struct, kw_only=True):
     archive_files: int
     archive_files_due: int
     conservation_error: float
+    measured_steps: int
     wall_seconds: float
     free_seconds: float
     overhead_percent: float
+    overhead_margin: float
+    """Half the width of its 95% interval, as is the second of each pair below."""
+    overhead_p99_percent: float
+    null_percent: tuple[float, float]
+    known_percent: tuple[float, float]
+    lost_work_percent: tuple[float, float]
     rank_cpu_ms: float
     broker_cpu_ms: float
+    consumer_cpu_ms: float
+    at_rest_cpu_ms: float
     exchange_p50_ms: float
     exchange_p99_ms: float
     exchange_ms: list[float]
@@ -47,18 +58,14 @@ class Summary(Struct, kw_only=True):
     broker_resident_mb: float
 
     def text(self) -> str:
-        each = 1e3 * (self.wall_seconds - self.free_seconds) / self.scenario.steps
         daily = self.daily_mean_step_ms
         rows = {
             "Checked": f"{self.checked_values:,} values, {self.wrong_values:,} wrong; "
             f"integrals conserved to {self.conservation_error:.0e}",
             "Archive": f"{self.archive_files} of {self.archive_files_due} daily files read back",
-            "Overhead": f"{self.overhead_percent:.2f}%, or {each:.1f} ms on a step of "
-            f"{self.free_seconds / self.scenario.steps:.3g} s ({self.wall_seconds:.2f} s; "
-            f"{self.free_seconds:.2f} s with a free coupler)",
-            "Why": self._why_so_much(),
-            "Processor": f"{self.rank_cpu_ms:.0f} ms a step in the ranks' coupling, and "
-            f"{self.broker_cpu_ms:.0f} ms in the brokers",
+            **self._overhead(),
+            "Processor": f"{self.rank_cpu_ms:.0f} ms a step in the ranks' coupling, "
+            f"{self.broker_cpu_ms:.0f} in the brokers, {self.consumer_cpu_ms:.0f} in the consumers",
             "Exchange": f"p50 {self.exchange_p50_ms:.1f} ms, p99 {self.exchange_p99_ms:.1f} ms"
             + (f", {daily:.1f} ms at the daily means" if daily else ""),
             "Set-up": f"{self.setup_seconds:.2f} s from the first join to the last first frame",
@@ -66,9 +73,26 @@ class Summary(Struct, kw_only=True):
             f"{self.rank_growth_mb:.1f} MB more than before join; "
             f"{self.broker_resident_mb:.0f} MB resident in a broker",
         }
-        if not self.scenario.sums:
-            rows["Note"] = "the models made no global sum, since --prepare was given no --hosts"
         return "\n".join(f"{label:<11}{text}" for label, text in rows.items() if text)
+
+    def _overhead(self) -> dict[str, str]:
+        if not self.scenario.sums:
+            return {"Overhead": "not measured: it needs a global sum, so give --prepare --hosts"}
+        if not self.measured_steps:
+            return {"Overhead": "not measured, since a model restarted in the first steps"}
+        step, partly = self.free_seconds / self.measured_steps, ""
+        if self.measured_steps < self.scenario.steps:
+            partly = f"; in the {self.measured_steps} steps before a model restarted"
+        return {
+            "Overhead": f"{_percent(self.overhead_percent, self.overhead_margin)}, or "
+            f"{10 * self.overhead_percent * step:.1f} ms on a step of {step:.3g} s; "
+            f"p99 {self.overhead_p99_percent:.1f}%{partly}",
+            "Why": self._why_so_much(),
+            "Controls": f"no cost reads as {_percent(*self.null_percent)}, and "
+            f"{KNOWN_SHARE:.0%} more work as {_percent(*self.known_percent)}",
+            "Besides": f"{_percent(*self.lost_work_percent)} less arithmetic gets done, and the "
+            f"coupler takes {self.at_rest_cpu_ms:.0f} ms of processor time in a free step too",
+        }
 
     def _why_so_much(self) -> str:
         """A large overhead on one host says more about that host than about a cluster."""
@@ -86,6 +110,10 @@ class Summary(Struct, kw_only=True):
                 f"{HALVARD.step_seconds:g}"
             )
         return f";\n{'':<11}".join(reasons)
+
+
+def _percent(mean: float, margin: float) -> str:
+    return f"{mean:.2f}%" if math.isnan(margin) else f"{mean:.2f} ± {margin:.2f}%"
 
 
 def summarize(directory: Path, whole_archive: bool = True) -> Summary:
@@ -107,7 +135,10 @@ def summarize(directory: Path, whole_archive: bool = True) -> Summary:
     if not drift <= _CONSERVATION:
         faults.append(f"a global integral changed by {drift:.1e} of itself")
 
-    overhead = Overhead.of(scenario, records, range(scenario.steps))
+    steps = range(1, scenario.steps + 1)
+    overhead = Overhead.of(scenario, records, steps)
+    cpu = ProcessorTime.of(scenario, records, steps)
+    free_seconds = overhead.free_step_seconds * overhead.steps
     exchange = 1e3 * exchange_seconds(records)
     day = DAY // STEP
     at_means = [exchange[step : step + 2].max() for step in range(day, scenario.steps + 1, day)]
@@ -122,11 +153,19 @@ def summarize(directory: Path, whole_archive: bool = True) -> Summary:
         archive_files=archive.found,
         archive_files_due=archive.due,
         conservation_error=drift,
-        wall_seconds=overhead.wall_seconds,
-        free_seconds=overhead.free_seconds,
-        overhead_percent=overhead.percent,
-        rank_cpu_ms=overhead.rank_cpu_ms,
-        broker_cpu_ms=overhead.broker_cpu_ms,
+        measured_steps=overhead.steps,
+        wall_seconds=free_seconds * (1 + overhead.percent.mean / 100),
+        free_seconds=free_seconds,
+        overhead_percent=overhead.percent.mean,
+        overhead_margin=overhead.percent.margin,
+        overhead_p99_percent=overhead.p99_percent,
+        null_percent=overhead.null_percent,
+        known_percent=overhead.known_percent,
+        lost_work_percent=overhead.lost_work_percent,
+        rank_cpu_ms=cpu.ranks,
+        broker_cpu_ms=cpu.brokers,
+        consumer_cpu_ms=cpu.consumers,
+        at_rest_cpu_ms=cpu.at_rest,
         exchange_p50_ms=float(np.median(exchange[1:])),
         exchange_p99_ms=float(np.percentile(exchange[1:], 99)),
         exchange_ms=exchange[1:].round(2).tolist(),

@@ -99,9 +99,11 @@ BUDGETS = {"ocean": "air", "atmosphere": "sea"}
 """The two inputs whose global integrals are compared with what was sent."""
 
 
-def run_file(scenario: Scenario, command: str = _COMMAND) -> str:
+def run_file(scenario: Scenario, command: str = _COMMAND, disposable: bool = True) -> str:
+    """Without `disposable`, an earlier release can read it too."""
     lines = ["[run]", 'name = "halvard"', f'start = "{START}"', f'calendar = "{CALENDAR}"']
-    lines += ["", "[storage]", "disposable = true"]
+    if disposable:
+        lines += ["", "[storage]", "disposable = true"]
     if scenario.tls:
         lines += ["", "[network]", "tls = true"]
     for component in scenario.components:

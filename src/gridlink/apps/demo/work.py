@@ -2,6 +2,7 @@
 
 import os
 import time
+from itertools import count
 
 import numpy as np
 
@@ -21,16 +22,11 @@ class Work:
     def __init__(self) -> None:
         self._rows = list(np.ones(_SHAPE))
 
-    def do(self, turns: int) -> float:
-        for turn in range(turns):
+    def until(self, thread_time: float) -> int:
+        """Work until the thread has had that much processor time. Returns the turns done."""
+        for turn in count(1):
             row = self._rows[turn % len(self._rows)]
             np.sqrt(np.add(row, 0.3, out=row), out=row)
-        return float(self._rows[0][0])
-
-    def calibrate(self, seconds: float) -> float:
-        """Work for that much processor time, and return what a turn took."""
-        began, turns = time.thread_time(), 0
-        while (spent := time.thread_time() - began) < seconds or not turns:
-            self.do(len(self._rows))
-            turns += len(self._rows)
-        return spent / turns
+            if time.thread_time() >= thread_time:
+                break
+        return turn
