@@ -1,3 +1,4 @@
+import math
 import os
 import shutil
 import sys
@@ -29,6 +30,13 @@ def test_a_fortran_ocean_and_a_c_atmosphere_under_mpi(tmp_path):
     output = shell(f"'{EXAMPLES}/fortran/run.sh'", tmp_path)
     assert "ocean: 24 heat fluxes read, 0 wrong values" in output
     assert "atmosphere: 48 temperatures read, 0 wrong values" in output
+
+
+def test_an_oasis_ocean_and_a_python_atmosphere(tmp_path):
+    need("gfortran", "mpif90", "mpirun")
+    air = 250 + 50 * math.cos(math.radians(85))
+    sea = air + (285 - air) * (1 - 40 * 3600 / 4e7) ** 24
+    assert f"South Pole has {sea:.2f} K" in shell(f"'{EXAMPLES}/oasis/run.sh'", tmp_path)
 
 
 def test_the_energy_budget_closes_through_a_killed_rank_and_a_killed_broker(tmp_path):
@@ -66,3 +74,4 @@ def test_fortran_and_c_build_from_a_wheel_whose_sources_are_gone(tmp_path, monke
     work.mkdir()
     assert str(env) in shell("python -c 'import gridlink; print(gridlink.__file__)'", work)
     assert follow("fortran-and-c.md", work) > 0
+    assert list(env.glob("lib/*/site-packages/gridlink/**/sources/oasis/mod_oasis.f90"))

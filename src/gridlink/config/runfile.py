@@ -37,7 +37,7 @@ from gridlink.errors import ConfigError
 from gridlink.util.wording import shown, suggestion
 
 MAX_COMPONENTS = 256
-MAX_PER_COMPONENT = 128
+MAX_PER_COMPONENT = 512
 """Of outputs, of inputs and of grids."""
 MAX_READ_FIELDS = 1_000_000
 """Of all inputs together. One short line can read a thousand."""

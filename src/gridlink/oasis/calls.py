@@ -114,8 +114,8 @@ def enddef(_: str) -> None:
 
 def put(_: str, number: int, time: int, write_restart: int, width: int, *places: int) -> int:
     field, kind = _component().field(number), f"f{width}"
-    pairs = zip(places[::2], places[1::2], strict=True)
-    arrays = [None if size < 0 else _view(address, size, kind) for address, size in pairs]
+    pairs = enumerate(zip(places[::2], places[1::2], strict=True))
+    arrays = {n: _view(address, size, kind) for n, (address, size) in pairs if size > 0 or not n}
     try:
         with np.errstate(all="ignore"):  # Masked cells may hold anything.
             return field.put(time, arrays, bool(write_restart))
@@ -178,7 +178,7 @@ def _component() -> Component:
 @lru_cache(1024)
 def _view(address: int, size: int, kind: str) -> NDArray[Any]:
     """The model's own memory."""
-    if not size:
+    if size <= 0:  # A compiler may pass an empty array on as if it were absent.
         return np.zeros(0, kind)
     memory = (ctypes.c_char * (size * np.dtype(kind).itemsize)).from_address(address)
     return np.frombuffer(memoryview(memory), kind)

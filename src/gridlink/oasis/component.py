@@ -37,7 +37,7 @@ class Field(NamedTuple):
     senders: list[Sender]
     receivers: list[Receiver]
 
-    def put(self, time: int, arrays: list[NDArray[Any] | None], write_restart: bool) -> Info:
+    def put(self, time: int, arrays: dict[int, NDArray[Any]], write_restart: bool) -> Info:
         if not self.senders:
             raise UsageError("the namcouple does not have this field as a source.")
         return _one_code(
@@ -53,13 +53,14 @@ class Field(NamedTuple):
     def inquire(self, time: int) -> Info:
         return _one_code(sender.inquire(time) for sender in self.senders)
 
-    def _stacked(self, arrays: list[NDArray[Any] | None], sender: Sender) -> Floats:
+    def _stacked(self, arrays: dict[int, NDArray[Any]], sender: Sender) -> Floats:
         """As many of a put's arrays as the entry's map takes. An absent one is 0."""
-        each = [
-            np.zeros(self.shape) if a is None else self._shaped(a)
-            for a in arrays[: sender.port.sets]
-        ]
-        return np.asarray(each[0][None] if len(each) == 1 else each, np.float64)
+        if (sets := sender.port.sets) == 1:
+            return np.asarray(self._shaped(arrays[0])[None], np.float64)
+        stack = np.zeros((sets, *self.shape))
+        for n in arrays.keys() & range(sets):
+            stack[n] = self._shaped(arrays[n])
+        return stack
 
     def _shaped(self, array: NDArray[Any]) -> NDArray[Any]:
         levels, cells = self.shape

@@ -33,6 +33,7 @@ def keep(folder: RunFolder, orders: Orders) -> None:
     from gridlink.launch.broker_process import BrokerProcess
 
     _leave_the_ranks_cores(orders.busy_cores)
+    folder.outwait_outages()
     with ExitStack() as cleanup:
 
         def start(config: BrokerConfig) -> BrokerProcess:

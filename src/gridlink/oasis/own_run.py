@@ -200,8 +200,8 @@ def _new_folder(home: Path) -> Path:
 
 
 def _answers(address: str, port: int) -> bool:
-    with suppress(OSError), socket.create_connection((address, port), _DIAL_SECONDS) as line:
-        return bool(line.getsockname()[0] != address)  # A container bridge is on every machine.
+    with suppress(OSError), socket.create_connection((address, port), _DIAL_SECONDS):
+        return True
     return False
 
 

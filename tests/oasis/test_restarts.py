@@ -1,0 +1,81 @@
+"""Restart files carry one job into the next, and change only when a whole job has finished."""
+
+import itertools
+import os
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from gridlink.oasis import restarts
+from gridlink.oasis.roles import Store
+from tests.oasis.jobs import eighths, entry, read_file, write_file
+
+VALUES = eighths(16, 6)
+REDUCTIONS = {"AVERAGE": np.mean, "ACCUMUL": np.sum, "T_MIN": np.min, "T_MAX": np.max}
+
+
+def test_the_next_job_goes_on_from_lagged_fields_and_open_windows(new_job, tmp_path):
+    write_file(tmp_path / "restart.nc", A=np.full((2, 3), 7, "f4"), OTHER=[1, 2])
+    entries = [entry(f"A {name}", 40, LOCTRANS=name) for name in REDUCTIONS]
+    names, got = [*REDUCTIONS, "LAGGED"], []
+    for first, ranks in ((0, 2), (8, 3)):
+        job = new_job(80, *entries, entry("A LAGGED", 40, lag=10))
+        one, two = job.model("one", 6, "A", ranks=ranks), job.model("two", 6, "", " ".join(names))
+        for step in range(8):
+            one.put("A", 10 * step, VALUES[first + step])
+        for time, name in itertools.product((0, 40), names):
+            two.get(name, time)
+        job.run()
+        got.append([two.got(name) for name in names])
+    *reduced, lagged = np.concatenate(got, axis=1)
+    assert_array_equal(lagged, [np.full(6, 7), *VALUES[3:12:4]])
+    for series, reduce in zip(reduced, REDUCTIONS.values(), strict=True):
+        assert_array_equal(series, [VALUES[0], *reduce(VALUES[1:13].reshape(3, 4, 6), axis=1)])
+    left = read_file(tmp_path / "restart.nc")
+    assert_array_equal(left["A"], VALUES[15].reshape(2, 3).astype("f4"), strict=True)
+    assert (left["OTHER"].tolist(), left["loc000001_cnt"].tolist()) == ([1, 2], [3])
+
+
+def test_a_job_that_crashes_after_the_last_put_is_run_again_from_the_same_files(new_job, tmp_path):
+    write_file(restart := tmp_path / "restart.nc", A=VALUES[0])
+    before = restart.read_bytes()
+    for attempt in (1, 2):
+        job = new_job(20, entry("A B", lag=10), entry("DONE HEARD"))
+        one, two = job.model("one", 6, "A DONE"), job.model("two", 6, "", "B HEARD")
+        for time in (0, 10):
+            one.put("A", time, VALUES[attempt + time])
+            one.put("DONE", time, VALUES[0])
+            two.get("B", time)
+            two.get("HEARD", time)
+        two.do("crash_once")
+        if attempt == 1:
+            job.fail()
+            assert two.codes("get", "HEARD") == [3, 3]
+            assert restart.read_bytes() == before
+    job.run()
+    assert_array_equal(two.got("B"), VALUES[[0, 2]])
+    assert_array_equal(read_file(restart)["A"], VALUES[12])
+    assert (job.run_folder / "replaced/restart.nc").read_bytes() == before
+
+
+@pytest.mark.parametrize("renames", range(6))
+def test_a_crash_while_the_files_are_replaced_is_undone(tmp_path, monkeypatch, renames):
+    (store := Store(tmp_path / "run")).path.mkdir(parents=True)
+    for name in "abc":
+        restarts.stage(store, name, f"{name}.nc", {"A": np.ones((1, 2))})
+    for name in "ac":
+        write_file(tmp_path / f"{name}.nc", A=[5.0, 6.0])
+    count, replace = itertools.count(), os.replace
+
+    def dying(*paths):
+        if next(count) == renames:
+            raise SystemExit
+        replace(*paths)
+
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(os, "replace", dying)
+        restarts.publish(store, tmp_path, "NETCDF3_CLASSIC")
+    restarts.undo_unfinished(tmp_path)
+    left = {path.name: read_file(path)["A"].tolist() for path in tmp_path.glob("?.nc")}
+    assert left == {"a.nc": [5, 6], "c.nc": [5, 6]}

@@ -1,0 +1,178 @@
+"""SCRIPR and CONSERV, against their formulas worked out as dense matrices."""
+
+import itertools
+
+import numpy as np
+from numpy.testing import assert_allclose, assert_array_equal
+
+from gridlink.regrid import stencils
+from tests.oasis.jobs import Boxes, eighths, entry, read_file, write_map
+
+SOURCE = Boxes(
+    "sea", (-171.3, 188.7, 12), (-71, 77, 8), land=[0, 1, 40, 41, 42, 52, 53, 54, 64, 65]
+)
+TARGET = Boxes("air", (2.9, 362.9, 17), (-88, 86, 11), land=[20, 100])
+GRIDS = "12 8 17 11 sea air"
+
+
+def arcs(a, b):
+    x, y, u, v = map(np.radians, (a.lon[:, None], a.lat[:, None], b.lon, b.lat))
+    return 2 * np.arcsin(
+        np.sqrt(np.sin((y - v) / 2) ** 2 + np.cos(y) * np.cos(v) * np.sin((x - u) / 2) ** 2)
+    )
+
+
+APART, WITHIN = arcs(TARGET, SOURCE), arcs(SOURCE, SOURCE)
+
+
+def normalized(matrix):
+    return matrix / np.maximum(matrix.sum(axis=1, keepdims=True), 1e-300)
+
+
+def or_else(matrix, other):
+    return np.where(matrix.any(axis=1, keepdims=True), matrix, other)
+
+
+def nearest():
+    return np.eye(SOURCE.size)[np.where(SOURCE.sea, APART, 9).argmin(axis=1)]
+
+
+def neighbours(count, variance=None):
+    matrix = np.zeros_like(APART)
+    for row, d in zip(matrix, APART, strict=True):
+        near = [cell for cell in np.argsort(d)[:count] if SOURCE.sea[cell]]
+        spacing = np.mean([WITHIN[pair] for pair in itertools.combinations(near, 2)] or [1])
+        row[near] = np.exp(-((d[near] / spacing) ** 2) / 2 / variance) if variance else 1 / d[near]
+    return normalized(matrix)
+
+
+def bilinear():
+    """Each source's tent, where four unmasked ones stand round the target."""
+    across = abs((TARGET.lon[:, None] - SOURCE.lon + 180) % 360 - 180) / 30
+    up = abs(TARGET.lat[:, None] - SOURCE.lat) / 18.5
+    tents = np.maximum(1 - across, 0) * np.maximum(1 - up, 0) * SOURCE.sea
+    return tents * (np.count_nonzero(tents, axis=1) == 4)[:, None]
+
+
+def overlaps():
+    def shared(low, high, other_low, other_high):
+        return np.maximum(np.minimum.outer(high, other_high) - np.maximum.outer(low, other_low), 0)
+
+    s, t = SOURCE, TARGET
+    width = sum(shared(t.west, t.east, s.west + turn, s.east + turn) for turn in (0, 360))
+    height = shared(*(np.sin(np.radians(lat)) for lat in (t.south, t.north, s.south, s.north)))
+    return np.radians(width) * height * s.sea
+
+
+def shared_out(count):
+    matrix = np.zeros_like(APART)
+    for cell in np.flatnonzero(SOURCE.sea):
+        takers = np.argsort(np.where(TARGET.sea, APART[:, cell], 9))[:count]
+        matrix[takers, cell] = SOURCE.area[cell] / count / TARGET.area[takers]
+    return matrix
+
+
+def exchange(new_job, stages, *arrays, ranks=(2, 2)):
+    """What arrives through each of these sets of stages."""
+    names = [f"TO{n}" for n in range(len(stages))]
+    job = new_job(
+        10, *(entry(f"A {n}", grids=GRIDS, **s) for n, s in zip(names, stages, strict=True))
+    )
+    job.model("one", SOURCE.size, "A", ranks=ranks[0], grid=SOURCE).put("A", 0, *arrays)
+    two = job.model("two", TARGET.size, "", " ".join(names), ranks=ranks[1], grid=TARGET)
+    for name in names:
+        two.get(name, 0)
+    job.run()
+    return [two.got(name)[0] for name in names]
+
+
+def scripr(words):
+    method, _, rest = words.partition(" ")
+    return {"SCRIPR": f"{method} LR SCALAR LATLON 1 {rest}"}
+
+
+def test_weights_are_made_from_the_grids_that_the_models_write(new_job, tmp_path):
+    matrices = {
+        "DISTWGT 3": or_else(neighbours(3), nearest()),
+        "DISTWGTNF 3": neighbours(3),
+        "GAUSWGT 5 0.4": or_else(neighbours(5, 0.4), nearest()),
+        "BILINEAR": or_else(bilinear(), or_else(neighbours(4), nearest())),
+        "LOCCUNIF 2": shared_out(2),
+        "CONSERV FRACAREA FIRST": normalized(overlaps()),
+        "CONSERV FRACNNEI FIRST": or_else(normalized(overlaps()), nearest()),
+        "CONSERV DESTAREA FIRST": overlaps() / TARGET.area[:, None],
+    }
+    assert not neighbours(3).any(axis=1).all()
+    values = 200 + eighths(SOURCE.size)
+    stages, poisoned = list(map(scripr, matrices)), np.where(SOURCE.sea, values, np.nan)
+    first = exchange(new_job, stages, poisoned)
+    for got, (method, matrix) in zip(first, matrices.items(), strict=True):
+        assert_allclose(got, TARGET.sea * (matrix @ values), rtol=1e-11, err_msg=method)
+    assert_array_equal(read_file(tmp_path / "masks.nc")["sea.msk"], ~SOURCE.sea.reshape(8, 12))
+    kept = (tmp_path / "rmp_sea_to_air_GAUSWGT_5.nc").stat()
+    assert_array_equal(exchange(new_job, stages, poisoned, ranks=(3, 1)), first)
+    assert (tmp_path / "rmp_sea_to_air_GAUSWGT_5.nc").stat().st_mtime_ns == kept.st_mtime_ns
+
+
+def test_bicubic_is_exact_for_a_cubic(new_job):
+    def field(grid):
+        i, j = ((grid.lon + 171.3) % 360) / 30, grid.lat / 18.5
+        return i**3 * j**2 + j, 3 * i**2 * j**2, 2 * i**3 * j + 1, 6 * i**2 * j
+
+    (got,) = exchange(new_job, [scripr("BICUBIC")], *field(SOURCE))
+    inner = bilinear().any(axis=1) & TARGET.sea & (abs(TARGET.lon - 188.7) > 15)
+    assert inner.sum() > 50
+    assert_allclose(got[inner], field(TARGET)[0][inner], rtol=1e-9)
+
+
+def test_second_order_is_nearer_than_first(new_job):
+    x, y = np.radians(SOURCE.lon), np.radians(SOURCE.lat)
+    arrays = 2 + np.cos(y) * np.cos(x), -np.sin(y) * np.cos(x), -np.sin(x)
+    orders = [scripr("CONSERV FRACAREA FIRST"), scripr("CONSERV DESTAREA SECOND")]
+    first, second = exchange(new_job, orders, *arrays)
+    truth = 2 + np.cos(np.radians(TARGET.lat)) * np.cos(np.radians(TARGET.lon))
+    whole = TARGET.sea & np.isclose(overlaps().sum(axis=1), TARGET.area)
+    assert abs(second - truth)[whole].max() < abs(first - truth)[whole].max() / 3
+
+
+def test_rows_of_unequal_length_are_interpolated_to_their_order():
+    counts = [12, 16, 20, 24, 20, 16]
+    lon = np.concatenate([np.arange(n) * 360 / n for n in counts])
+    lat = np.repeat([70.0, 45, 15, -10, -40, -65], counts)
+    x, y = np.array([100.0, 171, 250]), np.array([30.0, 0, -33])
+    found = stencils.on_reduced((lon, lat), (x, y))
+    assert_allclose((found.bilinear() * (lon + 3 * lat)[found.corners]).sum(axis=1), x + 3 * y)
+    _, cells, weights = stencils.cubic_on_reduced((lon, lat), (x, y))
+    assert_allclose((weights * (lon**3 + lat**3)[cells]).sum(axis=1), x**3 + y**3)
+
+
+def test_each_global_correction_keeps_its_figure_with_the_same_bits_on_any_ranks(new_job, tmp_path):
+    write_map(tmp_path / "map.nc", matrix := or_else(neighbours(4), nearest()))
+    values = np.random.default_rng(0).normal(1, 2, SOURCE.size)
+    mapped, a, b = matrix @ values, SOURCE.area * SOURCE.sea, TARGET.area * TARGET.sea
+
+    def by_sign(ratio):
+        return mapped * np.where(
+            mapped > 0, *(ratio(a * (values * s > 0), b * (mapped * s > 0)) for s in (1, -1))
+        )
+
+    def integrals(a, b):
+        return (a @ values) / (b @ mapped)
+
+    def means(a, b):
+        return integrals(a / a.sum(), b / b.sum())
+
+    expected = {
+        "GLOBAL": mapped + (a @ values - b @ mapped) / b.sum(),
+        "BASBAL": mapped + a @ values / a.sum() - b @ mapped / b.sum(),
+        "GLBPOS": mapped * integrals(a, b),
+        "BASPOS": mapped * means(a, b),
+        "GSSPOS": by_sign(integrals),
+        "BSSPOS": by_sign(means),
+    }
+    stages = [{"MAPPING": "map.nc", "CONSERV": rule} for rule in expected]
+    poisoned = np.where(SOURCE.sea, values, np.nan)
+    first = exchange(new_job, stages, poisoned, ranks=(1, 3))
+    for got, (rule, wanted) in zip(first, expected.items(), strict=True):
+        assert_allclose(got, np.where(TARGET.sea, wanted, mapped), 0, 1e-13, err_msg=rule)
+    assert_array_equal(exchange(new_job, stages, poisoned, ranks=(3, 1)), first)
