@@ -13,7 +13,7 @@ log that. One get always uses one plan. Edits still look at the old plan to lear
 - Refusing a run whose ranks stopped at different reads would keep old and new apart across ranks too. It would also shut
   many runs with right weights out.
 
-**Which plan a job goes by.** Producers kept steps only for the old plan, and some ranks may have made a read that others have
+**Which plan a job went by, in 0.5.0.** Producers kept steps only for the old plan, and some ranks may have made a read that others have
 not. So each consumer shard makes today's plan, asks its producers what they keep, and reports. The coordinator then stores one
 verdict for the input and the job. It keeps the old weights if any read would lack cells, or if the plans differ and a read is
 half made or must be replayed exactly. The shards then subscribe for both plans, so that a later job can replace them. That verdict is final.
@@ -29,7 +29,34 @@ killed before and between its reads, a rewind and a branch while the old weights
 the last three with a merge. No read was lost or had both. A consumer whose checkpoint is still among 0.4.0's steps keeps them
 for a further job. For a shard that 0.4.0 never planned, see `stored/03`.
 
+**The changeover.** That choice had two faults. A chain whose jobs never end at a checkpoint kept wrong weights for good
+(`edits10/04`). And it knew only "0.4.0's" and "today's", while the next release corrected the weights again, for edges in single
+precision. So the option above that was not built now is. Each shard reports the first read that none of its ranks has made and whose
+cells were kept, and the coordinator stores the latest. The stored plan serves the reads before it, and today's the rest. The record
+has one read for each revision, so a replay may pass through three plans. `protocol/changeover.m` is the model.
+
+- *Who waits.* A component's record notes the revision under which it was sealed. If that is today's, nobody reports. Otherwise every shard does,
+  with or without a stored plan. Having all runs report would have made each new run's first read wait for the slowest shard's plan.
+- *Two plans at once* cost less than was feared. Old reads need no speed, so they get no board, packets or rows made at the put: near
+  delivers each. A rank has one plan at a time, and asks for another as in its first get. Pulls name their plan in the
+  field that names the input, so no message of a usual step changed.
+- *Reads that may have been made.* A rank that did not close counts as having made one more. After a crash it counts as having made all that
+  its producers had put. Erring late costs a read or two on the old weights; erring early would break an exact replay.
+- *A rewind* lowers the changeover to the cut, as a function of the stored record. A second vote would have given the same read, with more states.
+- *A map that a new run would refuse* was excused for good. Now it serves the old reads, and the gets from the changeover on are refused. The
+  refusal is part of the agreement: had only the shard that saw the fault refused, the others would have half made a read, and the edit that
+  mends the map would have been refused for that. A grid that 0.4.0 took is still excused, since no edit can change a grid.
+- *A wrong guess.* A shard whose new plan was marked as unchanged at first used it for the old reads too. But a shard with no old plan marks it
+  so as well, and 0.4.0 may store one later. Going back and forth by hand gave one read both weights, and the shortcut went.
+
+The old plan stays loaded, and producers keep steps for both, until the next edit. Dropping it would change a subscription within a producer's
+epoch, and a rewind could need it again. So an input whose weights changed holds two plans in memory. One whose weights did not holds one.
+
+One case stays unknown. After a power cut under 0.4.0, nothing says how far a consumer without checkpoints had read. Its changeover comes
+after the puts that the disks still have.
+
 **Grids.** The run's pieces and the model's restart files belong to the old grid. So the run or recording keeps it and warns
 at each join, as one of 0.3.0 does. A grid that the model's own code makes needs `parallels=True` instead, if 0.4.0 guessed that.
 
-**Test.** `tests/runs/test_stored_weights.py`, on a folder that 0.4.0 wrote.
+**Test.** `tests/runs/test_stored_weights.py`, on a folder that 0.4.0 wrote; `test_weights_of_0_5_0.py` and
+`test_weights_kept_by_0_5_0.py` beside it; and `tests/simulator/test_changeover.py` under faults.

@@ -55,6 +55,8 @@ CASES = [
     flaw("together", "join_after_rollback", TWO_VERSIONS),
     flaw("together", "own_checkpoint", "restart file"),
     flaw("together", "stale_cut", "restart file"),
+    Case("changeover", "changeover", "HALF_PLANNED=false"),
+    Case("changeover", "half_planned", "HALF_PLANNED=true"),
     # Rule 1
     flaw("put", "overwrite", TWO_VERSIONS),
     flaw("put", "direct_repeat", TWO_VERSIONS),
@@ -186,4 +188,14 @@ CASES = [
     flaw("trace", "lag_only_told", TWO_VERSIONS),
     flaw("trace", "lag_ends_early", TWO_VERSIONS),
     flaw("trace", "both_lagged_refused", "never refused"),
+    # Rule 22
+    flaw("changeover", "choose_alone", TWO_VERSIONS),
+    flaw("changeover", "first_report", TWO_VERSIONS),
+    flaw("changeover", "by_cursor", TWO_VERSIONS),
+    flaw("changeover", "choose_each_job", TWO_VERSIONS),
+    flaw("changeover", "cells_unheeded", LOST),
+    flaw("changeover", "subscribe_late", LOST),
+    flaw("changeover", "unplanned_unheard", LOST, "HALF_PLANNED=true"),
+    flaw("changeover", "stale_report", "old weights"),
+    flaw("changeover", "rewind_unheeded", "old weights"),
 ]

@@ -13,9 +13,10 @@ got 25.71, and after the upgrade the second got 26. To stop there, 0.4.0 was pat
 a planned shard has other weights today and has made a read that an unplanned one has not, or would have to keep its weights. One
 more job with 0.4.0 then gave the second rank 25.71, and after the upgrade both got 26 for the next read. A plan that was right goes on.
 
-It is open without a shared folder. No launcher sees all the shards there, and by the time that the coordinator does, the folders
-are in a format that 0.4.0 refuses.
+Without a shared folder no launcher sees all the shards. There the unplanned shard reports to the coordinator like the rest, and
+all gets of the input are refused. Each machine's folder keeps its format until every input has changed over, so the earlier release
+can still open it. By hand, 0.4.0 then gave the second rank 25.71, and the next job 26 to both. Its producer had to join first.
 
 **Cost.** The first start reads each shard's log once more. A plan with regrid workers is taken to differ.
 
-**Test.** `tests/runs/test_half_planned_by_0_4_0.py`, and `tests/known_issues/test_gains_and_upgrades.py` for what is open.
+**Test.** `tests/runs/test_half_planned_by_0_4_0.py`, and `tests/known_issues/test_gains_and_upgrades.py`.

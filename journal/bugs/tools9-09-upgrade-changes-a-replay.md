@@ -15,7 +15,6 @@ checkpoint. The tester's other proposal, an upgrade step alone, would have left 
 The first form looked at the cursor itself. A second reader (a model) saw its test fail once in six under load: the replay's first get
 had set the cursor back before the shard reported. A shard now notes how far each cursor had come as it resumes, and the test forces that order.
 
-**Cost.** One more optional number in a stored cursor. A chain whose jobs never end at a checkpoint keeps the old weights, with a warning in each job, until it is rewound once
-or has a job with `replay = "keep-first"`. That is `edits10/04`, which is open.
+**Cost.** One more optional number in a stored cursor. In 0.5.0 a chain whose jobs never ended at a checkpoint kept the old weights: see `edits10/04`.
 
 **Test.** `tests/runs/test_replay_across_the_upgrade.py`, on a folder that 0.4.0 wrote.

@@ -18,7 +18,7 @@ first job that begins past the saved reads has today's.
 **Cost.** The job that keeps them does so to its end, and every rank warns. Until they are replaced, the input's first read in a
 job waits for the plans of all its shards. One optional field each in a component's record, a plan and a cursor.
 
-**Left.** A shard that 0.4.0 had not yet planned when it stopped has no old weights, and goes by today's whatever is chosen.
+**Since then.** The input changes over within the job, and a shard with no old plan has a say: see `edits10/04` and `stored/03`.
 
 **Test.** `tests/runs/test_choice_of_weights.py`, with regrid workers and a failover, and
 `test_what_0_4_0_began_goes_on.py`. By hand, 124 combinations of field, reduction and setting gave 0.4.0's own values in a

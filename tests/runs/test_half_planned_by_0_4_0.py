@@ -6,10 +6,15 @@ Never write the archives anew to make this pass. They are what `store` wrote und
 import os
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pytest
 
+from gridlink import ConfigError
+from gridlink.launch import local
+from gridlink.wire.folder import FORMAT
 from tests.harness import Run, cli
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
@@ -62,6 +67,29 @@ def test_it_is_left_to_that_release_if_the_read_would_have_both_weights(start_ru
 
 def test_it_goes_on_if_its_weights_were_right(start_run):
     assert choice.read(unpacked(start_run, "half_planned_well").up(), "sea", 1, 1) == [[], [12]]
+
+
+@pytest.fixture
+def apart(monkeypatch):
+    """As without a shared folder, where no launcher sees all the shards."""
+    monkeypatch.setattr(local, "carry_over", lambda *_: None)
+    monkeypatch.setattr(local, "begin_job", partial(local.begin_job, apart=True))
+
+
+def test_brokers_refuse_its_gets_in_each_job_and_leave_the_format(start_run, apart):
+    run = unpacked(start_run)
+    for ends in (2, 0), (1, 1):
+        with pytest.raises(ConfigError, match=r"not for those on b1.* at t=0 would have both"):
+            choice.read(run.up(), "sea", *ends)
+        run.down()
+        assert run.folder.manifest().format == 3
+
+
+def test_brokers_raise_the_format_once_they_have_agreed(start_run, apart):
+    run = unpacked(start_run, "half_planned_well")
+    assert choice.read(run.up(), "sea", 1, 1) == [[], [12]]
+    run.down()
+    assert run.folder.manifest().format == FORMAT
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridlink.broker.planning.plan_job import PlanJob
 from gridlink.cluster import changeover
 from gridlink.config.spec import RunSpec
 from gridlink.plan import vectors_and_totals, weighting
@@ -88,10 +89,11 @@ class Upgrade(Experiment):
         return sorted(t for (*of, t), each in made if (*of, each) == (name, history, todays))
 
     def job(self, end):
-        """It is stopped when the air has made the reads before `end`."""
+        """It is stopped when the air has made the reads before `end`, and every shard a plan."""
         self.air_stops_at = end
         self.start()
         assert until(lambda: self.ranks["air", 0].time == end, 60, 0.005)
+        assert until(lambda: all(rank.steps > 1 for rank in self.ranks.values()), 60, 0.005)
         self.stop()
         self.air_stops_at = None
 
@@ -175,6 +177,31 @@ def test_the_reads_after_a_rewinds_cut_have_todays(has_changed_over):
             world.job(11)
         world.upgrade(cut=4), world.end(history=1)
         assert world.reads("air", True, history=1) == [*range(4, STEPS)]
+
+    Upgrade("auto", 0).play(script)
+
+
+def test_a_plan_that_the_earlier_release_stores_after_todays_serves_its_reads():
+    def script(world):
+        review = PlanJob.review
+        with (
+            release(1, "nearest"),
+            patch.object(PlanJob, "review", lambda job: job._epoch.shard == "b5" or review(job)),
+        ):
+            world.air_stops_at = 0
+            world.start()
+            assert until(lambda: world.ranks["archive", 0].steps > 1, 60, 0.005)
+            world.stop()
+        for age, method, awaited in (0, "conservative", "b4"), (1, "nearest", "b5"):
+            with release(age, method):
+                stored = listen(world, m.StoreSchedule)
+                for name in world.names:
+                    world.start_broker(name)
+                sleep(20)
+                assert {awaited, "b5"} == {each.shard for each in stored}
+                world.stop()
+        world.air_stops_at = None
+        world.upgrade(), world.end()
 
     Upgrade("auto", 0).play(script)
 

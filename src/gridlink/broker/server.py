@@ -24,13 +24,14 @@ from gridlink.broker.net.poller import Poller
 from gridlink.broker.node import Node
 from gridlink.broker.storage.ack_mark import MarkFiles
 from gridlink.broker.storage.own_disk import OwnDisk
+from gridlink.cluster.changeover import are_all_agreed
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer, Pool
-from gridlink.wire.folder import BrokerInfo, RunFolder, local_address, slurm_job
+from gridlink.wire.folder import FORMAT, BrokerInfo, RunFolder, local_address, slurm_job
 from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
 from gridlink.wire.messages import PROTOCOL, Hello, Message
@@ -142,6 +143,7 @@ class Server:
     ) -> None:
         self._folder, self.now, self._ended = folder, time.monotonic, ended
         self._manifest = folder.manifest()
+        self._format = self._manifest.format
         self._local_seeds = LastAnswer(self._read_seeds)
         self._token, self._folder_run = folder.token(), folder.run_id()
         advertised = [sockets.numeric(card.address)]
@@ -173,10 +175,11 @@ class Server:
 
     def mind_folder(self, why_leave: Callable[[], str], rest: float = _LOOK_SECONDS) -> None:
         """On a thread, since a file server may take long to answer."""
+        is_upgraded = self._is_upgraded()
 
         def look() -> str:
             with suppress(OSError):
-                self._disk.stamp()
+                self._stamp(is_upgraded)
             return why_leave()
 
         def act(reason: object) -> None:
@@ -193,6 +196,17 @@ class Server:
                 self.later(rest, partial(self.mind_folder, why_leave, longer))
 
         self.work("disk", look, act, act)
+
+    def _is_upgraded(self) -> bool:
+        """Whether the folder is still open to an earlier release, which has nothing to finish."""
+        return self._format < FORMAT and are_all_agreed(self.node.view)
+
+    def _stamp(self, is_upgraded: bool) -> None:
+        self._disk.stamp()
+        if is_upgraded:
+            with suppress(ConfigError):  # The manifest may be readable at the next look.
+                self._folder.raise_format()
+                self._format = FORMAT
 
     def listen(self, listener: socket.socket) -> None:
         def accept() -> None:
@@ -273,6 +287,6 @@ class Server:
                 connection.close()
                 connection.flush()
         with suppress(OSError, ConfigError):  # A job may end before the first look at the folder.
-            self._disk.stamp()
+            self._stamp(self._is_upgraded())
         for pool in self._pools.values():
             pool.shutdown(wait=False, cancel_futures=True)

@@ -26,6 +26,13 @@ def is_agreed(record: ComponentRecord, coupling: Coupling) -> bool:
     return record.weights_of(coupling.name).plan == plan_name(coupling)
 
 
+def are_all_agreed(view: ClusterMetadata) -> bool:
+    """False too until the coordinator's records have come."""
+    sealed = filter(view.sealed, view.couplings.values())
+    agreed = all(is_agreed(view.components[each.consumer], each) for each in sealed)
+    return agreed and bool(view.run.identity.run)
+
+
 def reads_by_revision(
     record: ComponentRecord, coupling: Coupling, rewinds: Sequence[int], stored: Container[int]
 ) -> dict[int, range]:

@@ -29,7 +29,8 @@ from gridlink.wire.identity import (
 from gridlink.wire.records import Holder
 
 FORMAT = 4
-"""The earlier ones have no identity or digest, and in format 1 no value in etcd is deflated."""
+"""Format 3 has no changeovers, and no `storage.recover`. Those before it have no identity or
+digest, and in format 1 no value in etcd is deflated."""
 _DIGEST = b',"digest":"'
 _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
@@ -217,6 +218,7 @@ class RunFolder:
 
         A new folder, a copy and one of an earlier format each get an identity of their own. One
         that is `apart` is one machine's part of a run, whose identity is the coordinator's to give.
+        It stays in format 3 until `raise_format`, since its release may have to finish a read.
         """
         self.path.mkdir(parents=True, exist_ok=True)
         identity, mark, stamping = self.identify(apart)
@@ -228,8 +230,11 @@ class RunFolder:
             from gridlink.wire.certificate import derive
 
             write_whole(self.tls_file, derive(self.token(), "wire", "run.gridlink.invalid"))
+        manifest = replace(manifest, format=FORMAT)
         if self.manifest_file.exists():
             before = self.manifest()
+            if apart and before.format == 3:
+                manifest = replace(manifest, format=3)
             manifest = replace(manifest, begun_by_0_3=before.begun_by_0_3, crossing=before.crossing)
             if (
                 before.home
@@ -241,12 +246,16 @@ class RunFolder:
                 if not self.stopped_file.exists():
                     doubt_lives(self.path)
         home = home_at(self.path, mark)
-        manifest = replace(manifest, format=FORMAT, identity=identity, home=home, stamping=stamping)
+        manifest = replace(manifest, identity=identity, home=home, stamping=stamping)
         self.write_manifest(manifest)
         if stamping:
             for disk in self._disks():
                 self._restamp(disk, bool(identity.copy_of))
             self.write_manifest(replace(manifest, stamping=False))
+
+    def raise_format(self) -> None:
+        if (manifest := self.manifest()).format < FORMAT:
+            self.write_manifest(replace(manifest, format=FORMAT))
 
     def write_manifest(self, manifest: RunManifest) -> None:
         """Its last key is a digest. A changed digit would otherwise pass for an edit of the run."""

@@ -149,7 +149,6 @@ class PlanLoader:
             earlier = tuple(
                 load(each, plan)._replace(reads=reads[each.revision])
                 for each, plan in zip(usable, stored[1:], strict=True)
-                if refusal or todays.schedule.change or each.revision < max(reads)
             )
             first = earlier[-1].reads.stop if earlier else 0
             return todays._replace(reads=range(first, m.ANY), earlier=earlier, refusal=refusal)

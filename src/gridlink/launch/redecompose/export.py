@@ -21,7 +21,7 @@ from gridlink.launch.ownership import require_own
 from gridlink.launch.redecompose.last_edit import mend_manifest
 from gridlink.util.durable import sync_folder
 from gridlink.wire import widening
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import FORMAT, RunFolder
 from gridlink.wire.records import NEVER
 
 log = logging.getLogger(__name__)
@@ -90,12 +90,12 @@ def has_store(folder: RunFolder) -> bool:
 
 
 def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
-    """Raises `ConfigError` if 0.4.0 has left saved steps that no plan can serve."""
+    """Raises `ConfigError` if an earlier release has left saved steps that no plan can serve."""
     if folder.inheritance_dir.exists() or folder.manifest().left_by_0_4:
         from gridlink.launch.redecompose.earlier_carryovers import refuse_lacking_cells
 
         refuse_lacking_cells(run, folder)
-    if folder.manifest().left_by_0_4:
+    if folder.manifest().left_by_0_4 or folder.manifest().format < FORMAT:
         from gridlink.launch.redecompose.half_planned import refuse_half_planned
 
         refuse_half_planned(run, folder)

@@ -1,0 +1,139 @@
+"""Runs that 0.5.0 stopped with a read half made. Today's weights differ for some of their inputs.
+
+Never write the archives anew to make this pass. They are what `store` wrote under 0.5.0.
+"""
+
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+
+from gridlink import ConfigError, Grid
+from tests.harness import Run, cli
+from tests.plan.test_maps_keep_their_word import saved
+from tests.runs import stored
+from tests.runs.test_choice_of_weights import join
+from tests.runs.test_edits import edit
+from tests.runs.test_half_planned_by_0_4_0 import STILL_PLANNING
+
+TEXT = """
+[components.land]
+ranks = 1
+outputs.out = { every = 1, fields = { x = "K", q.extensive = true } }
+[components.sea]
+ranks = 2
+[components.sea.inputs.in]
+from = "land.out"
+max_behind = 8
+"""
+EDGES = np.array([0, 0.8, 2])
+DOUBLE, SINGLE = (Grid.rectilinear(EDGES.astype(kind), [0, 1]) for kind in ("f8", "f4"))
+
+
+def text(case, folder):
+    mapped = f'fields = ["q"]\nweights = "{folder}/map.nc"\n'
+    return TEXT + (mapped if case == "lossy_map" else 'fields = ["x"]\n')
+
+
+def read(run, grid, *ends, field="x"):
+    """Both ranks have a shard of their own. The second has the cell whose source is invalid."""
+    links = [join(run, "sea", r, r, grid=grid, cells=np.array([1 - r])) for r in (0, 1)]
+    with links[0], links[1]:
+        return [
+            [
+                round(float(link.get("in", t, timeout=60)[field].filled(-1)[0]), 2)
+                for t in range(link.next_time("in"), end)
+            ]
+            for link, end in zip(links, ends, strict=True)
+            if end
+        ]
+
+
+def write_lossy_map(folder):
+    """It names no method, and loses half of the second source."""
+    Path(saved(folder, np.diag([1, 0.5]), DOUBLE, DOUBLE)).rename(folder / "map.nc")
+
+
+def store(case):
+    with tempfile.TemporaryDirectory() as scratch:
+        if case == "half_planned":
+            Path(scratch, "sitecustomize.py").write_text(STILL_PLANNING)
+            os.environ["PYTHONPATH"] = scratch
+        elif case == "lossy_map":
+            write_lossy_map(Path(scratch))
+        run = Run(scratch, text(case, scratch)).up()
+        with run.join("land", grid=DOUBLE) as link:
+            for t in range(4):
+                link.put("out", t, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
+        grid = SINGLE if case in ("rounded_edges", "half_planned") else DOUBLE
+        ends = (2, 0) if case == "half_planned" else (2, 1)
+        read(run, grid, *ends, field="q" if case == "lossy_map" else "x")
+        run.down()
+        archive = stored.HERE / f"{case}_0.5.0.tar.gz"
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "maps.json", "../map.nc"))
+
+
+@pytest.fixture
+def unpacked(start_run, tmp_path):
+    def unpack(case):
+        stored.unpack(f"{case}_0.5.0.tar.gz", tmp_path)
+        run = start_run(text(case, tmp_path), up=False)
+        stored.unpack(f"{case}_0.5.0.tar.gz", run.dir)
+        return run
+
+    return unpack
+
+
+def logged(run):
+    return "".join(log.read_text() for log in run.dir.glob("logs/b*"))
+
+
+def test_a_sliver_counts_only_in_the_reads_that_had_begun(unpacked):
+    run = unpacked("rounded_edges").up()
+    assert read(run, SINGLE, 4, 4) == [[7, 7], [7, -1, -1]]
+    assert "sea.in is planned again, and has corrected weights from its read at t=2" in logged(run)
+
+
+def test_a_run_whose_weights_are_unchanged_is_told_nothing(unpacked, caplog):
+    run = unpacked("same_edges").up()
+    assert read(run, DOUBLE, 4, 4) == [[7, 7], [-1] * 3]
+    assert "sea.in" not in logged(run) + caplog.text
+
+
+def test_it_takes_an_edit_at_once_though_a_read_is_half_made(unpacked):
+    same, rounded = unpacked("same_edges"), unpacked("rounded_edges")
+    edited = same.file.read_text() + 'delivery = "bundled"\n'
+    edit(same, edited).up().join("land", grid=DOUBLE).close()
+    assert read(same, DOUBLE, 4, 4) == [[7, 7], [-1] * 3]
+    with pytest.raises(ConfigError, match="only some ranks of sea"):
+        edit(rounded, edited).up()
+
+
+def test_a_half_planned_input_is_left_to_that_release(unpacked):
+    run = unpacked("half_planned")
+    manifest = run.folder.manifest_file.read_bytes()
+    for command in "check", "up":
+        done = cli(command, run.file, "--dir", run.dir)
+        assert done.returncode and "planned sea.in for only some ranks" in done.stderr
+    assert run.folder.manifest_file.read_bytes() == manifest
+
+
+def test_a_map_that_is_now_refused_ends_its_reads_and_then_awaits_an_edit(unpacked, tmp_path):
+    run = unpacked("lossy_map").up()
+    assert read(run, DOUBLE, 2, 2, field="q") == [[], [1]]
+    for ends in (3, 0), (0, 3):
+        with pytest.raises(ConfigError, match=r"sea\.in.* names no method"):
+            read(run.up(), DOUBLE, *ends, field="q")
+        run.down()
+    with netCDF4.Dataset(tmp_path / "map.nc", "a") as file:
+        file.map_method = "Conservative"
+    run.up().join("land", grid=DOUBLE).close()
+    assert read(run, DOUBLE, 4, 4, field="q") == [[0.5] * 2, [1] * 2]
+
+
+if __name__ == "__main__":
+    store(sys.argv[1])
