@@ -4,8 +4,10 @@
 class GridlinkError(Exception):
     """The base of all errors. `component`, `rank` and `time` name the root cause, if any."""
 
-    _from_call = False
-    """Whether a link's call has ended on it in good order, and not on a signal handler's error."""
+    _named = False
+    """Whether its message says whose call it ended."""
+    _superseded = False
+    """Whether a signal handler's error has taken its place, so that the model has not had it."""
 
     def __init__(
         self,

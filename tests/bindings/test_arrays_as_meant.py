@@ -315,7 +315,7 @@ WHOLE_VIEWS = [np.asanyarray, np.squeeze, np.ma.MaskedArray.view, np.ma.asarray,
 
 
 @pytest.mark.parametrize("values", [np.zeros, np.ma.zeros], ids=["plain", "masked"])
-def test_a_mask_that_only_views_share_is_set(start_run, values):
+def test_a_mask_that_views_share_is_set_if_asked_to(start_run, values):
     run = run_of(start_run, '["t"]')
     with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
         for k, view in enumerate(WHOLE_VIEWS):
@@ -323,7 +323,7 @@ def test_a_mask_that_only_views_share_is_set(start_run, values):
             south = sst[0]
             for t, least in enumerate([3, 7], 2 * k):
                 a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
-                b.get("in", t, out={"t": view(sst)})
+                b.get("in", t, out={"t": view(sst)[...]})
                 assert sst.mask.sum() == south.mask.sum() == least
 
 
@@ -347,7 +347,7 @@ def test_views_do_not_hide_another_array_that_shares_their_mask(start_run, shari
             b.get("in", 0, out={"t": sst.squeeze()})
         assert not sst.mask.any()
         kept = kept[0]
-        b.get("in", 0, out={"t": sst.squeeze()})
+        b.get("in", 0, out={"t": sst[...]})
     assert kept.mask.sum() == 7
 
 

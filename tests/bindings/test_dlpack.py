@@ -1,5 +1,8 @@
 """Arrays that are not numpy's, which share their memory through DLPack."""
 
+import sys
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -40,12 +43,30 @@ def test_puts_and_gets_share_memory_or_say_why_not(links):
     assert own.values.tolist() == [[1, 2]]
 
 
+def test_autograd_is_told_of_a_tensor_that_a_get_has_filled(links, monkeypatch):
+    class Tracked(Tensor):
+        def is_inference(self):
+            return False
+
+    (a, b), own, changed = links, Tracked([[0, 0]]), []
+    autograd = SimpleNamespace(graph=SimpleNamespace(increment_version=changed.append))
+    monkeypatch.setitem(sys.modules, "torch", SimpleNamespace(Tensor=Tracked, autograd=autograd))
+    with pytest.raises(gridlink.Timeout):
+        b.get("one", 0, timeout=0, out={"x": own})
+    a.put("out", 0, {"x": np.ones((1, 2)), "z": np.ones((2, 1, 2))})
+    b.get("one", 0, out={"x": own, "z": np.zeros((2, 1, 2))})
+    assert changed == [own]
+
+
 def test_pytorch(links):
     torch, (a, b) = pytest.importorskip("torch"), links
     x, own = torch.tensor([[1.0, 2.0]], requires_grad=True), torch.zeros(1, 2, dtype=torch.float64)
     a.put("out", 0, {"x": 2 * x, "z": torch.ones(2, 1, 2).permute(2, 1, 0)})
+    loss = (x.double() * own).sum()
     b.get("one", 0, out={"x": own})
     assert own.tolist() == [[2, 4]]
+    with pytest.raises(RuntimeError, match="inplace"):
+        loss.backward()
 
 
 def test_jax(links):

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import gridlink
-from gridlink.client.parting import parting
+from gridlink.client.calls.parting import parting
 from gridlink.config.runfile import load
 from gridlink.launch.crash_report import Crash, diagnosed
 from gridlink.launch.false_ends import FalseEnds

@@ -50,7 +50,7 @@ def test_interrupts_of_a_held_put_leave_nothing_in_its_broker(story):
             try:
                 put(link, 10)
             except KeyboardInterrupt:
-                wait_until(lambda: link._session.attached and not link._session.torn)
+                wait_until(lambda: link._session.attached)
 
         signal.signal(signal.SIGALRM, signal.default_int_handler)
         with gridlink.join("ocean", grid=GRID) as link:

@@ -40,7 +40,7 @@ SOON_LOST = table("timeouts", lost=3)
 
 
 def striking(when, handler):
-    """A profile hook that runs the handler once, as Python would run a signal's."""
+    """A profile hook that does something once, at the very point."""
 
     def hook(frame, event, argument):
         if when(frame.f_code.co_qualname, event, argument):
@@ -48,6 +48,12 @@ def striking(when, handler):
             sys.call_tracing(handler, ())
 
     sys.setprofile(hook)
+
+
+def signalling(when, handler):
+    """A signal comes at that point, and has this handler."""
+    signal.signal(signal.SIGUSR2, lambda *_: handler())
+    striking(when, partial(signal.raise_signal, signal.SIGUSR2))
 
 
 def after_the_read_is_noted(name, event, _):
@@ -87,7 +93,7 @@ def test_a_close_that_could_not_save_its_put_may_be_made_again(linked):
 def test_a_close_that_is_broken_off_once_it_is_sent_allows_only_another_close(linked):
     run, ocean, air = linked
     put(ocean, 20)
-    striking(lambda name, *_: name == "Session.wait", raising(KeyboardInterrupt))
+    signalling(lambda name, *_: name == "Session.wait", raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         air.close()
     with pytest.raises(gridlink.UsageError, match="closed"):
@@ -98,7 +104,7 @@ def test_a_close_that_is_broken_off_once_it_is_sent_allows_only_another_close(li
 
 def test_next_time_tells_that_a_put_was_saved_although_it_was_broken_off(linked):
     _, ocean, air = linked
-    striking(lambda name, *_: name == "Session._commit", raising(KeyboardInterrupt))
+    signalling(lambda name, *_: name == "Session._commit", raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         put(ocean, 20)
     assert ocean.next_time("out") == 30
@@ -109,7 +115,7 @@ def test_next_time_tells_that_a_put_was_saved_although_it_was_broken_off(linked)
 def test_a_get_is_unread_whatever_kind_of_error_a_handler_raises(linked, kind):
     _, ocean, air = linked
     put(ocean, 20)
-    striking(after_the_read_is_noted, raising(kind))
+    signalling(after_the_read_is_noted, raising(kind))
     with pytest.raises(kind, match=r"^the watchdog"):
         air.get("ocean", 20)
     read(air, 20)
@@ -124,27 +130,24 @@ def test_a_handler_s_timeout_error_is_not_taken_for_the_network_s(linked, place,
         return event == "call" and name.endswith(f"Channel.{place}")
 
     with ocean._lock:
-        striking(in_the_channel, raising(kind))
+        signalling(in_the_channel, raising(kind))
         with pytest.raises(TimeoutError, match="the watchdog"):
             put(ocean, 20)
     exchange(ocean, air, 20)
 
 
-def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(story, monkeypatch):
-    """But for a finalizer, where Python itself drops an error, and says so."""
+def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(story):
     large = globe(1440, 720)
     ocean = story(model("ocean", puts=True)).link("ocean", grid=large)
     fields, struck, swallowed = {"x": np.ones((720, 1440))}, set(), []
-    monkeypatch.setattr(
-        sys, "unraisablehook", lambda lost: lost.exc_type is TimeoutError and swallowed.pop()
-    )
+    signal.signal(signal.SIGUSR2, lambda *_: raising(partial(TimeoutError, errno.ETIMEDOUT))())
 
     def at_a_new_place(frame, event, argument):
         place = (frame.f_code.co_qualname, frame.f_lineno)
         is_inside = frame.f_globals is not globals()
         if event in ("call", "c_return") and is_inside and place not in struck:
             struck.add(place), swallowed.append(place)
-            raise TimeoutError(errno.ETIMEDOUT, "the watchdog")  # This also ends the hook.
+            sys.setprofile(None), signal.raise_signal(signal.SIGUSR2)
 
     for t in range(0, 3000, 10):
         try:
@@ -161,7 +164,7 @@ def test_a_handler_s_timeout_error_comes_out_of_a_put_wherever_it_is_raised(stor
 def test_a_handler_that_closes_the_link_leaves_its_get_unread(linked):
     run, ocean, air = linked
     put(ocean, 20)
-    striking(after_the_read_is_noted, lambda: (air.close(), sys.exit(0)))
+    signalling(after_the_read_is_noted, lambda: (air.close(), sys.exit(0)))
     with pytest.raises(SystemExit):
         air.get("ocean", 20)
     assert run.link("air").next_time("ocean") == 20
@@ -169,7 +172,7 @@ def test_a_handler_that_closes_the_link_leaves_its_get_unread(linked):
 
 def test_a_handler_that_closes_the_link_does_not_wait_for_an_answer_that_it_holds_up(linked):
     _, ocean, air = linked
-    striking(lambda name, *_: name == "Session._commit", lambda: (ocean.close(), sys.exit(0)))
+    signalling(lambda name, *_: name == "Session._commit", lambda: (ocean.close(), sys.exit(0)))
     with pytest.raises(SystemExit):
         put(ocean, 20)
     read(air, 20)
@@ -184,7 +187,7 @@ def test_a_timed_get_that_is_broken_off_as_its_turn_comes_lets_others_have_their
     def has_the_lock(name, event, _):
         return event in ("call", "c_return") and air._lock._is_owned()
 
-    striking(has_the_lock, raising(KeyboardInterrupt))
+    signalling(has_the_lock, raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         air.get("ocean", 20, timeout=60)
     assert not air._lock._is_owned()
@@ -252,7 +255,7 @@ inputs.ocean.merge = { a = { from = "ocean.out" }, b = { from = "ocean.out", res
 """
     run = story(model("ocean", puts=True) + model("air") + merge if merged else pair(max_behind=8))
     put(run.link("ocean"), 0, 10, 20, 30, 40)
-    air = run.spawn(stops_within, "Merger.merge" if merged else "copy_out", broker="b1")
+    air = run.spawn(stops_within, "Merger.merge" if merged else "OutArrays.check", broker="b1")
     wait_until(lambda: psutil.Process(air.pid).status() == psutil.STATUS_STOPPED)
     if then != "its successor joins":
         run.kill_broker(lost := run.holders("air")[then == "far is lost"])
@@ -282,7 +285,7 @@ def test_a_get_that_is_interrupted_at_its_end_lets_no_held_put_through(story):
         wait([held], 1)
         raise KeyboardInterrupt
 
-    striking(after_the_read_is_noted, interrupt)
+    signalling(after_the_read_is_noted, interrupt)
     with pytest.raises(KeyboardInterrupt):
         air.get("ocean", 10)
     assert air.next_time("ocean") == 10
@@ -314,8 +317,8 @@ def test_two_threads_gets_may_return_out_of_order(story):
     exchange(ocean, air, 0)
     put(ocean, 10, 20)
 
-    def has_let_go(name, event, function):
-        return (name, event) == ("Link.get", "c_return") and function.__name__ == "__exit__"
+    def has_let_go(name, event, _):
+        return (name, event) == ("Turn.__exit__", "return")
 
     striking(has_let_go, lambda: Pending(read, air, 20).result())
     read(air, 10)
@@ -333,7 +336,7 @@ def test_an_interrupted_get_is_unread_though_its_rank_lives_on_before_it_crashes
     put(run.link("ocean"), 0, 10, 20, 30, 40)
     air = run.link("air", broker="b1")
     read(air, 0, 10, 20)
-    striking(after_the_read_is_noted, raising(KeyboardInterrupt))
+    signalling(after_the_read_is_noted, raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         air.get("ocean", 30)
     air.coverage("ocean")  # Any call attaches anew.
@@ -365,7 +368,7 @@ def test_a_get_in_which_its_rank_is_killed_is_unread(story, then):
         run.kill_broker("b1")
     elif then == "wait":
         air = run.link("air", broker="b1")
-        striking(lambda name, *_: name == "Input._take_schedule", raising(KeyboardInterrupt))
+        signalling(lambda name, *_: name == "Input._take_schedule", raising(KeyboardInterrupt))
         with pytest.raises(KeyboardInterrupt):
             air.get("ocean", 30)
         air.abort()
@@ -374,17 +377,12 @@ def test_a_get_in_which_its_rank_is_killed_is_unread(story, then):
 
 @pytest.mark.parametrize("mask", [np.ma.nomask, INDEX == 3])
 @pytest.mark.parametrize("error", [KeyboardInterrupt, gridlink.RunStopped])
-def test_a_get_that_raises_once_it_has_filled_its_arrays_puts_their_values_back(
-    linked, error, mask
-):
+def test_a_get_that_fails_with_its_frame_in_hand_has_not_touched_its_arrays(linked, error, mask):
     run, ocean, air = linked
     ocean.put("out", 20, {"x": np.ma.array(values(20), mask=INDEX == 0)})
     out = np.ma.array(values(10), mask=mask, copy=True)
-
-    def once_filled(*_):
-        return out.data.flat[1] != values(10).flat[1]
-
-    striking(once_filled, raising(error) if error is KeyboardInterrupt else run.down)
+    handler = raising(error) if error is KeyboardInterrupt else run.down
+    signalling(lambda name, *_: name == "OutArrays.check", handler)
     with pytest.raises(error):
         air.get("ocean", 20, out={"x": out})
     np.testing.assert_array_equal(out.data, values(10))
@@ -400,22 +398,10 @@ def test_a_handler_s_value_error_is_not_taken_for_torn_rows(story):
 
     for t in range(0, 60, 10):
         exchange(ocean, air, 2 * t), put(ocean, 2 * t + 10)
-        striking(building, raising(ValueError))
+        signalling(building, raising(ValueError))
         with pytest.raises(ValueError, match="watchdog"):
             air.get("ocean", 2 * t + 10)
         read(air, 2 * t + 10)
-
-
-def test_a_link_is_left_cleanly_after_an_interrupt_in_the_middle_of_a_dial(linked):
-    _, _, air = linked
-
-    def registering(name, event, function):
-        return (name, event) == ("Poller._add", "c_call") and function.__name__ == "register"
-
-    with pytest.raises(KeyboardInterrupt), air, air._lock:
-        air._session.torn = True
-        striking(registering, raising(KeyboardInterrupt))
-        air.get("ocean", 20)
 
 
 def test_a_refused_put_that_an_interrupt_has_sent_again_holds_no_other_up(linked):
@@ -432,11 +418,11 @@ def test_calls_that_a_short_watchdog_always_breaks_off_still_follow_a_failover(s
     exchange(ocean, air, 0), put(ocean, 10)
     session = air._session
 
-    def before_any_tick(name, event, _):
-        return (name, event) == ("Session.tend", "call") and not session.torn
+    def before_any_tick(name, *_):
+        return name == "Poller._sleep" and not session.attached
 
     def get():
-        striking(before_any_tick, raising(TimeoutError))
+        signalling(before_any_tick, raising(TimeoutError))
         try:
             return [air.get("ocean", 10)]
         except TimeoutError:
@@ -445,7 +431,8 @@ def test_calls_that_a_short_watchdog_always_breaks_off_still_follow_a_failover(s
             sys.setprofile(None)
 
     with air._lock:  # Calls that follow each other closely keep the progress thread out.
-        session.placement, session.torn = replace(session.placement, active=False), True
+        session.placement = replace(session.placement, active=False)
+        session.poller.hang_up()
         wait_until(get, 20)
 
 
@@ -454,7 +441,7 @@ def test_a_watchdogs_timeout_does_not_end_the_put_that_is_in_flight(linked):
     for name in (holders := run.holders("ocean")):
         run.pause_broker(name)
     ocean.put("out", 20, {"x": values(20)}, wait=False)
-    striking(lambda name, event, _: name == "Poller.wait", raising(gridlink.Timeout))
+    signalling(lambda name, event, _: name == "Poller.wait", raising(gridlink.Timeout))
     with pytest.raises(gridlink.Timeout, match="the watchdog"):
         put(ocean, 30)
     for name in holders:

@@ -6,7 +6,7 @@ import pytest
 
 import gridlink
 from tests.runs.stories import pair, put, values
-from tests.runs.test_calls_that_are_broken_off import raising, striking
+from tests.runs.test_calls_that_are_broken_off import raising, signalling
 
 CALLS = {
     "put": lambda link: put(link, 20),
@@ -16,7 +16,7 @@ CALLS = {
 
 
 def hide_error(call, link):
-    striking(lambda name, *_: name == "Link._placed", raising(KeyboardInterrupt))
+    signalling(lambda name, *_: name == "named", raising(KeyboardInterrupt))
     try:
         with pytest.raises(KeyboardInterrupt):
             CALLS[call](link)
@@ -56,7 +56,7 @@ def test_nor_does_a_second_close_once_the_first_was_interrupted_as_it_ended_the_
     put(ocean := run.link("ocean", broker="elsewhere"), 0)
     run.down()
     ocean.put("out", 10, {"x": values(10)}, wait=False)
-    striking(lambda name, *_: name == "Poller.close", raising(KeyboardInterrupt))
+    signalling(lambda name, *_: name == "Poller.close", raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         ocean.close()
     with pytest.raises(gridlink.RunStopped, match="t=10"):

@@ -2,17 +2,14 @@
 
 import atexit
 import sys
-from contextlib import suppress
 from functools import cache, partial
 from itertools import count
 
 import pytest
 
 import gridlink
-from gridlink.client.net.session import TICK
-from tests.harness import wait_until
-from tests.runs.stories import GRID, Pending, check, exchange, model, pair, put, read, table, values
-from tests.runs.test_calls_that_are_broken_off import striking
+from tests.runs.stories import GRID, check, exchange, model, pair, put, read, table, values
+from tests.runs.test_calls_that_are_broken_off import signalling
 
 
 def struck(point, handler, call, *arguments):
@@ -20,9 +17,13 @@ def struck(point, handler, call, *arguments):
     points, ran = count(), []
 
     def when(name, event, _):
-        return event in ("call", "c_return") and name != "striking" and next(points) == point
+        return (
+            event in ("call", "c_return")
+            and name not in ("striking", "signalling")
+            and next(points) == point
+        )
 
-    striking(when, lambda: ran.append(handler()))
+    signalling(when, lambda: ran.append(handler()))
     try:
         return call(*arguments), ran
     except gridlink.UsageError as error:
@@ -122,114 +123,27 @@ def test_a_lazy_array_may_get_while_it_is_put(story):
     read(run.link("plot"), 0, input="air")
 
 
-def test_a_handler_may_put_at_any_point_of_a_get(story):
-    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {}}))
-    ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
-    for point in count():
-        put(ocean, t := 10 * point)
-        frame, ran = struck(point, partial(put, air, t), air.get, "ocean", t)
-        check(frame, t)
-        if not ran:
-            break
-        read(plot, t, input="air")
-    assert point > 20
-
-
-def with_a_handler_in_its_wait(handler, call, *arguments):
-    """The handler runs once the call has waited for a tick. This returns when the handler has."""
-    ran = []
-
-    def model():
-        striking(lambda name, *_: name == "Session.tend", lambda: ran.append(handler()))
-        call(*arguments)
-
-    pending = Pending(model)
-    wait_until(lambda: ran or pending.done())
-    return pending
-
-
-def test_a_held_put_goes_on_after_a_handlers_get(story):
+@pytest.mark.parametrize("call", ["put", "get", "next_time", "coverage", "checkpoint", "detach"])
+def test_a_handlers_call_is_refused_in_a_wait_which_then_goes_on(story, call):
     run = story(pair(air={"puts": True}) + model("plot", reads={"air": {"max_behind": 1}}))
     ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
     put(ocean, 0), put(air, 0)
-    held = with_a_handler_in_its_wait(lambda: read(air, 0), put, air, 10)
-    read(plot, 0, input="air")
-    held.result()
-    read(plot, 10, input="air")
-
-
-def test_a_held_put_outlasts_a_timer_that_polls_at_every_tick(story):
-    reader = model("plot", reads={"air": {"max_behind": 1}})
-    run = story(table("timeouts", lost=10) + pair(air={"puts": True}) + reader)
-    ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
-    exchange(ocean, air, 0), put(air, 0)
-    polls = []
-
-    def timer(frame, event, _):
-        if (frame.f_code.co_qualname, event) == ("Session._is_forsaken", "call"):
-            with suppress(gridlink.Timeout):
-                air.get("ocean", 10, timeout=0)
-            polls.append(True)
-
-    held = Pending(lambda: (sys.setprofile(timer), put(air, 10)))
-    wait_until(lambda: len(polls) > 20 / TICK or held.done())
-    read(plot, 0, input="air")
-    held.result()
-
-
-def put_with_a_handler(story, place, handler):
-    """The air's second put, which is then read."""
-    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {"delivery": "bundled"}}))
-    ocean, air, plot, ran = run.link("ocean"), run.link("air"), run.link("plot"), []
-    put(ocean, 0), put(air, 0), read(plot, 0, input="air")
-    striking(lambda name, event, _: (name, event) == place, lambda: ran.append(handler(air)))
-    put(air, 10)
-    assert ran
-    read(plot, 10, input="air")
-
-
-@pytest.mark.parametrize("place", ["Session.submit", "Connection.send", "Connection.flush"])
-def test_a_put_keeps_its_values_if_a_handlers_get_follows_a_failover(story, place):
-    def handler(air):
-        air._session._detach()
-        read(air, 0)
-
-    put_with_a_handler(story, (place, "call"), handler)
-
-
-def test_a_handler_whose_get_was_broken_off_cannot_get_again_inside_that_put(story):
-    def handler(air):
-        with pytest.raises(ZeroDivisionError):
-            air.get("ocean", 0, keep=lambda _: 1 / 0)
-        with pytest.raises(gridlink.UsageError, match="inside another call"):
-            read(air, 0)
-
-    put_with_a_handler(story, ("Session.submit", "return"), handler)
-
-
-@pytest.mark.parametrize("call", ["get", "coverage"])
-def test_a_handlers_call_is_refused_while_its_rank_attaches(story, call):
-    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {}}))
-    ocean, air, plot = run.link("ocean"), run.link("air"), run.link("plot")
-    put(ocean, 0)
+    arguments = {"put": ("out", 20, {}), "get": ("ocean", 0), "checkpoint": (0,), "detach": ()}
 
     def handler():
-        with pytest.raises(gridlink.UsageError, match="inside another call") as refusal:
-            read(air, 0) if call == "get" else air.coverage("ocean")
-        refusals.append(refusal)
+        with pytest.raises(gridlink.UsageError, match=f"air rank 0: {call}.*inside another call"):
+            getattr(air, call)(*arguments.get(call, ["ocean"]))
+        read(plot, 0, input="air")  # Another link may be used.
 
-    with air._lock:  # Or the progress thread might attach first.
-        air._session.torn, refusals = True, []
-        striking(lambda name, *_: name == "Poller.dial", handler)
-        put(air, 0)
-    assert refusals
-    read(plot, 0, input="air"), read(air, 0)
+    signalling(lambda name, *_: name == "Output._await_credit", handler)
+    put(air, 10)
+    read(plot, 10, input="air"), read(air, 0)
 
 
 def test_a_refusal_that_leaves_its_handler_is_an_interrupt_of_the_outer_get(story):
     run = story(pair())
     ocean, air, refused = run.link("ocean"), run.link("air"), 0
-    strikes = []  # Python drops an error that is raised as a generator is closed.
+    strikes = []
     for point in count():
         put(ocean, t := 10 * point)
 
@@ -260,40 +174,3 @@ def test_a_checkpoint_and_a_close_may_be_called_with_no_python_around_them(story
     run.spawn(leave).result()
     status = run.status()
     assert (status.ranks[0].state, status.components[0].restart_time) == ("closed", 10)
-
-
-def test_a_models_own_method_may_have_the_name_of_one_of_ours(story):
-    run = story(pair())
-    ocean, air = run.link("ocean"), run.link("air")
-
-    class Model:
-        def __eq__(self, other):
-            raise ValueError("as an array's truth does")
-
-        def reset(self):
-            put(ocean, ocean.next_time("out"))
-
-    Model().reset()
-    read(air, 0)
-
-
-@pytest.mark.parametrize("place", ["Session._commit", "Output._answered"])
-def test_a_handler_neither_puts_nor_waits_while_a_get_hears_of_an_earlier_put(story, place):
-    run = story(pair(air={"puts": True}) + model("plot", reads={"air": {}}))
-    air = run.link("air", broker="b1" if place == "Session._commit" else "elsewhere")
-    ocean, plot, refusals = run.link("ocean"), run.link("plot"), []
-
-    def handler():
-        for call in (partial(put, air, 10), lambda: air.next_time("out")):
-            with pytest.raises(gridlink.UsageError, match="inside another call"):
-                call()
-            refusals.append(call)
-
-    with air._lock:  # Or the progress thread might hear it first.
-        air.put("out", 0, {"x": values(0)}, wait=False)
-        striking(lambda name, *_: name == place, handler)
-        while not refusals:
-            with pytest.raises(gridlink.Timeout):
-                air.get("ocean", 0, timeout=0.1)
-    exchange(ocean, air, 0), put(air, 10)
-    read(plot, 0, 10, input="air")

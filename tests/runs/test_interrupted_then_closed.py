@@ -1,28 +1,20 @@
 """A job is told to end in the middle of a get, and its handler closes the link."""
 
-import sys
 from itertools import count
 
 import pytest
 
 from tests.runs import test_merges
 from tests.runs.stories import pair, put, read
+from tests.runs.test_calls_that_are_broken_off import raising, signalling
 from tests.runs.test_merges import AIR, LAND, SEA, Surfaces, merge
 
 
 def break_off_at_the_end(link, t):
     """The interrupt comes when the frame is whole, and the get has only to note its time."""
-
-    def trace(frame, *_):
-        if frame.f_code.co_name == "account":
-            raise KeyboardInterrupt
-
+    signalling(lambda name, *_: name == "Stopwatch.account", raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
-        sys.settrace(trace)
-        try:
-            link.get("ocean", t)
-        finally:
-            sys.settrace(None)
+        link.get("ocean", t)
 
 
 @pytest.mark.parametrize("delivery", ["direct", "bundled"])

@@ -1,6 +1,5 @@
-"""A signal handler may raise at any point of a put or a get. The call is then tried again."""
+"""A signal whose handler raises may come at any point of a call. The call is then tried again."""
 
-import gc
 import signal
 import sys
 from contextlib import contextmanager, suppress
@@ -20,26 +19,25 @@ READERS = (
 
 
 @contextmanager
-def interrupted_at(line):
-    """Raises KeyboardInterrupt at this line, counting those that Gridlink's own code runs."""
-    lines, struck = count(), []
+def interrupted_at(point):
+    """Sends SIGINT at this one of the points at which Python could run a handler in Gridlink."""
+    points, struck = count(), []
 
-    def trace(frame, event, _):
-        if "/gridlink/" not in frame.f_code.co_filename or frame.f_code.co_name == "<lambda>":
-            return None
-        if event == "line" and next(lines) == line:
+    def hook(frame, event, _):
+        is_point = event in ("call", "c_return") and "/gridlink/" in frame.f_code.co_filename
+        if is_point and next(points) == point:
             struck.append(f"{frame.f_code.co_filename}:{frame.f_lineno}")
-            raise KeyboardInterrupt
-        return trace
+            signal.raise_signal(signal.SIGINT)
 
-    with suppress(KeyboardInterrupt):
-        gc.disable()  # Python drops an error in the finalizer of another test's garbage.
-        sys.settrace(trace)
-        try:
+    usual = signal.signal(signal.SIGINT, signal.default_int_handler)
+    sys.setprofile(hook)
+    try:
+        with suppress(KeyboardInterrupt):
             yield struck
-        finally:
-            sys.settrace(None)
-            gc.enable()
+            assert not struck, "it was swallowed"
+    finally:
+        sys.setprofile(None)
+        signal.signal(signal.SIGINT, usual)
 
 
 @pytest.mark.parametrize("wait", [True, False])
@@ -53,10 +51,10 @@ def test_a_put_that_is_tried_again_with_other_values_has_one_version(story, wait
         for reader in readers:
             read(reader, t)
 
-    for line in count():
+    for point in count():
         quiet_step(), quiet_step()  # The short ways open again.
         t, receipt = next(times), None
-        with interrupted_at(line) as struck:
+        with interrupted_at(point) as struck:
             receipt = ocean.put("out", t, {"x": values(t)}, wait=wait)
             wait or receipt.wait()
         stands = t
@@ -70,7 +68,7 @@ def test_a_put_that_is_tried_again_with_other_values_has_one_version(story, wait
             check(reader.get("ocean", t, timeout=60), stands)
         if not struck:
             break
-    assert line > 20
+    assert point > 20
 
 
 @pytest.mark.parametrize("delivery", ["direct", "bundled"])
@@ -78,11 +76,11 @@ def test_a_get_that_did_not_return_is_still_unread(story, delivery):
     run = story(pair(air={"puts": True}, delivery=delivery))
     ocean, air = run.link("ocean"), run.link("air")
     times = count(0, 10)
-    for line in count():
+    for point in count():
         for _ in range(3):
             put(ocean, t := next(times))
             put(air, t)
-            with interrupted_at(line if _ == 2 else -1) as struck:
+            with interrupted_at(point if _ == 2 else -1) as struck:
                 frame = air.get("ocean", t, timeout=60)
             if struck:
                 assert air.next_time("ocean") == t, struck
@@ -90,7 +88,7 @@ def test_a_get_that_did_not_return_is_still_unread(story, delivery):
             check(frame, t)
         if not struck:
             break
-    assert line > 20
+    assert point > 20
 
 
 def test_large_steps_go_on_under_a_hail_of_signals(story):

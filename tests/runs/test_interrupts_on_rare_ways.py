@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 
 from tests.runs.stories import pair, put, read, values
-from tests.runs.test_calls_that_are_broken_off import striking
+from tests.runs.test_calls_that_are_broken_off import signalling
 
 ALARMS = {
     "interrupt": KeyboardInterrupt,
@@ -30,7 +30,7 @@ def broken_off(place, alarm, call, *arguments):
         strikes.append(alarm)
         raise alarm
 
-    striking(lambda name, event, _: (name, event) == place, handler)
+    signalling(lambda name, event, _: (name, event) == place, handler)
     try:
         call(*arguments)
     except type(alarm) as error:

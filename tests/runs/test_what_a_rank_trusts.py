@@ -147,7 +147,7 @@ def test_a_broker_that_has_no_descriptor_for_a_rank_s_segment_still_gets_its_put
         used = {int(path.name) for path in Path(f"/proc/{broker.pid}/fd").iterdir()}
         free = [number for number in range(max(used) + 3) if number not in used]
         broker.rlimit(resource.RLIMIT_NOFILE, (free[1], limits[1]))
-        session._attach()
+        session.attach()
         for _ in range(20):  # The broker may have used that descriptor for something else.
             session.attached or session.poller.wait(0.05)
         broker.rlimit(resource.RLIMIT_NOFILE, limits)

@@ -6,7 +6,7 @@ import pytest
 import gridlink
 from tests.harness import wait_until
 from tests.runs.stories import GRID, Pending, check, model, pair, put
-from tests.runs.test_calls_that_are_broken_off import raising, striking
+from tests.runs.test_calls_that_are_broken_off import raising, signalling
 from tests.runs.test_polling import poll, polled
 from tests.runs.test_redecompose import resume
 
@@ -70,9 +70,9 @@ def test_an_interrupted_get_of_the_initial_file_is_unread(early, leaving):
     air.get("ocean", 0)
 
     def at_its_end(name, event, _):
-        return (name, event) == ("Link.get", "c_return") and air._early["ocean"].next == 20
+        return (name, event) == ("EarlyReads.commit", "return")
 
-    striking(at_its_end, raising(KeyboardInterrupt))
+    signalling(at_its_end, raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         air.get("ocean", 10)
     wait_until(lambda: air.restart_time == 0 and not air._session.calls)
@@ -169,5 +169,5 @@ def test_next_time_does_not_spoil_a_merge_s_replay_whose_first_get_has_begun(sto
     last.fetch = interrupted
     with pytest.raises(KeyboardInterrupt):
         air.get("all", 0)
-    assert first.cursor.next == air.next_time("all") == 0
+    assert (first.cursor.next, air.next_time("all")) == (10, 0)
     check(air.get("all", 0), 0)

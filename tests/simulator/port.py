@@ -3,15 +3,19 @@
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import count
+from threading import get_ident
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from greenlet import getcurrent
 
 from gridlink.client import admin, join
+from gridlink.client.calls import turns
 from gridlink.client.net import caller, discovery, progress_thread
 from gridlink.client.net.poller import Connection
+from gridlink.util import signals
 from gridlink.wire.segment import RankSegment
+from tests.simulator import handlers
 from tests.simulator.clock import Thread, sleep
 from tests.simulator.memory import Memory
 
@@ -91,6 +95,7 @@ class Port:
         return file
 
     def sleep_on(self, words, at, value, seconds):
+        handlers.run()
         if words[at] == value:
             words.sleepers(at).append(thread := getcurrent())
             try:
@@ -112,6 +117,7 @@ class Port:
         if timeout > 0:
             if self._bell:
                 self._bell.arm(False)
+            handlers.run()
             self.poll(timeout)
         ready = self._ready()
         for channel, line in ready:
@@ -215,7 +221,9 @@ def simulated_system(network):
     swaps = {
         join: {"os": os, "socket": socket},
         discovery: {"os": os, "socket": socket},
-        progress_thread: {"threading": SimpleNamespace(Thread=_thread, RLock=_Lock)},
+        progress_thread: {"threading": SimpleNamespace(Thread=_thread)},
+        turns: {"threading": SimpleNamespace(RLock=_Lock, get_ident=get_ident)},
+        signals: {"held": handlers.Held(), "run_handlers": handlers.run},
         caller: {"time": time, "Poller": lambda folder, run: Port(network, window=1000)},
         admin: {
             "time": time,

@@ -1,4 +1,4 @@
-"""Stops a rank, or raises in it, at any point inside a call.
+"""Stops a rank, or sends it a signal, at any point inside a call.
 
 A point is where Python may switch threads or run a signal handler: the start of a function, or the
 return from one in C. A rank can also be stopped before each access to a shared word.
@@ -13,7 +13,7 @@ import gridlink
 from gridlink.client.input import Input
 from gridlink.client.link import Link
 from gridlink.client.net.session import Session
-from tests.simulator import memory
+from tests.simulator import handlers, memory
 
 _PACKAGE = str(Path(gridlink.__file__).parent)
 
@@ -71,6 +71,6 @@ def freeze_at(rank, within, number, then=lambda: None):
 
 def interrupt_at(rank, within, number):
     def interrupt():
-        raise Interrupt
+        handlers.strike(Interrupt())
 
     return _Probe(rank, within, number, interrupt, _PACKAGE)

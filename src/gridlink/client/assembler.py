@@ -8,7 +8,7 @@ from typing import Any, Literal
 import numpy as np
 
 from gridlink.client.budgets import budget, integrals
-from gridlink.client.frame import Frame, Out, check_out, copy_out
+from gridlink.client.frame import Frame
 from gridlink.client.frame_pool import Field, FramePool
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
@@ -182,14 +182,6 @@ class FrameAssembler:
         count = len(self._field_groups)
         parts = [blocks.split(each, count) for each in rows]
         return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)])
-
-    def check(self, t: int, out: Out) -> None:
-        """Raises UsageError unless `out` holds arrays that can be filled with the read's fields."""
-        check_out(out, self._forms)
-
-    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
-        """As the model gets it. Its own arrays are written only now that the frame is sound."""
-        return copy_out(frame, out)
 
     @in_standard_mode
     def _frame(self, t: int, layout: Layout, inboxes: list[list[Buffer]]) -> Frame:

@@ -1,7 +1,6 @@
 """Reads whose bundles the rank finds on its machine's board. `wire.inbox` has the layout."""
 
 from gridlink.client.net.session import Session
-from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.inbox import PENDING, READY, STATE, board_words
@@ -41,8 +40,7 @@ class BoardSource:
         self._stamp_at, self._stamp = at, stamp
         try:
             return self._inbox.views(words, line, place.bundles)
-        except (OSError, ValueError) as error:
-            pass_on_interrupt(error)
+        except (OSError, ValueError):
             return None
 
     def is_intact(self) -> bool:

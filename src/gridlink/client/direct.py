@@ -6,6 +6,7 @@ has announced every read so far; for any other read it turns to the holders.
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import cycle
 from typing import Any
@@ -18,7 +19,6 @@ from gridlink.config.coupling import Coupling
 from gridlink.plan import codec
 from gridlink.plan.packing import Packer
 from gridlink.plan.schedule import SendTable
-from gridlink.util.signals import pass_on_interrupt, suppress_os_errors
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer, SharedFile
 from gridlink.wire.shared_memory import Allocator, SharedMemory
@@ -80,8 +80,7 @@ class Sender:
             return connection.close()
         try:
             packer = Packer(message.coupling, codec.decode(body.data, SendTable))
-        except (ValueError, LookupError) as error:
-            pass_on_interrupt(error)
+        except (ValueError, LookupError):
             return connection.close()
         spec = message.coupling.input
         route = _Outgoing(connection, spec.every, spec.lag, spec.max_behind, packer, self.lanes)
@@ -133,8 +132,7 @@ class Sender:
         packer = route.packer
         try:
             rows = packer.pack({self._rank: piece.data})
-        except (ValueError, LookupError, TypeError, OverflowError) as error:
-            pass_on_interrupt(error)
+        except (ValueError, LookupError, TypeError, OverflowError):
             route.skipped = _MAX_SKIPPED
             return None
         if rows is piece.data:
@@ -144,7 +142,7 @@ class Sender:
         if packer.reads_one_piece:
             route.order = np.empty(packer.capacity, np.uint8), *packer.programs
             if packer.capacity >= LEAST_IN_FILE:
-                with suppress_os_errors():  # At the process's limits, the kernel has to copy.
+                with suppress(OSError):  # At the process's limits, the kernel has to copy.
                     route.ring = _ring(packer.capacity, route.max_behind)
         return Body(rows)
 

@@ -1,6 +1,7 @@
 """Arrays of other libraries, such as JAX and PyTorch, as numpy views of the same memory."""
 
-from collections.abc import Mapping
+import sys
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -33,12 +34,18 @@ def viewed_out(out: Any) -> Any:
     """For a get's `out`. The view of an immutable array is read-only, and so is refused."""
     if type(out) is dict and _PLAIN.issuperset(map(type, out.values())):
         return out
-    if not isinstance(out, Mapping):
-        return out
     for name, array in out.items():
         if _is_negated(array):
             raise UsageError(f'out["{name}"] is a negated view. Give its resolve_neg() instead.')
     return {name: viewed(array, f'out["{name}"]') for name, array in out.items()}
+
+
+def mark_changed(arrays: Iterable[Any]) -> None:
+    """As `copy_` does, so that autograd refuses a gradient that needs a tensor's earlier values."""
+    torch = sys.modules.get("torch")
+    for array in arrays:
+        if torch and isinstance(array, torch.Tensor) and not array.is_inference():
+            torch.autograd.graph.increment_version(array)
 
 
 def _is_negated(array: Any) -> bool:

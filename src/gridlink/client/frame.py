@@ -4,13 +4,9 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.client.dlpack import viewed_out
 from gridlink.client.frame_pool import Field as Field
-from gridlink.client.frame_pool import handed_over
-from gridlink.client.overlap import check_apart, claim_mask
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
@@ -125,53 +121,3 @@ class Frame(Mapping[str, Field]):
 def copy_of(fractions: Mapping[str, Floats], name: str) -> Floats:
     """For a frame whose fractions are made already. The model may change what it gets."""
     return fractions[name].copy()
-
-
-def check_out(out: Out, forms: Mapping[str, tuple[tuple[int, ...], np.dtype[Any]]]) -> None:
-    """Raises UsageError unless each array has its field's shape and dtype, and its own memory."""
-    if not isinstance(out, Mapping):
-        raise UsageError(f"out must map field names to arrays, not be {type(out).__name__}.")
-    written: dict[str, NDArray[Any]] = {}
-    for name, array in out.items():
-        if name not in forms:
-            raise UsageError(f'out has "{name}", but the fields are {list(forms)}.')
-        shape, dtype = forms[name]
-        if type(array) is not np.ndarray and any(
-            hasattr(array, a) for a in ("dims", "units", "unit")
-        ):
-            raise UsageError(
-                f'out["{name}"] has labels, which a get would not heed. Give a numpy array in the '
-                "order of the cells and the units of the run file, or use frame.to_xarray()."
-            )
-        if not (
-            isinstance(array, np.ndarray)
-            and array.shape == shape
-            and array.dtype == dtype
-            and array.flags.writeable
-        ):
-            found = f"{getattr(array, 'dtype', type(array).__name__)} {np.shape(array)}"
-            if isinstance(array, np.ndarray) and not array.flags.writeable:
-                found += " and read-only"
-            raise UsageError(
-                f'out["{name}"] must be a writable {dtype} array of shape {shape}, but is {found}.'
-            )
-        written[f'out["{name}"]'] = array
-        if isinstance(mask := np.ma.getmask(array), np.ndarray):
-            if not mask.flags.writeable:
-                raise UsageError(f'the mask of out["{name}"] is read-only, but a get sets it.')
-            written[f'the mask of out["{name}"]'] = mask
-    check_apart(written)
-
-
-def copy_out(frame: Frame, out: Out | None) -> Frame:
-    """Moves a finished frame's fields into the caller's arrays, as if they had been made there."""
-    if out is not None:
-        check_out(
-            out := viewed_out(out),
-            {name: (field.shape, field.dtype) for name, field in frame.items()},
-        )
-        for name, array in out.items():
-            claim_mask(f'out["{name}"]', array, vars(frame[name])["_mask"])
-        given = {name: handed_over(frame[name], array) for name, array in out.items()}
-        frame._fields = frame._fields | given
-    return frame

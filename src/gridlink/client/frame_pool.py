@@ -10,7 +10,7 @@ from itertools import groupby
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from gridlink.config.spec import FieldSpec
 from gridlink.plan.pieces import field_shape
@@ -37,15 +37,20 @@ def _masked(values: Any, missing: NDArray[Any]) -> Field:
     return values  # type: ignore[no-any-return]
 
 
-def handed_over(field: Field, array: NDArray[Any]) -> Field:
-    """The field, now in the caller's array."""
-    values, missing = np.asarray(array), vars(field)["_mask"]
-    values[...] = field.data
+def assign(array: NDArray[Any], values: ArrayLike, missing: ArrayLike) -> None:
+    """As `array[...] =`, but a hard mask is set too. It would keep an earlier read's cells."""
+    np.asarray(array)[...] = values
     if isinstance(array, np.ma.MaskedArray):
         if np.ma.getmask(array) is np.ma.nomask:
             array.mask = False
-        np.copyto(np.ma.getmaskarray(array), missing)  # `array.mask =` only adds to a hard one.
-    return _masked(values.view(_Bare), missing.copy())  # The pool's goes with other values.
+        np.ma.getmaskarray(array)[...] = missing
+
+
+def handed_over(field: Field, array: NDArray[Any]) -> Field:
+    """The field, now in the caller's array."""
+    missing = vars(field)["_mask"].copy()  # The pool's goes with other values.
+    assign(array, np.asarray(field), missing)
+    return _masked(np.asarray(array).view(_Bare), missing)
 
 
 class FrameBuffer:

@@ -27,11 +27,12 @@ def gathered(values: Any, what: str, depth: int = 0) -> Any:
     """What is no array of numbers is given back, for the writer to refuse."""
     if hasattr(values, "__dask_graph__"):
         values = values.compute()  # Its `__array__` drops the mask.
-    if not is_sequence(values):
-        return viewed(values, what)
-    if _NUMBERS.issuperset(map(type, values)):
-        return values
     try:
+        if not is_sequence(values):
+            values = viewed(values, what)
+            return np.asanyarray(values) if hasattr(values, "__array__") else values
+        if _NUMBERS.issuperset(map(type, values)):
+            return values
         if depth == _DEEPEST:
             raise ValueError("it is nested too deeply")
         return np.ma.stack([np.ma.asanyarray(gathered(each, what, depth + 1)) for each in values])

@@ -17,6 +17,7 @@ from gridlink.client.frame import Budget
 from gridlink.errors import PeerStalled, Timeout
 from gridlink.grids.cells import Cells
 from gridlink.plan.registration import LocalCells
+from gridlink.util import signals
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 
@@ -39,7 +40,7 @@ def cells_of_all_ranks(folder: RunFolder, component: str, grid: str) -> Cells:
         with suppress(Timeout):
             if cells := joined_cells(folder, component):
                 return cells[grid]
-        time.sleep(0.2)
+        signals.wait(time.sleep, 0.2)
     raise PeerStalled(f"This needs all of {component}'s ranks to have joined.", component)
 
 

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from math import inf
 
 import numpy as np
@@ -11,13 +12,13 @@ from gridlink.client.assembler import FrameAssembler, Layout
 from gridlink.client.bundled import BoardSource
 from gridlink.client.confirmation import Confirmation
 from gridlink.client.direct import DirectSource
-from gridlink.client.dlpack import viewed_out
-from gridlink.client.frame import Frame, Out
+from gridlink.client.frame import Frame
 from gridlink.client.net.poll import Delivered, Poll
 from gridlink.client.net.session import Session
-from gridlink.client.read_cursor import ReadCursor
+from gridlink.client.read_cursor import ReadCursor, ReadReceipt
 from gridlink.client.source import Source
 from gridlink.client.unit_conversion import assembler_for
+from gridlink.client.versions import of_its_time
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError, StepReleased, UsageError
 from gridlink.grids.arrays import Bools
@@ -25,7 +26,6 @@ from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import AssemblyPlan, RankSchedule
-from gridlink.util.signals import pass_on_interrupt, suppress_os_errors
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.segment import RankSegment
@@ -37,6 +37,9 @@ LEAST_TIMEOUT = 0.1
 
 
 class Input:
+    _is_whole = True
+    """It is no part of a merged input."""
+
     def __init__(
         self,
         session: Session,
@@ -116,16 +119,14 @@ class Input:
         oldest = coupling.round_up(restart_time) if coupling.checkpoint_every else m.ANY
         return min(oldest, self._kept)
 
-    def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
-        """It only checks `out`. The read is still unread, until `commit`."""
+    def fetch(self, time: int, began: float, timeout: float | None) -> Frame:
+        """The read is still unread, until `commit`."""
         if self._served and not self._served[0] <= time < self._served[1]:
             self._forget_schedule()
         session, source, frame = self._session, self._source, None
         deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
         if time != self.cursor.next:
             self._check_order(time, deadline)
-        if (out := viewed_out(out)) is not None and self._assembler:
-            self._assembler.check(time, out)
         self._confirmation.ask(self._name, time)
         if self._unconfirmed is not None:
             (attachment, built), self._unconfirmed = self._unconfirmed, None
@@ -134,24 +135,18 @@ class Input:
             until = began + min(source.trust, inf if timeout is None else timeout / 2)
             frame = self._from_source(source, time, until, deadline)
         if frame is None:
-            frame = self._from_holders(time, deadline, out)
+            frame = self._from_holders(time, deadline)
         self._unconfirmed, built_at = (session.attachment, frame), self._now()
         try:
             self._confirmation.wait(began, deadline, session.poll(self._name, time))
         finally:
             self.waited += self._now() - built_at
         self._next_frame = self._unconfirmed = None
-        return frame
+        read = self.coupling.input
+        return of_its_time(frame, read) if read.versions and self._is_whole else frame
 
-    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
-        assert self._assembler is not None
-        return self._assembler.hand_over(frame, out)
-
-    def commit(self, time: int) -> None:
-        """If the attachment has ended since `fetch`, the next one must have the read on record.
-
-        No timeout ends that wait, since the model's arrays have been written.
-        """
+    def commit(self, time: int) -> ReadReceipt:
+        """If the attachment has ended since `fetch`, the next one must have the read on record."""
         session, cursor, segment = self._session, self.cursor, self._vouching
         while not (session.attached and session.segment is segment and cursor.note(time)):
             session.wait(session.submit(m.Get(self._name, time), m.Okay))
@@ -161,6 +156,10 @@ class Input:
         cursor.passed(time)
         session.polls.pop(self._name, None)
         self.wants_building = self._builds_ahead
+        return cursor.receipt
+
+    def take_back(self, time: int) -> None:
+        self.cursor.take_back(time)
 
     def build_ahead(self) -> None:
         assembler, source, time = self._assembler, self._source, self.cursor.next
@@ -210,8 +209,7 @@ class Input:
         try:
             if frame is None or frame.time != time:
                 frame = self._assembler.frame(time, self._layout, rows)
-        except (ValueError, ConfigError) as error:
-            pass_on_interrupt(error)
+        except (ValueError, ConfigError):
             return None  # If the rows were sound, a delivery raises it again.
         session.poller.wait(0)
         if session.fatal or session.segment is not segment or not source.is_intact():
@@ -219,18 +217,18 @@ class Input:
         self._vouching = segment
         return frame if segment is None or segment.is_open(self.cursor.word) else None
 
-    def _from_holders(self, time: int, deadline: float, out: Out | None) -> Frame:
+    def _from_holders(self, time: int, deadline: float) -> Frame:
         """The holders may point back to the source."""
         direct = self._direct
         arrived = (lambda: direct.has(time) and self.cursor.is_saved()) if direct else None
-        delivery = self._fetch(time, deadline, out, arrived, board=True)
+        delivery = self._fetch(time, deadline, arrived, board=True)
         if delivery is None and (source := self._source) is not None:
             rows = source.await_rows(time, 0)
             frame = None if rows is None else self._build(source, time, rows)
             if frame is not None:
                 return frame
         if delivery is None:
-            delivery = self._fetch(time, deadline, out, None, board=False)
+            delivery = self._fetch(time, deadline, None, board=False)
         assert self._assembler is not None and delivery is not None
         self._vouching = self._session.segment
         return self._assembler.frame(time, "delivery", [delivery])
@@ -239,7 +237,6 @@ class Input:
         self,
         time: int,
         deadline: float,
-        out: Out | None,
         arrived: Callable[[], bool] | None,
         board: bool,
     ) -> Buffer | None:
@@ -256,14 +253,12 @@ class Input:
         reply, body, attachment = delivered
         if self._assembler is None:
             schedule = codec.decode(session.schedules[self._name].data, RankSchedule)
-            assembler = self._take_schedule(schedule)
-            if out is not None:
-                assembler.check(time, out)
+            self._take_schedule(schedule)
         if self._direct is not None:
             self._direct.connect(reply.addresses)
         elif reply.board and session.inbox and attachment == session.attachment:
             every, word = self.coupling.input.every, self.cursor.word
-            with suppress_os_errors():  # At the process's limits, the holders deliver.
+            with suppress(OSError):  # At the process's limits, the holders deliver.
                 self._source = BoardSource(session, session.inbox, reply.board, every, word)
         return body.data if body else None
 
@@ -291,7 +286,7 @@ class Input:
         own = Delivered(call.reply, call.body, call.attachment)
         return late if late and own.body is None else own
 
-    def _take_schedule(self, schedule: RankSchedule) -> FrameAssembler:
+    def _take_schedule(self, schedule: RankSchedule) -> None:
         part = schedule.part
         if part.fault:
             log.warning("%s %s", self.coupling.key, part.fault)
@@ -304,7 +299,6 @@ class Input:
         self._assembler = self._assembler_type()(self.coupling, schedule, self._registration)
         self._builds_ahead = ahead.pays(self._assembler)
         del self._session.schedules[self._name]
-        return self._assembler
 
     def _forget_schedule(self) -> None:
         """The read has other weights. As for a first get, the holders send its schedule."""

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike
 
 from gridlink.client.carryover import inherit
 from gridlink.client.direct import Sender, callee
-from gridlink.client.frame import Frame, Out, copy_out
+from gridlink.client.frame import Frame
 from gridlink.client.initial_budgets import AllCells, cells_of_all_ranks
 from gridlink.client.input import Input
 from gridlink.client.link import Link
@@ -42,6 +42,7 @@ from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration, grid_label, register
+from gridlink.util import signals
 from gridlink.util.file_errors import StrictPath
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -259,8 +260,9 @@ def enter(
             address = poller.listen(session.bootstrap.local_host(), name, sender.receive)
         join = m.Join(socket.gethostname(), os.getpid(), address, rank_carryover is not None)
         join.restart_time = session.restart_time
-        call = session.submit(join, m.Joined, rank_carryover or registered)
-        joined = session.wait(call, patience=patience)
+        with signals.held:
+            call = session.submit(join, m.Joined, rank_carryover or registered)
+            joined = session.wait(call, patience=patience)
         begins = _await_start(session, patience) if guest else None
         for input in joined.lapsed:  # The question follows its cursors.
             session.wait(session.submit(m.GetOldestRead(input), m.OldestRead))
@@ -370,7 +372,6 @@ def _initial(
     all_cells: AllCells | None,
     name: str,
     time: int,
-    out: Out | None,
     deadline: float,
 ) -> Frame:
     from gridlink.client.offline.initial import initial_frame
@@ -379,4 +380,4 @@ def _initial(
     coupling = inputs[name]
     grid, share = grids[coupling.input.grid]
     uncovered = partial(uncovered_cells, session, coupling, time, deadline)
-    return copy_out(initial_frame(coupling, grid, share, time, dated, all_cells, uncovered), out)
+    return initial_frame(coupling, grid, share, time, dated, all_cells, uncovered)

@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Hashable, Mapping
 from functools import cache, partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeGuard
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -27,6 +27,10 @@ if TYPE_CHECKING:
 
 _PLAIN = frozenset({np.ndarray, np.ma.MaskedArray})
 _ENCODING = frozenset({"_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"})
+
+
+def are_plain(fields: object) -> TypeGuard[Mapping[str, ArrayLike]]:
+    return type(fields) is dict and _PLAIN.issuperset(map(type, fields.values()))
 
 
 class Labels:
@@ -61,7 +65,7 @@ class Labels:
 
     def plain(self, output: str, fields: object, t: int) -> Mapping[str, ArrayLike]:
         """The fields of a put, in the order of the rank's cells."""
-        if type(fields) is dict and _PLAIN.issuperset(map(type, fields.values())):
+        if are_plain(fields):
             return fields
         if not isinstance(fields, Mapping):
             raise UsageError(

@@ -14,6 +14,7 @@ from gridlink.client.net.discovery import STARTED_BY
 from gridlink.config.cuts import own_program
 from gridlink.config.spec import RunSpec
 from gridlink.errors import GridlinkError, PeerStalled, Timeout
+from gridlink.util import signals
 from gridlink.wire.folder import RunFolder
 
 
@@ -103,7 +104,7 @@ def await_gates(
         if (waited := time.monotonic() - began) >= min(timeout, run.stalled):
             kind = Timeout if timeout < run.stalled else PeerStalled
             raise kind(f"{shut[0]} has yet to join this job, and may need a wider mask.", shut[0])
-        time.sleep(min(0.1, timeout - waited))
+        signals.wait(time.sleep, min(0.1, timeout - waited))
 
 
 def _remove(*files: Path) -> None:

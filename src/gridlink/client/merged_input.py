@@ -6,23 +6,23 @@ next try. If the rank dies there, the brokers still keep each part's last read.
 
 from collections.abc import Mapping
 from math import inf
-from typing import Any
 
 import numpy as np
 
-from gridlink.client.dlpack import viewed_out
-from gridlink.client.frame import Frame, Out, check_out, copy_out
+from gridlink.client.frame import Frame
 from gridlink.client.input import LEAST_TIMEOUT, Input
 from gridlink.client.merger import Merger, PartAssembler
+from gridlink.client.read_cursor import ReadReceipt
 from gridlink.client.versions import of_its_time
 from gridlink.config.coupling import MergedCoupling
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Bools
-from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import LocalCells
 
 
 class PartInput(Input):
+    _is_whole = False
+
     @property
     def assembler(self) -> PartAssembler:
         """Once it has made a get."""
@@ -54,11 +54,6 @@ class MergedCursor:
         self.held: dict[str, int] = {}
         """Of a get that has not returned: the parts that have their frames, and of which time."""
 
-    @property
-    def receipt(self) -> tuple[Any, int, int]:
-        """The last part's stands for the get. The others may repeat their reads if it must."""
-        return [*self._parts.values()][-1].cursor.receipt
-
     def send(self) -> None:
         for part in self._parts.values():
             part.cursor.send()
@@ -76,12 +71,10 @@ class MergedCursor:
         for part in self._parts.values():
             part.cursor.take_back(time)
 
-    def broken_off(self) -> dict[str, int]:
-        cursors = (part.cursor for part in self._parts.values())
-        return {name: time for cursor in cursors for name, time in cursor.broken_off().items()}
-
 
 class MergedInput:
+    wants_building = False
+
     def __init__(
         self, coupling: MergedCoupling, parts: Mapping[str, PartInput], share: LocalCells
     ) -> None:
@@ -90,10 +83,6 @@ class MergedInput:
         self.early_unread = min(part.early_unread for part in parts.values())
         self.finished, self.offered = self._last.finished, self._last.offered
         self._merger: Merger | None = None
-        self._forms = {
-            name: (field_shape(spec, share.places.shape), np.dtype(spec.dtype))
-            for name, spec in coupling.fields.items()
-        }
 
     @property
     def waited(self) -> float:
@@ -138,33 +127,32 @@ class MergedInput:
     def oldest_kept(self) -> int:
         return max(part.oldest_kept for part in self.parts.values())
 
-    def fetch(self, time: int, began: float, timeout: float | None, out: Out | None) -> Frame:
+    def fetch(self, time: int, began: float, timeout: float | None) -> Frame:
         """Each part but the last is read as it comes, since the next may depend on its credit."""
         cursor = self.cursor
-        if out is not None and not self.coupling.input.versions:
-            check_out(out := viewed_out(out), self._forms)
         if time != cursor.next:
             self._check_first(time, began, timeout)
         for name, part in self.parts.items():
             if cursor.held.get(name) != time:
                 cursor.held.pop(name, None)
-                part.fetch(time, began, timeout, None)
+                part.fetch(time, began, timeout)
                 if part is not self._last:
-                    part.commit(time)
-                    words, at, unread = part.cursor.receipt
+                    words, at, unread = part.commit(time)
                     words[at], cursor.held[name] = unread, time
         if self._merger is None:
             assemblers = [part.assembler for part in self.parts.values()]
             self._merger = Merger(self.coupling, self._share, assemblers)
-        return self._merger.merge(time)
+        frame, read = self._merger.merge(time), self.coupling.input
+        return of_its_time(frame, read) if read.versions else frame
 
-    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
-        read = self.coupling.input
-        return of_its_time(frame, read, out) if read.versions else copy_out(frame, out)
-
-    def commit(self, time: int) -> None:
-        self._last.commit(time)
+    def commit(self, time: int) -> ReadReceipt:
+        """The last part's stands for the get. The others may repeat their reads if it must."""
+        receipt = self._last.commit(time)
         self.cursor.next, self.cursor.held = time + self.coupling.input.every, {}
+        return receipt
+
+    def take_back(self, time: int) -> None:
+        self.cursor.take_back(time)
 
     def _check_first(self, time: int, began: float, timeout: float | None) -> None:
         """Before a life's first read. A guest's parts may begin at different times."""

@@ -187,7 +187,7 @@ class Merger:
         return block
 
     def _follow(self, masks: list[Masks]) -> None:
-        """An interrupt may come at any point, so what is out of date is first forgotten."""
+        """What is out of date is first forgotten, in case memory runs out."""
         self._masks, self._blends, self._programs = [], {}, []
         if (numbers := [each and each[0] for each in masks]) != self._numbers:
             self._numbers = []

@@ -5,11 +5,9 @@ from typing import Any
 import numpy as np
 
 from gridlink.client.assembler import FieldGroupAssembler, FrameAssembler, Layout
-from gridlink.client.frame import Budget, Frame, Out, check_out
-from gridlink.client.versions import of_its_time, served_names
+from gridlink.client.frame import Budget, Frame
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
-from gridlink.config.versions import version_at
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
 from gridlink.regrid.blocks import Buffer
@@ -17,10 +15,8 @@ from gridlink.regrid.float_mode import in_standard_mode
 
 
 def assembler_for(spec: InputSpec) -> type[FrameAssembler]:
-    if spec.versions:
-        return VersionedAssembler
     touched = any(read.conversion or isinstance(read.fill, float) for read in spec.fields.values())
-    return ConvertingAssembler if touched else FrameAssembler
+    return ConvertingAssembler if touched or spec.versions else FrameAssembler
 
 
 class ConvertingAssembler(FrameAssembler):
@@ -63,15 +59,3 @@ class ConvertingAssembler(FrameAssembler):
                 for name, (sent, received) in budgets.items()
             }
         return frame
-
-
-class VersionedAssembler(ConvertingAssembler):
-    """For an input whose fields were edited: each frame has those of its own time."""
-
-    def check(self, t: int, out: Out) -> None:
-        read, start = self._coupling.input, self._coupling.window(t)[0]
-        forms = {name: self._forms[own] for name, own in served_names(read, start).items()}
-        check_out(out, self._forms | forms if version_at(read, start) else forms)
-
-    def hand_over(self, frame: Frame, out: Out | None) -> Frame:
-        return of_its_time(frame, self._coupling.input, out)

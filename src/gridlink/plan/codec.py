@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.regrid.blocks import Buffer
-from gridlink.util.signals import is_foreign
 
 T = TypeVar("T")
 
@@ -29,8 +28,6 @@ def decode(buffer: bytes | memoryview | Buffer, type: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(data, type=type, dec_hook=_to_array)
     except (msgspec.DecodeError, RecursionError, zlib.error) as error:
-        if error.__cause__ and is_foreign(error.__cause__):  # msgspec wraps a signal handler's too.
-            raise error.__cause__ from None
         raise ValueError(f"not a valid {type.__name__}: {error}") from error
 
 

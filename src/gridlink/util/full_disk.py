@@ -7,6 +7,8 @@ from collections.abc import Callable
 from math import inf
 from pathlib import Path
 
+from gridlink.util import signals
+
 log = logging.getLogger(__name__)
 _FULL = errno.ENOSPC, errno.EDQUOT
 _REMINDER_SECONDS = 60
@@ -40,7 +42,7 @@ def when_there_is_room(
                         "there is room.",
                         *(who, folder, error.strerror),
                     )
-                time.sleep(0.5)
+                signals.wait(time.sleep, 0.5)
     finally:
         if told is not None:
             explain("")

@@ -46,7 +46,6 @@ typedef struct {
     Body *body;
     size_t lacking;
     bool cold; /* nobody will read that body soon */
-    bool receiving; /* wherever that calls Python, a signal's handler may call it again */
     int reuse, patience;
     int awaited; /* bytes that must come before the socket counts as readable, or 0 for any */
     PyObject *spares[SPARES];

@@ -3,13 +3,13 @@
 import hmac
 import os
 import socket
+from contextlib import suppress
 from functools import partial
 from math import inf
 from typing import Any, NoReturn
 
 import msgspec
 
-from gridlink.util.signals import pass_on_interrupt, suppress_os_errors
 from gridlink.wire._frames import Frames
 from gridlink.wire._frames import Refused as Refused
 from gridlink.wire.body import Body, SharedFile
@@ -52,7 +52,7 @@ class Channel(Frames):
     def give_up_sending(self) -> None:
         """Nothing may follow half a frame. Reading finds the end, after the other's last words."""
         self.unsent.clear()
-        with suppress_os_errors():
+        with suppress(OSError):
             self.sock.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
@@ -61,10 +61,9 @@ class Channel(Frames):
         self.unsent.clear()
 
     def raise_for(self, error: BaseException) -> NoReturn:
-        """For the decoder's errors. A run's settings run Python, and so may a signal's handler."""
+        """For the decoder's errors."""
         if not isinstance(error, Exception):
             raise error
-        pass_on_interrupt(error.__cause__ or error)  # msgspec wraps some kinds.
         raise Refused(f"a malformed message: {error}")
 
     def _read_with_file(self, view: memoryview) -> int:

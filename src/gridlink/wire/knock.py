@@ -14,7 +14,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
@@ -46,10 +45,8 @@ class _Handshake:
 
     def hear(self, length: int) -> bool:
         """True once so many bytes have been said in all, and the last of them prove the rest."""
-        if (lacking := length - len(self.said)) <= 0:
-            raise ConnectionResetError("a signal's handler has gone on with the greeting")
         with suppress(BlockingIOError):
-            if not (data := self._sock.recv(lacking, socket.MSG_DONTWAIT)):
+            if not (data := self._sock.recv(length - len(self.said), socket.MSG_DONTWAIT)):
                 raise ConnectionResetError("closed by the other end")
             self.said += data
         if not _MAGIC.startswith(self.said[: len(_MAGIC)]):
@@ -78,8 +75,7 @@ class CallerChannel(Channel):
         if not self._handshake.said:
             try:
                 callee = self.sock.getpeername()
-            except OSError as error:
-                pass_on_interrupt(error)
+            except OSError:
                 return False  # It is connecting, or has failed to, which reading finds.
             self._handshake.say(_MAGIC + _packed(callee) + os.urandom(_NONCE))
         return True

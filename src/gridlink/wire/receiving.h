@@ -219,11 +219,8 @@ static bool read_frames(Frames *self, PyObject *read, PyObject *found) {
 
 static PyObject *receive(Frames *self, PyObject *const *args, Py_ssize_t count) {
     if (self->lent) return PyList_New(0);
-    if (self->receiving) return refuse("a read inside a read"), NULL;
     if (self->message && !self->lacking) return refuse("a spoilt frame"), NULL;
     PyObject *found = PyList_New(0), *read = count ? args[0] : NULL;
-    self->receiving = true;
     if (found && !(self->lacking ? read_body : read_frames)(self, read, found)) Py_CLEAR(found);
-    self->receiving = false;
     return found;
 }

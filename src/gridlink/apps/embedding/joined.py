@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import combinations, product
 from typing import Any, NamedTuple
 
@@ -60,7 +61,7 @@ def _validity(frame: Frame, bundle: _Bundle, name: str, what: str) -> NDArray[An
     return frame.fraction(name)
 
 
-def _refuse_unequal(frame: Frame, bundle: _Bundle) -> None:
+def _refuse_unequal(bundle: _Bundle, frame: Frame) -> Frame:
     for what, *names in bundle.shared:
         one, other = (_validity(frame, bundle, name, what) for name in names)
         if not np.array_equal(one, other):
@@ -68,6 +69,7 @@ def _refuse_unequal(frame: Frame, bundle: _Bundle) -> None:
                 f'fields "{names[0]}" and "{names[1]}" differ in `{what}`, but share one array '
                 "for it. Give each its own."
             )
+    return frame
 
 
 def _sharing(arrays: Arrays) -> list[tuple[str, str]]:
@@ -117,24 +119,11 @@ class Joined:
         return self._receipts.get(output, 0)
 
     def get(self, input: str, t: int, fields: list[Field], timeout: float | None) -> None:
-        bundle, before = self._bundle("get", input, t, fields), list[tuple[Any, Any]]()
+        bundle = self._bundle("get", input, t, fields)
+        keep, deliver = partial(_refuse_unequal, bundle), partial(self._deliver, input, bundle)
+        self.link.get(input, t, timeout, bundle.in_place or None, keep=keep, deliver=deliver)
 
-        def keep(frame: Frame) -> Frame:
-            """A rank that dies in here has not read."""
-            _refuse_unequal(frame, bundle)
-            for arrays in (bundle.copied, bundle.valid, bundle.fractions):
-                before.extend((array, array.copy("K")) for array in arrays.values())
-            self._deliver(input, frame, bundle)
-            return frame
-
-        try:
-            self.link.get(input, t, timeout, bundle.in_place or None, keep=keep)
-        except BaseException:
-            for array, copy in before:  # The link restores those that it has written.
-                np.copyto(array, copy)
-            raise
-
-    def _deliver(self, input: str, frame: Frame, bundle: _Bundle) -> None:
+    def _deliver(self, input: str, bundle: _Bundle, frame: Frame) -> None:
         for name, values in bundle.copied.items():
             values[...] = _field(frame, bundle, name)  # its data, which is NaN where it is missing
         for name, fill in bundle.fills.items():
@@ -239,8 +228,6 @@ class Joined:
             _refuse_mixed_uses(bundle)
             for what, arrays in (("valid", bundle.valid), ("fraction", bundle.fractions)):
                 bundle.shared += [(what, *names) for names in _sharing(arrays)]
-        if bundle.shared:  # Its get may be refused, so nothing is written until the frame is seen.
-            bundle.copied, bundle.in_place = bundle.values, {}
         return bundle
 
     def _add(self, bundle: _Bundle, given: Field, spec: FieldSpec, cells: tuple[int, ...]) -> None:

@@ -103,8 +103,6 @@ class ShardState(Struct):
                 for cursor in member.cursors.values():
                     cursor.in_doubt = False
             elif isinstance(write, m.Close):
-                for name in write.broken_off.keys() & member.cursors.keys():
-                    member.cursors[name].take_back(write.broken_off[name])
                 for name in write.early.keys() & member.cursors.keys():
                     member.cursors[name].early = write.early[name]
                 self.close(member)

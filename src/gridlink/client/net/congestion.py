@@ -8,7 +8,6 @@ send it again. See journal/separate-machines.md.
 import socket
 import struct
 
-from gridlink.util.signals import pass_on_interrupt
 from gridlink.wire.body import Body
 
 _TCP_INFO = struct.Struct("68xI76xI8xQ")
@@ -45,6 +44,5 @@ class Congestion:
             self._fast = rate > _FAST or sock.getsockname()[0] == sock.getpeername()[0]
             late = usual > max(_QUEUED, _TIMES_THE_LEAST * least)
             return bool(late and self._pieces > _TRIALS and not self._fast)
-        except OSError as error:  # It is broken, as sending will find.
-            pass_on_interrupt(error)
+        except OSError:  # It is broken, as sending will find.
             return False

@@ -2,10 +2,10 @@
 
 import os
 import socket
+from contextlib import suppress
 from dataclasses import dataclass
 
 from gridlink.errors import ConfigError
-from gridlink.util.signals import suppress_os_errors
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest, local_address
 
 RunPlace = str | os.PathLike[str] | RunFolder | None
@@ -124,7 +124,7 @@ class RunLocator:
     def machine(self) -> str | None:
         """Brokers on this machine are reached through shared memory."""
         card = None
-        with suppress_os_errors():
+        with suppress(OSError):
             card = self.home_card()
         return card.machine if card and card.host == socket.gethostname() else None
 
@@ -133,7 +133,7 @@ class RunLocator:
 
         A folder that cannot be read just now has none, and is looked at again by the next attempt.
         """
-        with suppress_os_errors():
+        with suppress(OSError):
             return self._address(attempt)
         return None
 
@@ -154,7 +154,7 @@ class RunLocator:
         return card.address if card else None
 
     def stopped(self) -> bool:
-        with suppress_os_errors():
+        with suppress(OSError):
             return self.folder.stopped_file.exists()
         return False
 

@@ -9,7 +9,6 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import Placement, not_back
 from gridlink.wire.report import Failure
-from gridlink.wire.segment import RankSegment
 
 R = TypeVar("R", bound=m.Reply)
 
@@ -17,19 +16,11 @@ R = TypeVar("R", bound=m.Reply)
 class PendingCall(Generic[R]):
     __slots__ = (
         *("answered", "attachment", "body", "connection", "expects", "failure", "message"),
-        *("displaced", "reply", "raised", "segment", "sent", "taken", "why"),
+        *("reply", "raised", "sent", "taken", "why"),
     )
 
-    def __init__(
-        self,
-        message: m.Call | m.Request,
-        expects: type[R],
-        body: Body | None,
-        segment: RankSegment | None = None,
-    ) -> None:
+    def __init__(self, message: m.Call | m.Request, expects: type[R], body: Body | None) -> None:
         self.message, self.expects, self.body = message, expects, body
-        self.segment = segment
-        """Where a put's slot is. A signal's handler may attach anew before the put is sent."""
         self.attachment = 0
         """The one on which it was last sent."""
         self.connection: Connection | None = None
@@ -38,11 +29,9 @@ class PendingCall(Generic[R]):
         self.reply: R | None = None
         self.failure: Failure | None = None
         self.raised: Failure | None = None
-        """What a put's wait ended in, for its receipt. An interrupt may have hidden that."""
+        """What a put's wait ended in, for its receipt."""
         self.taken = False
         """A broker has said that it is in hand."""
-        self.displaced = False
-        """A call from a signal's handler has taken its place with the near holder."""
         self.why = ""
         self.answered: Callable[[], None] | None = None
 

@@ -17,14 +17,13 @@ class ProgressThread:
     def __init__(
         self,
         session: Session,
+        lock: "threading.RLock",
         busy: Callable[[], bool],
-        recover: Callable[[], None],
         idle: Callable[[], None],
     ) -> None:
-        """`busy` says whether something is still on its way. `recover` is called first
-        whenever the thread wakes, and `idle` last."""
-        self._session, self._busy, self._recover, self._idle = session, busy, recover, idle
-        self.lock = threading.RLock()
+        """`busy` says whether something is still on its way. `idle` is called at each round."""
+        self._session, self._busy, self._idle = session, busy, idle
+        self._lock = lock
         self.minding = False
         """Whether something was on its way at the last look."""
         self._waker = session.poller.waker()
@@ -53,12 +52,11 @@ class ProgressThread:
         tend_at = poller.now() + _ROUND
         while True:
             self._waker.wait(_ROUND / 10 if self.minding else _ROUND)
-            if not self.lock.acquire(blocking=False):
+            if not self._lock.acquire(blocking=False):
                 continue
             try:
                 if self._stopped:
                     return self._waker.close()
-                self._recover()
                 poller.wait(0)
                 if poller.now() >= tend_at:
                     tend_at = poller.now() + _ROUND
@@ -66,7 +64,7 @@ class ProgressThread:
                 self._idle()
                 self.mind()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.
-                session.torn, self.minding = True, False
+                self.minding = False
                 self._waker.arm(False)
             finally:
-                self.lock.release()
+                self._lock.release()

@@ -1,9 +1,8 @@
 """What a rank's progress thread sleeps on."""
 
+from contextlib import suppress
 from select import EPOLLIN, EPOLLONESHOT, epoll
 from socket import MSG_NOSIGNAL, socketpair
-
-from gridlink.util.signals import pass_on_interrupt, suppress_os_errors
 
 
 class Waker:
@@ -19,13 +18,11 @@ class Waker:
 
     def arm(self, armed: bool = True) -> None:
         self.armed = armed
-        try:
+        with suppress(OSError, ValueError):  # Another thread may have closed the link.
             self._epoll.modify(self._descriptor, armed * (EPOLLIN | EPOLLONESHOT))
-        except (OSError, ValueError) as error:  # Another thread may have closed the link.
-            pass_on_interrupt(error)
 
     def ring(self) -> None:
-        with suppress_os_errors():
+        with suppress(OSError):
             self._rung.send(b"!", MSG_NOSIGNAL)
 
     def wait(self, timeout: float) -> None:

@@ -13,10 +13,9 @@ from typing import Any
 
 import numpy as np
 
-from gridlink.client.backup import Backup
-from gridlink.client.frame import Frame, Out, copy_out
+from gridlink.client.frame import Frame, Out
 from gridlink.client.labels import Labels
-from gridlink.client.link import Keep, Link, Receipt, unchanged
+from gridlink.client.link import Deliver, Keep, Link, Receipt, unchanged
 from gridlink.client.model_time import model_time
 from gridlink.client.net.discovery import REPLAY_FROM, find_rank
 from gridlink.client.offline.merges import (
@@ -28,6 +27,7 @@ from gridlink.client.offline.merges import (
 from gridlink.client.offline.playback import Playback
 from gridlink.client.offline.recording import adopt, read_label, sign, write_label
 from gridlink.client.offline.reels import CountedTrack, Sent, Track, of_counted, take_back
+from gridlink.client.out.arrays import OutArrays, forms_of
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
@@ -106,8 +106,8 @@ class RecordingLink(Link):
                         f'"{field}" lies along other axes. Record into another folder.'
                     )
 
-    def _coverage(self, coupling: Coupling) -> Floats:
-        found, share = super()._coverage(coupling), self._shares[coupling.input.grid]
+    def _coverage(self, input: str, coupling: Coupling) -> Floats:
+        found, share = super()._coverage(input, coupling), self._shares[coupling.input.grid]
         self._write(partial(record_coverage, self._root, coupling, share, found))
         return found
 
@@ -119,6 +119,7 @@ class RecordingLink(Link):
         out: Out | None = None,
         *,
         keep: Keep = unchanged,
+        deliver: Deliver = unchanged,
     ) -> Frame:
         deadline = inf if timeout is None else clock.monotonic() + timeout
 
@@ -129,11 +130,9 @@ class RecordingLink(Link):
                 self._noted.add(input)
             for reel in self._reels[input]:
                 self._write(partial(reel.write, frame), deadline)
-            backup.take(out)
-            return keep(copy_out(frame, out))  # Only now, since its arrays may overlap.
+            return keep(frame)
 
-        with Backup() as backup:
-            return super().get(input, t, timeout, keep=record)
+        return super().get(input, t, timeout, out, keep=record, deliver=deliver)
 
     def _write(self, write: Callable[[], None], deadline: float = inf) -> None:
         with _writing(self._root, deadline):
@@ -187,7 +186,9 @@ class ReplayLink(Link):
         with self._step("put", output, t, self._outputs, "output") as (sink, time):
             arrays = self._labels.plain(output, fields, time)
             sink.writer.write(arrays, np.empty(sink.writer.capacity, np.uint8), [])
-        return None if wait else Receipt(lambda: None)
+        receipt = None if wait else Receipt(lambda: None)
+        self._next[output] = time + sink.period
+        return receipt
 
     def get(
         self,
@@ -197,14 +198,18 @@ class ReplayLink(Link):
         out: Out | None = None,
         *,
         keep: Keep = unchanged,
+        deliver: Deliver = unchanged,
     ) -> Frame:
-        with (
-            Backup() as backup,
-            self._step("get", input, t, self._inputs, "input") as (playback, time),
-        ):
-            backup.take(out)
-            frame = keep(copy_out(playback.frame(time), out))
-            return self._labels.named(frame, self.couplings[input])
+        with self._step("get", input, t, self._inputs, "input") as (playback, time):
+            coupling = self.couplings[input]
+            frame = keep(self._labels.named(playback.frame(time), coupling))
+            if out is not None:
+                arrays = OutArrays(out, forms_of(coupling, self.cell_shapes), edited=True)
+                arrays.check(frame)
+                arrays.fill(frame)
+            deliver(frame)
+        self._next[input] = time + coupling.input.every  # No handler runs after this.
+        return frame
 
     def checkpoint(self, t: Any) -> None:
         self._restart_time = max(self._restart_time, model_time(self.run, t))
@@ -240,10 +245,8 @@ class ReplayLink(Link):
         every, first = self.couplings[input].input.every, self.couplings[input].first
         return found if self._next.get(input, first) - every >= first else None
 
-    @contextmanager
-    def _sole_turn(self) -> Iterator[None]:
-        with self._lock:
-            yield
+    def _leave(self) -> None:
+        self.close()
 
     def detach(self) -> None:
         """A recording is kept in any case."""
@@ -254,7 +257,7 @@ class ReplayLink(Link):
     def abort(self, error: BaseException | None = None) -> None:
         self._closed = True
 
-    def _coverage(self, coupling: Coupling) -> Floats:
+    def _coverage(self, input: str, coupling: Coupling) -> Floats:
         return recorded_coverage(self.folder.path, coupling, self._shares[coupling.input.grid])
 
     def _every(self, name: str) -> int:
@@ -266,15 +269,11 @@ class ReplayLink(Link):
         self, call: str, name: str, t: Any, known: Mapping[str, Any], kind: str
     ) -> Iterator[tuple[Any, int]]:
         """Holds the model to the order that a coupled run would."""
-        try:
-            with self._lock:
-                stream, time = self._find(name, known, kind), model_time(self.run, t)
-                if not self.due(name, time) or time != self._next.get(name, time):
-                    raise UsageError(f"the next step is at t={self.next_time(name)}.")
-                yield stream, time
-                self._next[name] = time + self._every(name)
-        except GridlinkError as error:
-            raise self._placed(error, call, name, t) from None
+        with self._naming(call, name, t), self._lock:
+            stream, time = self._find(name, known, kind), model_time(self.run, t)
+            if not self.due(name, time) or time != self._next.get(name, time):
+                raise UsageError(f"the next step is at t={self.next_time(name)}.")
+            yield stream, time
 
 
 def _any_rank(component: str) -> int:

@@ -1,7 +1,5 @@
 """Arrays that cannot all be filled, since they share memory."""
 
-import gc
-from collections import Counter
 from collections.abc import Mapping
 from typing import Any
 from weakref import WeakValueDictionary, finalize
@@ -14,7 +12,7 @@ from numpy.typing import NDArray
 from gridlink.errors import UsageError
 from gridlink.wire.reuse import is_unused
 
-_OWNS_MASK = "_gridlink_owns_mask"
+_CLAIM = "_gridlink_claim"
 """An attribute of a masked array. Unlike numpy's `sharedmask`, it does not pass on to `-array`."""
 _filled: dict[tuple[int, int], WeakValueDictionary[tuple[int, int], NDArray[Any]]] = {}
 """For each mask, the living values that gets have filled under it. Keys are bounds in memory."""
@@ -40,70 +38,40 @@ def check_apart(arrays: Mapping[str, NDArray[Any]]) -> None:
 
 
 def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> None:
-    """Raises UsageError if setting the array's mask would change one that is not its own."""
-    if not (isinstance(array, np.ma.MaskedArray) and array.size):
+    """Raises UsageError if setting a masked array's mask would change one that is not its own.
+
+    An array is examined until its mask is found to be its own. Views of it may be taken after that.
+    """
+    state, is_borrowed = vars(array), False
+    if state["_mask"] is np.ma.nomask or not array.size:
+        state[_CLAIM] = 0, (0, 0)  # The one that it will get is its own.
         return
-    if np.ma.getmask(array) is np.ma.nomask:
-        vars(array)[_OWNS_MASK] = True  # The one that it will get is its own.
-        return
-    is_borrowed = _borrows_mask(array)  # before this function refers to the mask
-    mask = np.ma.getmaskarray(array)
-    key, own = byte_bounds(mask), byte_bounds(array)
-    if key not in _filled:
-        finalize(_owner(mask), _filled.pop, key, None)
-    users = _filled.setdefault(key, WeakValueDictionary())
-    others = set(users) - {own}
-    if (is_borrowed or others) and (mask != missing).any():
-        del mask
-        if others or not _only_views_share_mask(array):
-            raise UsageError(
-                f"{name} shares its mask with another array, which this read would change. Use "
-                "its .copy(). If the other is meant to change, give array[...]."
-            )
-        vars(array)[_OWNS_MASK] = True
-    users[own] = _owner(array)
+    mask_id, key = state.get(_CLAIM, (0, None))
+    if mask_id != id(state["_mask"]) or key not in _filled:
+        is_borrowed = _CLAIM not in state and _borrows_mask(array)
+        if (key := byte_bounds(state["_mask"])) not in _filled:
+            finalize(_owner(state["_mask"]), _filled.pop, key, None)
+        _filled.setdefault(key, WeakValueDictionary())[byte_bounds(array)] = _owner(array)
+        if not is_borrowed:
+            state[_CLAIM] = id(state["_mask"]), key
+    if (is_borrowed or len(_filled[key]) > 1) and (state["_mask"] != missing).any():
+        _filled[key].pop(byte_bounds(array), None)
+        if not is_borrowed:
+            state[_CLAIM] = 0, (0, 0)
+        raise UsageError(
+            f'out["{name}"] shares its mask with another array, which this read would change. Use '
+            "its .copy(). If the other is meant to change, as a view of it is, give array[...]."
+        )
 
 
 def _borrows_mask(array: NDArray[Any]) -> bool:
-    """Whether it was made with `mask=land`, or as `-sst`, and that still exists. Neither copies.
-
-    A mask that nothing else refers to is marked as the array's own, so views may be taken later.
-    """
-    state, base = vars(array), array.base
-    if state.get(_OWNS_MASK) or _may_be_a_view(array):
+    """Whether anything else refers to its mask, as after `mask=land` or `-sst`. Neither copies."""
+    if _may_be_a_view(array):
         return False
-    held = [state["_mask"], state["_mask"].base]
-    if held[1] is not None and held[1] is base:
+    held = [vars(array)["_mask"], vars(array)["_mask"].base]
+    if held[1] is not None and held[1] is array.base:
         return False  # A frame's field, whose values and mask lie in one buffer.
-    is_alone = is_unused(held, 0, own_views=1) and (held[1] is None or is_unused(held, 1, 1))
-    state[_OWNS_MASK] = is_alone
-    return not is_alone
-
-
-def _only_views_share_mask(array: NDArray[Any]) -> bool:
-    """Whether masked arrays of the same values account for every reference to its mask.
-
-    `big.squeeze()` may not refer to `big`, so this searches the whole process, and is the last
-    resort before a refusal. An array that it misses, as after `gc.freeze()`, counts as a stranger.
-    """
-    held, references = _masks_of_views(array)
-    return all(is_unused(held, k, references[id(held[k])]) for k in range(len(held)))
-
-
-def _masks_of_views(array: NDArray[Any]) -> tuple[list[object], Counter[int]]:
-    """Those masks and their bases, and by `id` how often the arrays and masks refer to each."""
-    held: list[object] = []
-    owner, references = _owner(np.ma.getmaskarray(array)), Counter[int]()
-    for view in {id(each): each for each in [array, *gc.get_referrers(type(array))]}.values():
-        mask = vars(view).get("_mask") if type(view) is type(array) else None
-        if isinstance(mask, np.ndarray) and _owner(mask) is owner and shares_memory(view, array):
-            while mask is not None:
-                references[id(mask)] += 1
-                if references[id(mask)] > 1:
-                    break
-                held.append(mask)
-                mask = getattr(mask, "base", None)
-    return held, references
+    return not (is_unused(held, 0, own_views=1) and (held[1] is None or is_unused(held, 1, 1)))
 
 
 def _may_be_a_view(array: NDArray[Any]) -> bool:

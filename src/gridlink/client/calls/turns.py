@@ -1,0 +1,99 @@
+"""A link makes one call at a time, and says in each error whose call it was."""
+
+import threading
+from collections.abc import Callable
+from math import inf
+from typing import Any, Self
+
+from gridlink.client.calls.handover import Handover
+from gridlink.client.input import LEAST_TIMEOUT
+from gridlink.client.net.session import Session
+from gridlink.errors import GridlinkError, Timeout, UsageError
+from gridlink.util import signals
+
+_NESTED = (
+    "it was made inside another call of the same link, as by a signal's handler. Let the handler "
+    "set a flag, raise an exception or close the link."
+)
+
+
+def named(error: GridlinkError, who: str, call: str, name: str | None, t: Any) -> GridlinkError:
+    """The same error. One from an earlier put goes on naming that."""
+    if not error._named:
+        arguments = [f'"{name}"'] * (name is not None) + [f"t={t}"] * (t is not None)
+        error.args, error._named = (f"{who}: {call}({', '.join(arguments)}): {error}",), True
+    return error
+
+
+class Turns:
+    def __init__(self, session: Session, on_error: Callable[[GridlinkError], None]) -> None:
+        self._session, self.on_error, self.now = session, on_error, session.poller.now
+        self.who = f"{session.component} rank {session.rank}"
+        self.lock = threading.RLock()
+        self.depth = 0
+        """The calls of the thread that has the lock."""
+        self.handovers: dict[Handover, int] = {}
+
+    def is_nested(self) -> bool:
+        """Whether this thread, which has the lock, is in a call already."""
+        return bool(self.depth) or threading.get_ident() in self.handovers.values()
+
+    def take_back_reads(self, leaving: bool = False) -> None:
+        """Of gets that did not return. Nor will one inside which a handler is `leaving`."""
+        for handover, thread in self.handovers.copy().items():
+            if handover.broken_off or (leaving and thread == threading.get_ident()):
+                handover.take_back()
+                if not self._session.fatal:
+                    self._session.attach()  # A note cannot be taken out of its segment.
+
+
+class Turn:
+    """One call. It is a context, to be entered while signals are held."""
+
+    def __init__(
+        self,
+        turns: Turns,
+        call: str,
+        name: str | None = None,
+        t: Any = None,
+        timeout: float | None = None,
+    ) -> None:
+        self._turns, self._call = turns, (call, name, t)
+        self.timeout = timeout
+        """What is left of it once the turn has come."""
+
+    def __enter__(self) -> Self:
+        turns = self._turns
+        if not turns.lock.acquire(False):
+            self._queue()
+        try:
+            if turns.depth or turns.handovers:
+                leaving = self._call[0] in ("close", "abort")
+                turns.take_back_reads(leaving)
+                if turns.is_nested() and not leaving:
+                    raise named(UsageError(_NESTED), turns.who, *self._call)
+        except BaseException:
+            turns.lock.release()
+            raise
+        turns.depth += 1
+        self.began = turns.now()
+        return self
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        turns = self._turns
+        try:
+            if isinstance(error, GridlinkError):
+                turns.on_error(named(error, turns.who, *self._call))
+        finally:
+            turns.depth -= 1
+            turns.lock.release()
+
+    def _queue(self) -> None:
+        turns, asked = self._turns, self._turns.now()
+        deadline = inf if self.timeout is None else asked + max(self.timeout, LEAST_TIMEOUT)
+        while not signals.wait(turns.lock.acquire, True, LEAST_TIMEOUT):
+            if turns.now() >= deadline:
+                busy = Timeout("the timeout ran out: another thread is in a call on this link.")
+                raise named(busy, turns.who, *self._call)
+        if self.timeout is not None:
+            self.timeout -= turns.now() - asked

@@ -1,0 +1,1 @@
+"""A get into the model's own arrays."""
