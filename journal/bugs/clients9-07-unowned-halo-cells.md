@@ -27,4 +27,6 @@ Its next edit would have been refused for good, since a run's mask cannot change
 So no broker gathers more corners than those of the cyclic columns. An edit runs the same search on the stored cells, and records the outcome: the next registration is checked unless the old one
 already had such a cell. That closes `values14/05`, and stored runs go on. A new regional model with outputs must own or mask its outer ghost cells, as with a whole grid.
 
+**Found on the way.** If some ranks had put before the refusal, the mending edit was refused for uneven puts, which could never be levelled. Whole grids took the same path. Such puts no longer count.
+
 **Tests.** `tests/runs/test_halo_owners.py`, and `tests/known_issues/test_masks.py`.

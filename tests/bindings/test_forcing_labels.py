@@ -1,5 +1,7 @@
 """Flags, zeros, levels and angles, by what the files and the run file say together."""
 
+import shutil
+
 import numpy as np
 import pytest
 
@@ -93,9 +95,9 @@ def winds_on_a_turned_grid(start_run, tmp_path):
     grid = f'grid = {{ file = "{path}", angle = "angle" }}'
     run = start_run(run_file('["u", "v", "a", "b"]', grid=grid))
 
-    def guest(*pair, name="guest"):
+    def guest(*pair, name="guest", folder=run.folder.path):
         inputs = {"in": {"from": "files.out", "vectors": [list(pair)]}}
-        return attach(name, inputs, grid=grid_of(4), run=run.folder.path)
+        return attach(name, inputs, grid=grid_of(4), run=folder)
 
     return run, gridlink_command("stand-in", "files", path, "--until", "0"), guest
 
@@ -106,6 +108,15 @@ def test_a_guest_is_refused_a_vector_that_would_be_turned_twice(start_run, tmp_p
     with pytest.raises(ConfigError, match='"a" is eastward or northward'):
         guest("a", "b").close()
     guest("u", "v").close()
+
+
+def test_so_is_a_guest_on_a_machine_with_a_folder_of_its_own(start_run, tmp_path):
+    run, stand_in, guest = winds_on_a_turned_grid(start_run, tmp_path)
+    own = shutil.copytree(run.dir, tmp_path / "own", ignore=shutil.ignore_patterns("data", "logs"))
+    run.start(stand_in).result()
+    with pytest.raises(ConfigError, match='"a" is eastward or northward'):
+        guest("a", "b", folder=own).close()
+    guest("u", "v", folder=own).close()
 
 
 def test_a_guest_that_comes_first_is_refused_such_a_vector_at_each_get(start_run, tmp_path):

@@ -7,6 +7,7 @@ from gridlink import ConfigError, Grid
 from gridlink.broker.planning.halo_owners import Question, answer, conclude
 from gridlink.plan.registration import register
 from tests.bindings.test_arrays_as_meant import curvilinear
+from tests.runs import stored
 from tests.runs.test_redecompose import resume
 from tests.simulator.scenario import component
 
@@ -94,6 +95,27 @@ def test_refused_cells_stay_refused_after_an_edit_until_they_are_mended(story, t
             exchange(run, SLIPPED, t=t)
         edited(run)
     assert exchange(run, SOUND, t=t) == without()
+
+
+def test_refused_cells_can_be_mended_though_one_rank_had_put_on_them(story):
+    run = story(RUN)
+    link, cells = join(run, 0, SLIPPED[0])
+    link.put("out", 0, {"t": -1.0 * cells})
+    links = [link, *(join(run, rank, SLIPPED[rank])[0] for rank in (1, 2))]
+    with pytest.raises(ConfigError, match=UNOWNED), run.link("b", grid=WHOLE) as reader:
+        reader.get("in", 0)
+    for link in links:
+        link.abort()
+    assert exchange(edited(run), SOUND) == without()
+
+
+def test_a_run_that_0_5_0_began_with_such_a_cell_goes_on_through_edits(story):
+    """The archive is that release's, after one `exchange` with the ranks on three brokers."""
+    run = story(RUN, up=False)
+    stored.unpack("unowned_halo_0.5.0.tar.gz", run.dir)
+    assert exchange(run.up(), SLIPPED, t=1) == without(6)
+    for t in 2, 3:
+        assert exchange(edited(run), SLIPPED, t=t) == without(6)
 
 
 @pytest.mark.parametrize("owner_has_masked", [False, True])

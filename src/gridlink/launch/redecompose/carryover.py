@@ -94,6 +94,14 @@ def _are_sound(stored_run: StoredRun, component: str, ranks: dict[int, Registrat
     return not is_refused and is_sound(spec, [found])
 
 
+def has_refused_cells(stored_run: StoredRun, component: str) -> bool:
+    """If so, nobody can have read its puts, and its ranks can make no more to draw level."""
+    view = stored_run.view
+    ranks = _registrations(stored_run, component) if view.components[component].fault else {}
+    everyone = len(ranks) == view.specs[component].ranks
+    return everyone and not _are_sound(stored_run, component, ranks)
+
+
 def has_halo_owners(stored_run: StoredRun, component: str) -> bool:
     """False if an earlier release may have let it run with a cell that is only in halos."""
     view, spec = stored_run.view, stored_run.view.specs[component]

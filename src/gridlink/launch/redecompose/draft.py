@@ -19,6 +19,7 @@ from gridlink.launch.redecompose.carryover import (
     bequeath,
     fill_unread_cuts,
     has_halo_owners,
+    has_refused_cells,
     refuse_uneven_puts,
 )
 from gridlink.launch.redecompose.gained_sources import keep_their_reads
@@ -177,7 +178,8 @@ class _Change:
     def _refuse_setback(self, name: str) -> None:
         """Of an output that stays, even if nobody reads it. A stand-in can go on from any step."""
         spec = self.run.components[name]
-        if not (own_program(spec) or self._view.components[name].timeless):
+        is_timeless = own_program(spec) or self._view.components[name].timeless
+        if not (is_timeless or has_refused_cells(self._stored_run, name)):
             for output, nexts in next_puts(self._stored_run, name).items():
                 if output in spec.outputs:
                     refuse_uneven_puts(self._stored_run, name, output, nexts)
