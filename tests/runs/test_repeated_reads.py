@@ -8,8 +8,10 @@ import psutil
 import pytest
 
 import gridlink
+from gridlink.apps.embedding.joined import Joined
 from tests.harness import wait_until
 from tests.runs.stories import GRID, check, pair, put, read
+from tests.runs.test_where_an_input_begins import early  # noqa: F401
 
 TIMES = range(0, 60, 10)
 
@@ -102,3 +104,20 @@ def test_the_reads_after_a_checkpoint_are_marked_when_they_are_made_again(story)
     air = run.link("air")
     assert air.closed_at("ocean") == 30
     assert [t for t in TIMES if air.get("ocean", t).repeated] == [0, 10, 20]
+
+
+def test_c_and_fortran_see_the_mark(run):
+    read(air := run.link("air"), 0)
+    air.close()
+    joined = Joined(run.link("air"), 1)
+    for t in 0, 10:
+        joined.get("ocean", t, [], None)
+        assert joined.repeated("ocean") == (t == 0)
+
+
+def test_the_last_read_from_an_initial_file_is_marked(early):  # noqa: F811
+    run, air = early
+    assert not air.get("ocean", 0).repeated
+    air = run.link("air")
+    assert air.next_time("ocean") == 0
+    assert [air.get("ocean", t).repeated for t in (0, 10)] == [True, False]
