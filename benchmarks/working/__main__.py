@@ -7,6 +7,7 @@ thread, one step later. They take the place of every exchange but the first.
 
 import argparse
 import hashlib
+import os
 import sys
 import tempfile
 import threading
@@ -40,13 +41,20 @@ class Barrier(Model):
 
 
 class Deferred(Barrier):
+    def run(self, directory: Path) -> None:
+        """A rank that has a core is bound to it, so that its thread delays it and no other."""
+        if self._share == 1:
+            place = self._scenario.places(self._name)[self._rank]
+            os.sched_setaffinity(0, [sorted(os.sched_getaffinity(0))[place]])
+        super().run(directory)
+
     def _exchange(self, link: Link, step: int) -> None:
         super()._exchange(link, step)
         if step:
             threading.Timer(self._scenario.step_seconds, self._burn).start()
 
     def _burn(self) -> None:
-        block = bytes(1 << 16)
+        block = bytes(1 << 18)
         while time.thread_time() < KNOWN_SHARE * self._scenario.step_seconds * self._share:
             hashlib.sha256(block)
 

@@ -143,9 +143,8 @@ class Model:
         """Finish a step, and add it to `cost`. Returns the coupler's processor time in it."""
         with self._meter.own_code():
             turns = self._advance(seconds * self._scenario.load_of(self._rank), again)
-        cpu = self._meter.lap()
-        used = sum(cpu) if self._is_first_here else cpu[0]
-        with self._meter.own_code():
+            cpu = self._meter.lap()
+            used = sum(cpu) if self._is_first_here else cpu[0]
             used = self._sum.sum(used) if self._sum else used
             now = self._sum.completed if self._sum else time.monotonic()
             if cost is not None:
