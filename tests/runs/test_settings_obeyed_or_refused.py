@@ -2,13 +2,14 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from gridlink import ConfigError
 from gridlink.launch import resume
 from gridlink.regrid.export import write_map
 from tests.harness import cli
 from tests.plan.test_maps_keep_their_word import saved
-from tests.runs.stories import globe
+from tests.runs.stories import globe, pair, put, table
 
 RUN = """
 [components.a]
@@ -25,6 +26,7 @@ fields.flipped = { units = "1", levels = { values = [50, 5], units = "m", positi
 fields.high = { units = "1", levels = { values = [5, 50], units = "m", positive = "up" } }
 fields.deep = { units = "1", levels = { values = [5, 50], units = "km" } }
 fields.v = { units = "1", levels = { values = [-5, -50], units = "metres", positive = "up" } }
+fields.same = { units = "1", levels = { values = [500, 5000], units = "cm" } }
 fields.counted = { units = "1", levels = 2 }
 [components.b]
 ranks = 1
@@ -44,12 +46,9 @@ REFUSED = {
     OUT + 'weights = "heaped.nc"': "a fraction of 2",
     OUT + 'weights = "moved.nc"': "lies apart",
     "merge.p = {" + OUT + 'weights = "heaped.nc"}': 'normalize = "cell"',
-    OUT + 'initial = "plain.nc"': "would answer no read",
-    'merge.p = "a.out", initial = "plain.nc"': "would answer no read",
     OUT + 'fields.river.method = "conservative2"': "first order",
     OUT + 'fields = ["river"], budget = "sea"': "budget = true",
     OUT + 'fields.warming = { units = "degC", difference = false }': "as a difference",
-    CO2 + 'grid = "t"': "needs a grid",
     CO2 + "fields.x.fill = 0": "needs a grid",
 }
 TAKEN = [
@@ -58,7 +57,9 @@ TAKEN = [
     OUT + 'strays = "nearest", fields = ["river"]',
     OUT + 'vectors = [["u", "v"], ["high", "counted"]]',
     OUT + 'method = "conservative2"',
-    OUT + 'initial = "plain.nc", reduce = "mean", every = 2',
+    OUT + 'fields.u.weight_by = "same"',
+    OUT + 'initial = "plain.nc"',
+    CO2 + 'grid = "t"',
 ]
 
 
@@ -90,9 +91,25 @@ def test_settings_that_are_obeyed_are_taken(maps):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.parametrize("key", ['env.A = "1"', 'cwd = "."', "starts_ranks = true"])
-def test_the_settings_of_a_command_need_one(tmp_path, key):
-    assert "is for the command" in check(tmp_path, key).stderr
+def test_a_command_may_be_commented_out_while_its_settings_stay(tmp_path):
+    done = check(tmp_path, '# command = "./b"\nenv.A = "1"\ncwd = "."\nstarts_ranks = true')
+    assert done.returncode == 0, done.stderr
+
+
+def test_the_initial_file_of_an_added_input_answers_earlier_times_with_no_lag(story, tmp_path):
+    run = story(pair())
+    with run.link("ocean") as ocean, run.link("air") as air:
+        put(ocean, 0, 10, 20)
+        for t in 0, 10, 20:
+            air.get("ocean", t)
+    run.down()
+    xr.Dataset({"x": (("j", "i"), np.full((4, 6), 7.0))}).to_netcdf(file := tmp_path / "first.nc")
+    added = table("components.air.inputs.added", **{"from": "ocean.out", "initial": str(file)})
+    run.file.write_text(run.file.read_text() + added)
+    done = cli("up", run.file, "--dir", run.dir)
+    assert done.returncode == 0, done.stderr
+    with run.link("ocean"), run.link("air") as air:
+        assert air.get("added", 10)["x"].mean() == 7
 
 
 def test_a_new_run_an_edit_and_a_guest_are_refused_alike(story, maps):

@@ -9,7 +9,7 @@ import numpy as np
 from gridlink import Grid
 from gridlink.errors import ConfigError
 from gridlink.geometry import Bools, Floats
-from gridlink.spec import SCALARS, RunSpec
+from gridlink.spec import RunSpec
 from gridlink.util.wording import shown, suggestion
 
 MOST_CELLS = 1 << 28
@@ -52,8 +52,6 @@ def guest_inputs(
             every = usual + -usual % output.every
             inputs[name] = {"from": source, "fields": wanted, "grid": name, "every": every}
             inputs[name] |= {key: value for key, value in keys.items() if value}
-            if output.grid == SCALARS:
-                del inputs[name]["grid"]
     return inputs
 
 

@@ -26,7 +26,7 @@ from gridlink.config.vectors import are_filled_alike, declared_vectors, read_vec
 from gridlink.errors import ConfigError
 from gridlink.util.wording import shown, suggestion
 
-_NEED_A_GRID = ("grid", "weights", "fill", "strays", "areas", "vectors", "budget", "initial")
+_NEED_A_GRID = ("weights", "fill", "strays", "areas", "vectors", "budget", "initial")
 
 
 def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSpec:
@@ -225,8 +225,6 @@ def refuse_unheeded(
 
 
 def _unheeded(whole: Coupling) -> Iterator[str]:
-    if whole.input.initial and not (whole.span or whole.input.lag):
-        yield "initial would answer no read, not even the first. Add a lag, or remove that key."
     for part in whole.each_part():
         yield from _idle(part)
         yield from _on_other_levels(part)

@@ -1,5 +1,6 @@
 """A field's levels: a count, or the values of a coordinate."""
 
+import math
 from collections.abc import Iterable, Mapping
 from itertools import pairwise
 from typing import Any
@@ -8,7 +9,7 @@ from msgspec import UNSET, UnsetType
 
 from gridlink.config.document import Table
 from gridlink.config.spec import MAX_LEVELS, FieldSpec, Levels
-from gridlink.config.units import same_units
+from gridlink.config.units import conversion, same_units
 
 Axis = tuple[int, Levels | UnsetType]
 
@@ -32,10 +33,13 @@ def lie_apart(one: FieldSpec, other: FieldSpec) -> bool:
     """Whether both fields say where their levels are, and contradict each other."""
     if not (ours := one.coordinate) or not (theirs := other.coordinate):
         return False
-    alike = not (ours.units and theirs.units) or same_units(ours.units, theirs.units)
-    opposite = {ours.positive, theirs.positive} == {"up", "down"}
-    values = tuple(-value if opposite else value for value in theirs.values)
-    return not alike or ours.values != values
+    factor = -1.0 if {ours.positive, theirs.positive} == {"up", "down"} else 1.0
+    if ours.units and theirs.units and not same_units(ours.units, theirs.units):
+        try:
+            factor *= conversion(theirs.units, ours.units)[0]
+        except ValueError:
+            return True
+    return not all(map(math.isclose, ours.values, (factor * value for value in theirs.values)))
 
 
 def dimension_names(specs: Iterable[FieldSpec]) -> dict[Axis, str]:

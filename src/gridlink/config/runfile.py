@@ -181,11 +181,6 @@ def _without_inputs(table: Table) -> ComponentSpec:
         "outputs",
         "inputs",
     )
-    cwd = extent.folder_of(table) if "cwd" in table else UNSET
-    env = extent.variables_of(table) or UNSET
-    for key in () if "command" in table else ("starts_ranks", "cwd", "env"):
-        if key in table:
-            table.fail(key, "is for the command, and there is none. Add one, or remove this key.")
     grids = {name: _grid(grid) for name, grid in table.named("grids", MAX_PER_COMPONENT, "file")}
     if "grid" in table:
         grids[MAIN_GRID] = _grid(table.table("grid", "file"))
@@ -195,8 +190,8 @@ def _without_inputs(table: Table) -> ComponentSpec:
         starts_ranks=table.flag("starts_ranks") if "starts_ranks" in table else UNSET,
         checkpoint_every=table.read("checkpoint_every", _period, 0),
         replay=table.choice("replay", ("exact", "keep-first", "rewind"), "exact"),
-        cwd=cwd,
-        env=env,
+        cwd=extent.folder_of(table) if "cwd" in table else UNSET,
+        env=extent.variables_of(table) or UNSET,
         detach_on_close=table.flag("detach_on_close") or UNSET,
         grids=grids,
         outputs={name: _output(t) for name, t in table.named("outputs", MAX_PER_COMPONENT)},

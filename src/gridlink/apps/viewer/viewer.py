@@ -123,8 +123,6 @@ def _with_grids_named_by_content(
     """The run tells guests apart by their inputs, so a viewer on another map is another guest."""
     inputs = {
         name: {**keys, "grid": grids[guest.couplings[name].input.grid].digest}
-        if "grid" in keys
-        else keys
         for name, keys in (guest.inputs or {}).items()
     }
     return replace(guest, inputs=inputs), grids | {grid.digest: grid for grid in grids.values()}
