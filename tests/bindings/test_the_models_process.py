@@ -47,13 +47,20 @@ def test_a_child_does_not_keep_a_dead_rank_alive(start_run, tmp_path):
     assert "child: UsageError" in model.result() and "closed" in model.output
 
 
-@pytest.mark.parametrize("variable", ["PYTHONPATH", "PYTHONHOME", "PATH"])
-def test_a_models_own_python_finds_its_modules_after_gridlink_has_started(tmp_path, variable):
+@pytest.mark.parametrize(
+    ("variable", "is_editable"),
+    [("PYTHONPATH", False), ("PYTHONHOME", False), ("PATH", False), ("PATH", True)],
+)
+def test_a_models_own_python_finds_its_modules_after_gridlink_has_started(
+    tmp_path, variable, is_editable
+):
     include, lib, version = sysconfig.get_config_vars("INCLUDEPY", "LIBDIR", "LDVERSION")
     program = build("own_python.c", tmp_path, f"-I{include}", f"-L{lib}", f"-lpython{version}")
     venv.create(home := tmp_path / "env", symlinks=True)
     [packages] = home.glob("lib/*/site-packages")
-    (packages / "scheme.py").write_text("INCREMENT = 1.5")
+    if is_editable:
+        (packages / "scheme.pth").write_text(str(tmp_path))
+    ((tmp_path if is_editable else packages) / "scheme.py").write_text("INCREMENT = 1.5")
     folder = {"PYTHONPATH": packages, "PYTHONHOME": home, "PATH": home / "bin"}[variable]
     done = subprocess.run(program, env=os.environ | {variable: folder}, capture_output=True)
     assert done.stdout == b"1.5\n", done.stderr

@@ -35,6 +35,10 @@ def restore() -> None:
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _OwnModules(sys.path))
     python = Path(shutil.which("python3") or sys.executable).absolute()
     homes = os.environ.get("PYTHONHOME") or str(python.parent.parent)
-    packages = [f for f in site.getsitepackages(homes.split(os.pathsep)) if f not in sys.path]
+    own = list(sys.path)
+    for folder in site.getsitepackages(homes.split(os.pathsep)):
+        if folder not in own and os.path.isdir(folder):
+            site.addsitedir(folder)  # It also reads the .pth files of editable installs.
+    packages = [folder for folder in sys.path if folder not in own]
     named = filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))
-    sys.path[:0] = map(os.path.abspath, [*named, *filter(os.path.isdir, packages)])
+    sys.path[:] = [*map(os.path.abspath, named), *packages, *own]
