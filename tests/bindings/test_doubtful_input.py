@@ -122,6 +122,22 @@ def test_an_origin_is_a_date_of_the_files_calendar(tmp_path):
     refused("no date of the files' 360_day", text, files, tmp_path, origin="2030-01-31")
 
 
+@pytest.mark.parametrize("date", ["01-07-2030", "2030-01-011"])
+def test_a_date_is_not_cut_short_after_two_digits_of_its_day(date, tmp_path):
+    files, text = [uniform([0, 1], [0, 1])], run_file(start="")
+    refused("no date of the files'", text, files, tmp_path, origin=date, cycle=2 * DAY, until=DAY)
+    files[0].time.attrs["units"] = f"days since {date}"
+    refused("is not like", text, files, tmp_path)
+
+
+@pytest.mark.parametrize("stamped", ["start", "end"])
+def test_means_that_grow_by_half_stand_at_their_middles(stamped, tmp_path):
+    ends = np.array([0, 2, 4, 6, 9, 12, 15])
+    middles, days = (ends[1:] + ends[:-1]) / 2, ends[1:] if stamped == "end" else ends[:-1]
+    data = opened([uniform(middles, days, method="time: mean")], tmp_path, stamped=stamped)
+    assert put(data, middles) == middles.tolist()
+
+
 @pytest.mark.parametrize(
     "change",
     [

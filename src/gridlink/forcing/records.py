@@ -160,7 +160,8 @@ def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) 
         around = np.array([_months_of(date, months, share) for date in dates])
         ends = cftime.date2num(around, units, bare[0].calendar)
     else:
-        steps[list(_odd_steps(bare))] = steps.min()
+        least = steps.min()
+        steps[[n for n in _odd_steps(bare) if _is_gap(steps[n] - least, least)]] = least
         ends = times[:, None] + _widths(steps, share)[:, None] * np.array([-share, 1 - share])
     moved = {
         record.time: replace(record, time=(a + b) // 2, begin=a, end=b)
@@ -200,11 +201,16 @@ def _months_of(date: Any, months: int, share: float) -> list[Any]:
 
 
 def _widths(steps: Any, share: float) -> Any:
-    """A record is as long as the step on its side, unless the spacing changes there."""
+    """A record is as long as the step on its side, unless that step has a gap."""
     before, after = np.append(steps[0], steps), np.append(steps, steps[-1])
     least = np.minimum(before, after)
     own = {0.0: after, 0.5: least, 1.0: before}[share]
-    return np.where(own > _ALIKE * least, least, own)
+    return np.where(_is_gap(own - least, least), least, own)
+
+
+def _is_gap(between: Any, width: Any) -> Any:
+    """Whether one may be missing in this time between two means of this width."""
+    return between > width // 2
 
 
 def refuse_repeats(records: Sequence[Record]) -> None:
@@ -244,7 +250,7 @@ def gaps(records: Sequence[Record]) -> list[tuple[Record, Record]]:
     odd, found = _odd_steps(records), []
     for n, (one, other) in enumerate(pairwise(records)):
         width = min(one.end - one.begin, other.end - other.begin)
-        if other.begin - one.end > width // 2 if width else n in odd:
+        if _is_gap(other.begin - one.end, width) if width else n in odd:
             found.append((one, other))
     return found
 

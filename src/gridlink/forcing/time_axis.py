@@ -17,7 +17,7 @@ from gridlink.grids.files.coordinates import bounds_of
 from gridlink.grids.files.netcdf import File
 
 _TIME_UNITS = re.compile(
-    r"(\w+) since ([-+]?\d+-\d+-\d+)(?:-00-00-00)?"
+    r"(\w+) since ([-+]?\d+-\d\d?-\d\d?)(?:-00-00-00)?"
     r"(?:[t_ ](\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)? ?(?:z|utc|gmt)?"
     r"(?: ?([-+ ])(\d\d?)(?::(\d\d?)|(\d\d))?)?(?: utc)?"
     r"(?: \((?:standard|\w*gregorian|julian|\w*leap|\d+_day)\))?"
