@@ -215,7 +215,14 @@ def test_a_new_folder_is_not_owed_days_that_the_old_one_has_whole(start_run, tmp
 
 def test_a_folder_whose_files_are_all_finished_is_left_untouched(start_run, tmp_path):
     text = TWO_RANKS + 'checkpoint_every = "10d"'
-    run = even_job(start_run(text), range(2), old := tmp_path / "old")
+    run, old = start_run(text), tmp_path / "old"
+    ranks = [start_archiver(run, "--out", old, rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, range(2))
+        wait_until(lambda: sum(f"t={2 * DAY}" in each.call for each in run.status().ranks) == 2)
+        for rank in ranks:  # So the next job compares their last read with its file.
+            rank.kill()
+    run.down()
     even_job(run.up(), range(2, 4), old)
     before = sorted(old.rglob("*"))
     assert any(each.suffix == ".compared" for each in before)

@@ -1,5 +1,6 @@
 import itertools
 import os
+from threading import current_thread, main_thread
 
 import pytest
 
@@ -58,7 +59,7 @@ def test_a_rank_that_dies_before_any_system_call_can_write_the_read_again(tmp_pa
 
         def mortal(call, calls=calls, fatal=fatal):
             def wrapped(*arguments, **options):
-                if next(calls) == fatal:
+                if current_thread() is main_thread() and next(calls) == fatal:
                     raise Killed
                 return call(*arguments, **options)
 

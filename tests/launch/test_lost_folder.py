@@ -131,8 +131,10 @@ def test_a_file_system_without_locks_is_named(start_run, monkeypatch, number):
 def test_locks_that_other_nodes_cannot_see_are_refused(start_run, monkeypatch, options, refused):
     run = start_run(coupled(), up=False)
     mounts = [
-        SimpleNamespace(mountpoint="/", opts="rw,localflock"),
-        SimpleNamespace(mountpoint=str(run.path.resolve()), opts=f"rw,{options},lazystatfs"),
+        SimpleNamespace(fstype="lustre", mountpoint="/", opts="rw,localflock"),
+        SimpleNamespace(
+            fstype="lustre", mountpoint=str(run.path.resolve()), opts=f"rw,{options},lazystatfs"
+        ),
     ]
     monkeypatch.setattr(psutil, "disk_partitions", lambda all: mounts)
     if refused:
