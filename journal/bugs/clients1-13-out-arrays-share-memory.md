@@ -53,3 +53,5 @@ Views from before the first get are no longer refused: see `numbers-01-whole-vie
 would change a lent mask, where the code that stands refuses 138. But it also refused all 136 gets of models that give an array a mask of its own and keep
 its name, as in `np.ma.array(state[1], mask=missing[1])`, and `array[...]` was no longer a way forward. Those follow 0.4.0's manual, and mean `missing` to be
 filled. They differ from the wrong programs only in a variable's name, so no rule can serve both.
+
+**Since 0.6.0.** A get into a view does what `view[...] = field` does in numpy. That is documented, and no longer listed as a bug.

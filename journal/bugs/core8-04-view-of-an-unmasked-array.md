@@ -16,3 +16,5 @@ and each would then have a mask that later gets into the others do not set. It w
 As a ground for refusal, the same search would stop a model that keeps `inner = big[1:-1]` and looks only at `inner`, which is right.
 
 **Test.** An expected failure in tests/known_issues/test_masks.py.
+
+**Since 0.6.0.** A get into a view does what `view[...] = field` does in numpy. That is documented, and no longer listed as a bug.

@@ -27,3 +27,5 @@ The test that expected an early view to be refused now keeps a view of the mask 
 | 6,198 puts: plain, masked, strided, foreign and xarray, on six tiles | 247 xarray puts without longitudes and latitudes are now refused as unclear, as the changelog says. For that, 130 that arrived wrong are now right or refused |
 | Some 25 real grid files, as source and target of each method, with totals, `fill` and `strays` | The angles of four cells round the pole of SCRIP's POP grid. And `bilinear` from LMDZ's polar row, whose error in a smooth field fell from 0.04 to 5e-8. Both are in the changelog |
 | Their two maps, and eleven of the files as forcing | None |
+
+**Since 0.6.0.** The search for views [is gone](../handlers-at-waits.md). Such a get is refused again, and its message says to give `sst[...]`.

@@ -13,3 +13,5 @@
 **What is left.** If the mask too lies in a file or a buffer, it is still filled. A model that maps both means that, and no count of references says who else sees such memory.
 
 **Tests.** `test_values_in_foreign_memory_change_a_lent_mask_only_if_asked_to`, and the next, in `tests/bindings/test_arrays_as_meant.py`.
+
+**Since 0.6.0.** A get into a view does what `view[...] = field` does in numpy. That is documented, and no longer listed as a bug.

@@ -22,3 +22,5 @@ model that knows better may make it again.
 
 **What failed.** The second word cannot count for a rank that is only frozen: it may wake and return, and the step would
 be read twice.
+
+**Since 0.6.0.** A read whose receipt no holder has is [offered again, with a mark](../reads-in-doubt.md).

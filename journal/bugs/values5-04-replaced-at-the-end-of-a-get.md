@@ -21,3 +21,5 @@ only rises.
 
 **What failed.** `values5/07` stays open. Offering the read to the successor passed its script, but the simulator's
 frozen rank then woke and returned the same read. Nobody can know whether it will wake.
+
+**Since 0.6.0.** A read whose receipt no holder has is [offered again, with a mark](../reads-in-doubt.md).

@@ -23,3 +23,5 @@ another mask or none.
 **What is left.** Values and mask that are both slices are in every attribute like `big[1:-1]`, which must write through.
 Transposed masked values with `mask=land.T` are likewise like `big.T`. See `clients1/13`, and tests/known_issues/test_masks.py.
 Counting the mask's references does tell them from `big[1:-1]`, but not from right input; that trial is under `clients1/13` too.
+
+**Since 0.6.0.** A get into a view does what `view[...] = field` does in numpy. That is documented, and no longer listed as a bug.

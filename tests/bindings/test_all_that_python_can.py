@@ -180,7 +180,7 @@ def test_a_receipt_has_its_puts_error_and_saved_ones_are_not_kept(start_run):
     assert len(receipts._unsaved) <= kept + 1
 
 
-def test_a_get_that_fails_once_it_has_converted_its_values_puts_the_old_ones_back(
+def test_a_get_that_cannot_commit_has_not_touched_the_values_that_it_converts(
     start_run, monkeypatch
 ):
     run = start_run("""
@@ -191,7 +191,7 @@ def test_a_get_that_fails_once_it_has_converted_its_values_puts_the_old_ones_bac
     layout = np.array([values.ctypes.data, 2 + (2 << 32), 1, 1, 0, 0, 4, 4, 0, 0]).tobytes()
 
     def commit(*_):
-        assert values == 1
+        assert values == 2
         raise PeerLost("the read could not be noted.")
 
     monkeypatch.setattr("gridlink.client.input.Input.commit", commit)

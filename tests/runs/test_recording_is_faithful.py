@@ -5,7 +5,7 @@ import os
 import pickle
 import shutil
 import sys
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 
 import numpy as np
 import pytest
@@ -369,8 +369,7 @@ def test_what_the_model_does_with_its_arrays_is_not_recorded(story, tape):
     air = tape.record(run)
     with pytest.raises(gridlink.UsageError, match='get\\("ocean", t=0\\)'):
         air.get("ocean", 0, out={"x": np.zeros(3)})
-    with suppress(gridlink.UsageError):
-        air.get("ocean", 0, out={"x": scratch, "y": scratch})
+    air.get("ocean", 0, out={"x": scratch}, deliver=lambda _: scratch.fill(-1))
     read(tape.replay(), 0)
 
 
