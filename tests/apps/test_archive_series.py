@@ -90,7 +90,7 @@ def test_the_archive_may_be_moved_before_any_system_call_of_a_write(tmp_path, ca
 
         def moving(call, calls=calls, moment=moment, place=place, away=away):
             def wrapped(*arguments, **options):
-                if next(calls) == moment:
+                if current_thread() is main_thread() and next(calls) == moment:
                     place.rename(away)
                 return call(*arguments, **options)
 
