@@ -114,7 +114,19 @@ def onto(values: Floats, low: Floats, high: Floats, most: Floats | float) -> Flo
 
 def leeway(widths: Floats, rounding: float) -> Floats:
     """How far the edges of target cells may be moved. Fine cells must keep their shape."""
-    return np.minimum(rounding, widths / 100)
+    return np.minimum(rounding, widths / 1000)
+
+
+def leeway_of_edges(lines: Floats, rounding: float) -> Floats:
+    """For each edge, so that the cells on both its sides move it alike."""
+    widths = np.pad(np.abs(np.diff(lines)), 1, "edge")
+    return leeway(np.minimum(widths[:-1], widths[1:]), rounding)
+
+
+def closed(lon: Floats, rounding: float) -> Floats:
+    """A target's edges, of which any that is a turn from the first but for rounding is just so."""
+    turn = np.full(len(lon), 360.0)
+    return onto(lon, lon[0] - turn, lon[0] + turn, leeway_of_edges(lon, rounding))
 
 
 def middles(edges: Floats) -> Floats:

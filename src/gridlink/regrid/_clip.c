@@ -82,8 +82,8 @@ static void overlap_polygons(const Polygon *p, const Window *w, Overlap sum, Ove
 
 static double width_of(const Polygon *p) { return 4 * area_of(p) / perimeter_of(p); }
 
-/* The window, with each corner on any of p's from which only rounding parts it: see edges.onto
- * and edges.leeway. The result is w itself, or else `moved`. */
+/* The window, with each corner on any of p's from which only rounding parts it: see edges.onto.
+ * The result is w itself, or else `moved`. */
 static const Window *onto(const Window *w, const Polygon *p, double rounding, Window *moved) {
     Vec corners[MAX_CORNERS];
     int moves = 0;
@@ -295,28 +295,27 @@ static PyObject *lattice(PyObject *self, PyObject *args) {
     return as_bytes(&found.list, finish(fits, b, 5));
 }
 
-/* Pairs of a polygon and a box of west, east, south and north. `first` is the pair's number. */
+/* Pairs of a polygon and a box of west, east, south and north, numbered on from `first`. */
 static PyObject *boxes(PyObject *self, PyObject *args) {
-    Py_buffer b[4];
+    Py_buffer b[3];
     int k;
+    Py_ssize_t first;
     Overlaps found = {0};
-    if (!PyArg_ParseTuple(args, "y*iy*y*y*p", b, &k, b + 1, b + 2, b + 3, &found.moments))
+    if (!PyArg_ParseTuple(args, "y*iy*y*np", b, &k, b + 1, b + 2, &first, &found.moments))
         return NULL;
-    const int64_t *cell = b[2].buf;
-    Py_ssize_t n = COUNT(b[1], Measure), pairs = COUNT(b[2], int64_t);
+    Py_ssize_t n = COUNT(b[1], Measure);
     int fits = k > 0 && k <= MAX_CORNERS && COUNT(b[0], Vec) == n * k &&
-               COUNT(b[3], double) == 4 * pairs;
+               COUNT(b[2], double) == 4 * n;
     Py_BEGIN_ALLOW_THREADS
-    Polygon p;
-    for (Py_ssize_t i = 0; fits && i < pairs; i++) {
-        if (!(fits = cell[i] >= 0 && cell[i] < n)) break;
-        if (!i || cell[i] != cell[i - 1]) load(&p, (const Vec *)b[0].buf + cell[i] * k, k);
-        const double *box = (const double *)b[3].buf + 4 * i;
+    for (Py_ssize_t i = 0; fits && i < n; i++) {
+        Polygon p;
+        load(&p, (const Vec *)b[0].buf + i * k, k);
+        const double *box = (const double *)b[2].buf + 4 * i;
         Lattice one = {box, box + 1, box + 2, 1, 1};
-        share(&p, i, (const Measure *)b[1].buf + cell[i], &one, &found);
+        share(&p, first + i, (const Measure *)b[1].buf + i, &one, &found);
     }
     Py_END_ALLOW_THREADS
-    return as_bytes(&found.list, finish(fits, b, 4));
+    return as_bytes(&found.list, finish(fits, b, 3));
 }
 
 static PyMethodDef methods[] = {

@@ -22,5 +22,5 @@ def lattice(
     /,
 ) -> bytes: ...
 def boxes(
-    polygons: Floats, corners: int, measures: Floats, polygon: Ints, boxes: Floats, moments: bool, /
+    polygons: Floats, corners: int, measures: Floats, boxes: Floats, first: int, moments: bool, /
 ) -> bytes: ...

@@ -12,6 +12,7 @@ from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.grids.search import BoxTree, enclose
 from gridlink.regrid import _clip
+from gridlink.regrid.alignment import aligned
 from gridlink.regrid.rows import Rows, collect, combine
 
 OVERLAP = [("first", "i8"), ("second", "i8"), ("area", "f8"), ("moment", "f8", 3)]
@@ -28,13 +29,13 @@ def conservative(source: Cells, target: Cells, moments: bool, rounding: float = 
     if source.boxed and target.boxed:
         count, work = len(target), _between_boxes(source, target, moments, rounding)
     elif source.parallels:
-        count, work = len(target), _against_boxes(target, source, False, moments)
+        count, work = len(target), _against_boxes(target, source, False, moments, rounding)
     elif target.parallels:
-        count, work = len(source), _against_boxes(source, target, True, moments)
+        count, work = len(source), _against_boxes(source, target, True, moments, rounding)
     elif source.rectilinear:
-        count, work = len(target), _against_lattice(target, source, False, moments)
+        count, work = len(target), _against_lattice(target, source, False, moments, rounding)
     elif target.rectilinear:
-        count, work = len(source), _against_lattice(source, target, True, moments)
+        count, work = len(source), _against_lattice(source, target, True, moments, rounding)
     else:
         count = max(len(source), len(target))
         work = _against_polygons(source, target, moments, rounding)
@@ -119,17 +120,22 @@ def _between_boxes(
 
 
 def _against_boxes(
-    cells: Cells, boxed: Cells, is_target: bool, moments: bool
+    cells: Cells, boxed: Cells, is_target: bool, moments: bool, rounding: float
 ) -> Callable[[slice], _Overlaps]:
-    sides, table = boxed.boxes(), cells.measures.table
+    sides, bounds = boxed.boxes(), cells.boxes()
     index, count = boxes.Index(sides), max(len(boxed), 1)
 
     def work(batch: slice) -> _Overlaps:
-        asked, met, *_ = index.meeting(cells.boxes()[batch])
+        asked, met, *_ = index.meeting(bounds[batch])
         asked, met = np.divmod(distinct(asked * count + met), count)
-        corners = _corners(cells, batch)
-        found = _clip.boxes(corners, corners.shape[1], table[batch], asked, sides[met], moments)
-        records = _records(found, moments)
+
+        def clip(pairs: slice) -> NDArray[Any]:
+            own, theirs = cells.take(asked[pairs] + batch.start), sides[met[pairs]]
+            corners, table = aligned(own, np.hsplit(theirs, 4), rounding, not is_target)
+            found = _clip.boxes(corners, corners.shape[1], table, theirs, pairs.start, moments)
+            return _records(found, moments)
+
+        records = np.concatenate(in_batches(clip, len(asked)))
         polygon, box = asked[records["first"]] + batch.start, met[records["first"]]
         return _Overlaps(polygon, box, records) if is_target else _Overlaps(box, polygon, records)
 
@@ -137,17 +143,21 @@ def _against_boxes(
 
 
 def _against_lattice(
-    cells: Cells, lattice: Cells, is_target: bool, moments: bool
+    cells: Cells, lattice: Cells, is_target: bool, moments: bool, rounding: float
 ) -> Callable[[slice], _Overlaps]:
-    west, east = edges.intervals(lattice.lon) if is_target else edges.source_columns(lattice.lon)
+    ring = edges.closed(lattice.lon, rounding)
+    west, east = edges.intervals(ring) if is_target else edges.source_columns(lattice.lon)
+    meridians = np.union1d(west, east)
     column_of, west, east = _narrow_columns(west, east)
     lat = np.sort(lattice.lat)
     row_of = np.argsort(lattice.lat[1:])
-    table = cells.measures.table
 
     def work(batch: slice) -> _Overlaps:
-        corners = _corners(cells, batch)
-        found = _clip.lattice(corners, corners.shape[1], table[batch], west, east, lat, moments)
+        own = cells.take(batch)
+        lon = own.lon - 360 * np.rint((own.lon - meridians[[0, -1]].mean()) / 360)
+        sides = *_either_side(meridians, lon), *_either_side(lat, own.lat)
+        corners, table = aligned(own, sides, rounding, not is_target)
+        found = _clip.lattice(corners, corners.shape[1], table, west, east, lat, moments)
         records = _records(found, moments)
         row, strip = np.divmod(records["second"], len(west))
         place = row_of[row] * lattice.shape[1] + column_of[strip]
@@ -160,6 +170,11 @@ def _against_lattice(
         )
 
     return work
+
+
+def _either_side(lines: Floats, values: Floats) -> tuple[Floats, Floats]:
+    before = np.searchsorted(lines[1:-1], values)
+    return lines[before], lines[before + 1]
 
 
 def _narrow_columns(west: Floats, east: Floats) -> tuple[Ints, Floats, Floats]:

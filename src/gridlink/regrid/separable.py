@@ -47,20 +47,13 @@ def _overlaps_round(
 ) -> tuple[Ints, Ints, Floats, Floats]:
     """As `_overlaps`, for longitude edges: the source's are tried at every turn that may fit."""
     low, high = edges.source_columns(source)
-    turn = np.full(len(target), 360.0)  # A ring's last edge is its first.
-    target = edges.onto(target, target[0] - turn, target[0] + turn, _leeway(target, rounding))
+    target = edges.closed(target, rounding)
     turns = range(
         int((target.min() - high.max()) // 360), int((target.max() - low.min()) // 360) + 1
     )
     found = [_overlaps(low + 360 * n, high + 360 * n, target, rounding) for n in turns]
     column, other, begin, end = map(np.concatenate, zip(*found, strict=True))
     return column, other, begin, end
-
-
-def _leeway(lines: Floats, rounding: float) -> Floats:
-    """For each edge, so that the cells on both its sides move it alike."""
-    widths = np.pad(np.abs(np.diff(lines)), 1, "edge")
-    return edges.leeway(np.minimum(widths[:-1], widths[1:]), rounding)
 
 
 def _overlaps(
@@ -81,7 +74,8 @@ def _overlaps(
     target, step = spread(np.maximum(last - first, 0))
     source = order[first[target] + step]
     sides = np.stack([target, target + 1])
-    moved = edges.onto(lines[sides], low[source], high[source], _leeway(lines, rounding)[sides])
+    most = edges.leeway_of_edges(lines, rounding)
+    moved = edges.onto(lines[sides], low[source], high[source], most[sides])
     begin, end = moved.min(axis=0), moved.max(axis=0)
     begin = np.where(low[source] > begin + edges.ROUND_OFF, low[source], begin)
     end = np.where(high[source] < end - edges.ROUND_OFF, high[source], end)

@@ -1,0 +1,70 @@
+"""Between polygons and boxes too, single precision leaves no slivers and keeps totals."""
+
+import numpy as np
+import pytest
+
+from gridlink.config.spec import FieldSpec, ReadField
+from gridlink.grids.grid import Grid
+from tests.grids.gridfiles import quads
+from tests.plan.exchange import couple
+from tests.plan.test_single_precision import KINDS, LON, read
+
+LAT = np.linspace(-90, 90, 34)
+TOTAL = couple({"f": FieldSpec(extensive=True)})
+PAIRS = [("polygons", other)[::way] for other in ("lattice", "boxes") for way in (1, -1)]
+CASES = [(kinds, types) for kinds in PAIRS for types in (("f8", "f4"), ("f4", "f8"))]
+CASES += [(kinds, ("f4", "f4")) for kinds in PAIRS if "lattice" in kinds]
+
+
+def grids(kinds, types, strides):
+    return [
+        KINDS[kind](LON[::step].astype(dtype), LAT[::step].astype(dtype), mask=None)
+        for kind, dtype, step in zip(kinds, types, strides, strict=True)
+    ]
+
+
+@pytest.mark.parametrize(("kinds", "types"), CASES, ids="-".join)
+@pytest.mark.parametrize("strides", [(1, 1), (1, 3), (3, 1)], ids=str)
+def test_the_same_cells_are_missing_as_in_double_precision(kinds, types, strides):
+    rounded, exact = grids(kinds, types, strides), grids(kinds, ("f8", "f8"), strides)
+    values = np.random.default_rng(0).random(rounded[0].size)
+    field = np.ma.masked_less(values, 0.9)
+    for method in "conservative", "conservative2":
+        coupling = couple(reads={"f": ReadField(source="f", method=method)})
+        found, wanted = (read(coupling, *pair, field)[0] for pair in (rounded, exact))
+        np.testing.assert_allclose(found.filled(0), wanted.filled(0), 1e-3)
+    assert read(TOTAL, *rounded, values)[0].sum() == pytest.approx(values.sum(), 1e-13)
+    np.testing.assert_allclose(read(couple(merge_begins=0), *rounded, values)[1], 1, 1e-10)
+
+
+def test_a_polygon_across_a_rings_seam_is_delivered_once():
+    source = KINDS["polygons"](np.arange(-1.5, 2), np.arange(3.0), mask=None)
+    found, _ = read(TOTAL, source, Grid.rectilinear(LON.astype("f4"), LAT), np.ones(6))
+    assert found.sum() == pytest.approx(6, 1e-13)
+
+
+def test_cells_that_are_padded_to_the_most_corners_have_no_slivers():
+    lon, lat = np.array([0, 0.8, 2]), np.arange(5.0)
+    corners = (quads(each)[..., [0, 1, 2] + [3] * 61] for each in np.meshgrid(lon, lat))
+    target = Grid.polygons(*(each.astype("f4") for each in corners))
+    found, _ = read(
+        couple(), Grid.rectilinear(lon, lat), target, np.ma.masked_equal([0.0, 1] * 4, 0)
+    )
+    assert found.mask.tolist() == [True, False] * 4
+
+
+def test_a_corner_that_is_near_a_line_by_chance_stays():
+    lon, lat = np.meshgrid(np.arange(4) + 10.00002, np.arange(4) + 40.3)
+    target = Grid.polygons(quads(lon + (lat - 40.3) / 7), quads(lat))
+    source = Grid.rectilinear(np.arange(9, 16), np.arange(39, 46))
+    np.testing.assert_allclose(read(couple(), source, target, np.ones(36))[1], 1, 1e-13)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("apart", [2.9e-5, 2.9e-6])
+def test_no_fine_cell_gains_or_loses_over_a_thousandth_at_an_edge(kind, apart):
+    steps = 0.003 * np.arange(-2, 3)
+    target = KINDS[kind](10 + apart + steps, 45.2 + steps, mask=None)
+    source = Grid.rectilinear(np.arange(8, 13), [45, 46])
+    found, _ = read(couple(normalize="cell"), source, target, np.ones(4))
+    np.testing.assert_allclose(found, 1, 1e-3)
