@@ -72,3 +72,16 @@ repeated by the cursor, which a new life's first get sets back, and that get cou
 the cursor as the job begins, and the test forces that order. It then passed twelve times in each order.
 
 The requeued case of `test_slurm_chain_script.py` had asserted the bug `edits10/02`. It still demands the exact arguments of both jobs.
+
+## Settings, forcing and weights in 0.6.0
+
+| Test | Verdict |
+| --- | --- |
+| `read_across_the_edit`, and `test_the_edit_is_taken_though_only_one_rank_lies_beside_the_invalid_source` | Stricter: both ranks are refused, and both ranks' values are checked |
+| `test_a_river_is_shared_out_and_keeps_its_sum`, `test_one_edit_may_add_strays_and_a_total`, and the seed of `tests/fuzz/settings.py` | As strict: only their run files changed |
+| `test_a_series_may_slow_down`, `test_a_forecast_with_a_file_for_each_record_may_change_its_frequency` | Changed on purpose. They demand the refusal, and then the same values |
+| Two cases of `test_uneven_steps_are_not_gaps`, now `test_a_change_of_spacing_is_bridged_only_on_request` | Likewise, through a real stand-in. It read only three days, which ends before the weekly case's change of spacing. It now reads to the last record |
+| `test_they_go_on_with_their_grids_and_say_so`, `test_a_stand_in_whose_vectors_name_an_angle_goes_on` | As strict, with `--origin`, which is an upgrade step |
+| `test_eastward_winds_are_not_turned_for_a_guest_with_another_folder` | The file that it removed is no longer written |
+| `test_cyclic_columns_may_be_halos_with_indices_that_no_rank_owns` | Stricter: its ranks are in different shards |
+| The expected failures of `clients9/08` and `values2/02`, deleted | Sound: one cell is flagged, and the other input is refused |

@@ -100,7 +100,8 @@ def test_a_change_of_spacing_is_bridged_only_on_request(days, gap, start_run, tm
     data, text = [uniform(days, days)], run_file('["x"]', every="6h")
     refused(f"--max-gap {gap}", text, data, tmp_path)
     with forced(start_run(text), saved(data, tmp_path), grid_of(1), "--max-gap", gap) as get:
-        assert [4 * get(n * DAY / 4)["x"][0, 0] for n in range(13)] == pytest.approx(range(13))
+        steps = range(int(4 * days[-1]) + 1)
+        assert [4 * get(n * DAY / 4)["x"][0, 0] for n in steps] == pytest.approx(steps)
 
 
 def test_a_gap_is_bridged_only_on_request(start_run, tmp_path):

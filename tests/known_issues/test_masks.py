@@ -6,6 +6,7 @@ from gridlink import ConfigError, Grid
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import curvilinear, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.plan.test_single_precision import KINDS, LON
 from tests.runs.test_halo_owners import RUN, edited, exchange
 from tests.runs.test_negative_weights import read_across_the_edit
 from tests.runs.test_single_precision_seam import GRIDS
@@ -65,3 +66,23 @@ def test_a_total_is_kept_across_a_seam_that_overlaps_by_rounding(start_run):
         a.put("out", 0, {"t": 1.0 * (grid.index == 0)})
         total = b.get("in", 0)["t"].sum()
     promised(abs(total - 1) < 1e-12, total)
+
+
+@open_bug("values15/08")
+def test_a_total_counts_once_where_polygons_overlap_at_their_seam(start_run):
+    run = run_of(start_run, "{ t.extensive = true }")
+    source, ring = (KINDS["polygons"](x, [0, 1], mask=None) for x in ([-1, 0], LON.astype("f4")))
+    with run.join("a", grid=source) as a, run.join("b", grid=ring) as b:
+        a.put("out", 0, {"t": [[1000.0]]})
+        total = b.get("in", 0)["t"].sum()
+    promised(abs(total - 1000) < 1e-9, total)
+
+
+@open_bug("values15/08")
+def test_a_polygon_takes_nothing_from_beyond_a_rounded_edge_with_other_corners(start_run):
+    run, lon = run_of(start_run, '["t"]'), np.array([0, 0.8, 2])
+    source = KINDS["polygons"](lon, [0, 3], mask=None)
+    target = KINDS["polygons"](lon.astype("f4"), [1, 2], mask=None)
+    with run.join("a", grid=source) as a, run.join("b", grid=target) as b:
+        a.put("out", 0, {"t": np.ma.masked_equal([[0.0, 1]], 0)})
+        promised(b.get("in", 0)["t"].count() == 1, "it has its neighbour's value")
