@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from math import inf
 
-from tests.simulator import nemesis, sickness, variety
+from tests.simulator import nemesis, sickness, together, variety
 from tests.simulator.clock import Breach
 
 KINDS = {
@@ -18,8 +18,9 @@ KINDS = {
     "varied": "the models do rarer things too",
     "dense": "more ranks, with cells dealt in turn",
     "sick": "slow links, stuck disks and so on",
+    "together": "the models are inexact, and recover together",
 }
-MIX = [(), (), (), *[("varied",)] * 4, ("sick",), ("sick",), ("varied", "dense")]
+MIX = [(), (), ("together",), *[("varied",)] * 4, ("sick",), ("sick",), ("varied", "dense")]
 """By a seed's last digit."""
 CPU_SECONDS = 600
 """For one seed, which usually takes one."""
@@ -32,6 +33,7 @@ def kinds_of(options, seed):
 
 def simulate(kinds, seed, trace=None):
     source = sickness if "sick" in kinds else variety if "varied" in kinds else nemesis
+    source = together if "together" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

@@ -92,7 +92,8 @@ class Scenario:
 
     @property
     def durable(self):
-        return self.one_machine or self.run.durability == "disk"
+        run = self.run
+        return run.durability == "disk" or (self.one_machine and not run.recovers_together)
 
 
 def component(ranks, source=None, produces=True, checkpoint_every=0, every=1, **settings):
