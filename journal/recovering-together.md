@@ -19,7 +19,7 @@ only if it has no checkpoint, put or read past the cut that it was told, and its
 | Who rewinds | The coordinator at each new job; a supervisor always; a supervisor if needed | The last. The first would make `up` and `down` forget steps. The second gives a century 1,200 histories, and under `--share` each late machine would rewind the others |
 | How a supervisor knows | Let the join be refused; or ask the shards | It asks, since a model's start can take minutes. Under `--share` it asks only its own shard, or there would be N² questions. A refused join still leads to a rewind |
 | Edits between cuts | Carry over what is left; or refuse | Refuse, naming `rewind`. The carryover assumes that reads are kept |
-| Models that no input connects | Keep cuts without bound; or refuse | Refuse. Only the rule on overdue checkpoints keeps a producer within the cuts that it holds ready, and that acts along inputs |
+| Models that no input connects | Keep cuts without bound; or refuse | Refuse. Only inputs bound how far a producer can run ahead, and so how many cuts it must hold ready |
 
 Two hazards showed while the model, `protocol/together.m`, was being written:
 
@@ -31,6 +31,25 @@ Two hazards showed while the model, `protocol/together.m`, was being written:
 
 With three faults the model holds in 10.0 and 37.8 million states, which take five minutes. `make model` uses two.
 
+## What the first trials found
+
+No read was wrong, but a run could be stranded or stopped:
+
+| Fault | Cause | Remedy |
+| --- | --- | --- |
+| After a crash, the run could go back only to its beginning | A producer held 6 cuts ready. The guess was that overdue checkpoints bound every lead. They do not bound a model that reads its partner seldom, or two that only an archiver links | `cuts_apart`: the lead is the shortest path along inputs, in both directions. A sum over all inputs was simpler, but a monthly archive would then plan 150 daily cuts for models that exchange hourly. Holding the leader instead could deadlock a long lag |
+| A crash cost two rewinds | A rank that was still starting joined the new history before it was ended | Tasks are ended before the rewind |
+| The second loss of both copies ended the job | It passed for a crash "at the same step", and an archiver's restarts were never forgiven | Being turned away is no such crash, and a new cut forgives every component |
+| A lost node cost a start that was refused | Only a crash led to a rewind | The decision is made where all restarts meet |
+| No spare replaced a stand-in's node | Five places asked for `checkpoint_every` | `can_restart` |
+| A rewind stood for over a minute (simulator) | It went on asking a shard that had been lost meanwhile | It stops asking |
+
+Two limits remain. If both holders' nodes go silent under Slurm, the loss is not known until Slurm gives them up. And a model that
+ends for good before the others ends the cuts, so each later crash goes back to its last checkpoint.
+
 ## Figures
+
+With the shared file system frozen for 70 s, five Slurm nodes made 641 steps, whose slowest put took 0.07 s. A checkpoint
+waited all 70 s, and then succeeded.
 
 Single runs on a busy host. Two models that checkpoint every 24 of 49 steps write 0.48 bytes for each byte put, from 2.54.

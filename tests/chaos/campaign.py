@@ -38,6 +38,9 @@ def commands(seed, seconds):
         yield f"tests.chaos --seed {seed + offset} --seconds {seconds} {options}".split()
     yield f"tests.chaos.supervised --seed {seed} --faults 8".split()
     yield f"tests.chaos.rewinds --seed {seed} --faults 8 --days 150".split()
+    for options in "--together", "--together --shares 4":
+        yield f"tests.chaos.supervised --seed {seed} --faults 8 {options}".split()
+        yield f"tests.chaos.rewinds --seed {seed} --faults 8 --days 300 {options}".split()
     yield f"tests.chaos.combinations --first {seed} --seeds 4".split()
     yield f"tests.chaos.combinations --first {seed} --seeds 2 --uneven --archive".split()
 

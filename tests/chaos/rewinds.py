@@ -9,12 +9,15 @@ import tempfile
 import time
 from pathlib import Path
 
+from gridlink.config.runfile import load
 from tests.chaos.supervised import Job, _kill, _outliving
 from tests.harness import REPOSITORY, wait_until
 from tests.runs.experiment import run_file
 from tests.runs.test_rewind_by_itself import INEXACT, require_one_version
 
 KINDS = ["rank", "ranks in turn", "broker and rank", "stop", "stop and rewind", "stop and edit"]
+_OF_BOTH_COPIES = ["two brokers", "power cut"]
+_TOGETHER = INEXACT | {"extra": "", "settings": '[storage]\nrecover = "together"'}
 _EDITS = [
     ('fields = ["x"], every = "1d"', 'fields = ["x", "y"], every = "1d"'),
     ('fields = ["x"], lag = "12h"', 'fields = ["x", "y"], lag = "12h"'),
@@ -31,7 +34,12 @@ def cut_short(point, *arguments):
 
 def strike(job, chance, kind):
     if "broker" in kind:
-        _kill(chance.sample(wait_until(job.brokers), 1))  # The job may still be starting.
+        brokers = wait_until(job.brokers)  # The job may still be starting.
+        _kill(chance.sample(brokers, min(1 + ("two" in kind), len(brokers))))
+    if kind == "power cut":
+        _kill(everything := [*job.roots, *job.family()])
+        _outliving(everything)
+        job.begin()
     for _ in range(3 if "turn" in kind else "rank" in kind):
         _kill(chance.sample(ranks := job.ranks(), min(1, len(ranks))))
         time.sleep(chance.choice([0, 0.3, 1, 2]))
@@ -44,6 +52,8 @@ def strike(job, chance, kind):
         if "rewind" in kind:
             cut_short(chance.randrange(16), "rewind", "--dir", job.path / "disk0")
         if "edit" in kind:
+            if load(job.file).recovers_together:  # It is edited only at a cut.
+                cut_short(10**6, "rewind", "--dir", job.path / "disk0")
             text, edit = job.file.read_text(), chance.choice(_EDITS)
             job.file.write_text(text.replace(*edit[:: -1 if edit[1] in text else 1]))
             cut_short(chance.randrange(130), "up", job.file, "--dir", job.path / "disk0")
@@ -58,12 +68,14 @@ def main():
     parser.add_argument("--faults", type=int, default=20, help="at most")
     parser.add_argument("--shares", type=int, default=0, metavar="N", help="machines, with etcd")
     parser.add_argument("--stops", action="store_true", help="every fault is a stop")
+    parser.add_argument("--together", action="store_true", help='with recover = "together"')
     options = parser.parse_args()
     chance, path = random.Random(options.seed), Path(tempfile.mkdtemp(prefix="gridlink-chaos-"))
     job, kinds = Job(path, options.shares, 1000), KINDS[:4] if options.shares else KINDS
-    kinds = KINDS[4:] if options.stops else kinds
+    kinds = KINDS[4:] if options.stops else kinds + _OF_BOTH_COPIES * options.together
     job.program, last = "experiment.py", path / f"hold-ocean-{(options.days - 2) * 86400}"
-    job.file.write_text(run_file(options.days, **INEXACT).replace("--monthly", "--out archive"))
+    text = run_file(options.days, **(_TOGETHER if options.together else INEXACT))
+    job.file.write_text(text.replace("--monthly", "--out archive"))
     (path / "round-off").touch()
     last.touch()
     try:

@@ -120,8 +120,8 @@ def strike(job, chance):
     time.sleep(6 * ("broker" in kind))  # A broker is restarted ten times a minute at most.
 
 
-def go_on(job, chance, faults):
-    job.file.write_text(_TEXT.replace(f' {runs.STEPS}"', ' 100000000"'))
+def go_on(job, chance, faults, text):
+    job.file.write_text(text.replace(f' {runs.STEPS}"', ' 100000000"'))
     job.begin()
     job.await_progress()
     for _ in range(faults):
@@ -129,9 +129,9 @@ def go_on(job, chance, faults):
         job.await_progress()
 
 
-def end(job, chance):
+def end(job, chance, text):
     """One fault strikes in the last steps, or while the machines agree to stop."""
-    job.file.write_text(_TEXT)
+    job.file.write_text(text)
     (hold := job.path / f"hold-ocean-{runs.STEPS - 1}").touch()
     job.begin()
     job.await_progress(runs.STEPS - 2)
@@ -187,15 +187,17 @@ def main():
     parser.add_argument("--shares", type=int, default=0, metavar="N", help="machines, with etcd")
     parser.add_argument("--restarts", type=int, default=1000, help="for the supervisors")
     parser.add_argument("--endings", action="store_true", help="each fault strikes a run's end")
+    parser.add_argument("--together", action="store_true", help='with recover = "together"')
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     chance = random.Random(options.seed)
+    text = 'storage.recover = "together"\n' * options.together + _TEXT
     if options.endings:
         for _ in range(options.faults):
-            check(options, lambda job: end(job, chance), runs.STEPS)
+            check(options, lambda job: end(job, chance, text), runs.STEPS)
         print(f"All {options.faults} runs ended in good order.")
     else:
-        last = check(options, lambda job: go_on(job, chance, options.faults))
+        last = check(options, lambda job: go_on(job, chance, options.faults, text))
         print(f"The run went on through {options.faults} faults, to step {last}.")
 
 

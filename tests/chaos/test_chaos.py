@@ -77,8 +77,8 @@ def test_every_promise_holds_across_redecompositions(chaos):
     assert chaos("--seed", 8, "--faults", 3, "--only", *kinds).wait() == 0
 
 
-def supervised(tmp_path, *arguments):
-    command = [sys.executable, "-m", "tests.chaos.supervised", "--faults", "4", *arguments]
+def supervised(tmp_path, *arguments, kind="supervised"):
+    command = [sys.executable, "-m", f"tests.chaos.{kind}", "--faults", "4", *arguments]
     environment = os.environ | {"TMPDIR": str(tmp_path)}
     return subprocess.run(command, cwd=REPOSITORY, env=environment, capture_output=True, text=True)
 
@@ -89,6 +89,11 @@ def test_a_supervised_run_goes_on_through_random_kills(tmp_path):
 
 def test_a_supervised_run_ends_in_good_order_through_a_fault(tmp_path):
     assert supervised(tmp_path, "--endings", "--faults", "2").returncode == 0
+
+
+def test_inexact_models_that_recover_together_never_mix_two_versions(tmp_path):
+    done = supervised(tmp_path, "--together", "--days", "60", kind="rewinds")
+    assert done.returncode == 0, done.stdout + done.stderr
 
 
 def test_a_supervised_run_that_ends_is_a_breach(tmp_path):

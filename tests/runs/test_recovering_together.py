@@ -11,6 +11,7 @@ from tests.harness import PATIENCE, cli, wait_until
 from tests.runs.stories import GRID, check, model, put, values
 
 TOGETHER = 'storage.recover = "together"\n'
+ARCHIVE = "gridlink archive"
 READS = {"ocean": {"lag": 20}, "mean": {"source": "ocean", "every": 30, "reduce": "mean"}}
 
 
@@ -153,6 +154,31 @@ def test_the_loss_of_both_copies_goes_back_to_the_cut_in_the_same_job(start_run)
         put(ocean, 250)
     rewind(run)
     job(run, 200, 300)
+
+
+@pytest.mark.parametrize("lead", [200, 1000])
+def test_a_model_that_reads_seldom_keeps_the_cuts_that_its_partner_has_yet_to_reach(
+    start_run, lead
+):
+    ocean = model("ocean", puts=True, reads={"ice": {"every": lead}}, checkpoint_every=10)
+    archiver = model("archiver", reads={"ocean": {"every": 30, "reduce": "mean"}}, command=ARCHIVE)
+    run = start_run(TOGETHER + ocean + model("ice", puts=True, checkpoint_every=10) + archiver)
+    ocean, ice, archiver = (run.join(name, grid=GRID) for name in run.spec.components)
+    put(ice, 0)
+    check(ocean.get("ice", 0), 0)
+    for t in range(0, lead, 10):
+        put(ocean, t)
+        ocean.checkpoint(t + 10)
+        if archiver.due("ocean", t):
+            archiver.get("ocean", t)
+    put(ice, 10, 20, 30, 40)
+    ice.checkpoint(50)
+    for link in (ocean, ice, archiver):
+        link.close()
+    rewind(run)
+    ocean, ice, archiver = (run.join(name, grid=GRID) for name in run.spec.components)
+    put(ocean, ocean.restart_time, 60)
+    check(archiver.get("ocean", 60), 50)
 
 
 def test_a_model_cannot_replay_alone_what_a_power_cut_took_without_a_trace(start_run):

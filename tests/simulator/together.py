@@ -1,6 +1,5 @@
 """Runs with `recover = "together"`, whose models put other values in every life."""
 
-from collections import defaultdict
 from contextlib import suppress
 from itertools import product
 from random import Random
@@ -10,7 +9,6 @@ from msgspec.structs import replace
 
 from gridlink import errors
 from gridlink.client import admin
-from tests.simulator import faults
 from tests.simulator.clock import Breach, Process, Thread, sleep
 from tests.simulator.nemesis import Nemesis, scenario_of
 from tests.simulator.rank import Rank
@@ -156,6 +154,8 @@ class Supervised(World):
         while True:
             sleep(0.1)
             if self.abandoned == (history := self.records("run").run.history):
+                if history >= 2 * len(self.faults):
+                    raise Breach("rewinds", f"{history} have not mended {len(self.faults)} faults")
                 with suppress(errors.Timeout, errors.PeerLost, errors.RunStopped):
                     admin.rewind(self.folder, None, history)
             elif not (self.beyond or self.folder.stopped):
@@ -167,7 +167,10 @@ class Supervised(World):
         ranks, history = self.ranks.values(), self.records("run").run.history
         if self.beyond:
             return not any(rank.alive for rank in ranks)
-        return self.abandoned < history and all(r.finished and r.history == history for r in ranks)
+        finished = all(rank.finished and rank.history == history for rank in ranks)
+        if finished and any(placement.lost for placement in self.placements().values()):
+            self.abandoned = history  # as the next job would
+        return finished and self.abandoned < history and self.whole()
 
     def finish(self, seconds=200):
         super().finish(seconds)

@@ -366,6 +366,8 @@ def _ask_shard(
             if attempt > 1:
                 placements |= browse(folder, timeout).placements
             placement = placements[request.shard]
+            if placement.lost and not isinstance(request, m.Inspect):
+                return None
             early = None if isinstance(request, m.Inspect) else placement.source
             holder = placement.near if placement.active else early
             if holder and (placement.epoch > asked or not caller.open):

@@ -21,7 +21,7 @@ from gridlink.cluster.room import Room, worst_by_shard
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.cuts import cut_period
+from gridlink.config.cuts import cut_period, cuts_apart
 from gridlink.config.spec import ComponentSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, is_sound
@@ -174,7 +174,7 @@ class RankRegistry:
         cuts, period = self._view.cuts(), cut_period(self._view.spec)
         times = (*self._view.components[component].cuts, time)
         later = [t for t in times if t > max(cuts, default=0) and period and not t % period]
-        return *cuts, *later[-_AHEAD:]
+        return *cuts, *later[-_AHEAD - cuts_apart(self._view.spec) :]
 
     def unmarked(self, component: str, reports: Mapping[tuple[str, int], RankReport]) -> list[int]:
         """The ranks that the next checkpoint waits for. A shard tells of its ranks only at once."""
@@ -394,9 +394,9 @@ class RankRegistry:
     def replaceable(self, shard: str) -> bool:
         """Whether a spare could start all of a machine's ranks again."""
         return not any(
-            spec.command and spec.outputs and shard in self.ranks(name).shards
+            spec.command and shard in self.ranks(name).shards
             for name, spec in self._view.spec.components.items()
-            if not spec.checkpoint_every
+            if not spec.can_restart
         )
 
     def add_footprint(self, report: m.ReportFootprint) -> None:

@@ -2,7 +2,9 @@
 
 import math
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from heapq import heappop, heappush
 
 from msgspec.structs import replace
 
@@ -37,10 +39,41 @@ def pending_cuts(wired: Iterable[Coupling]) -> int:
     return max(PENDING, _LEAD * length)
 
 
+def cuts_apart(run: RunSpec) -> int:
+    """The further ones that must be kept ready, if the run can go on only from its last cut."""
+    if not run.recovers_together:
+        return 0
+    return max(0, int(max(_leads(run.components).values())) // cut_period(run) + _LEAD - PENDING)
+
+
+def _leads(components: Mapping[str, ComponentSpec]) -> dict[tuple[str, str], float]:
+    """By how much time each producer or model can be ahead of each model."""
+    wired, steps = couplings(components, all_versions=False).values(), defaultdict(set)
+    for each in wired:
+        held = each.held_from(each.input.every)
+        overdue = each.overdue_from(0) if each.checkpoint_every else math.inf
+        steps[each.consumer].add((each.producer, max(0, min(held, overdue))))
+        steps[each.producer].add((each.consumer, each.input.lag + each.input.every))
+    models = [name for name, spec in components.items() if spec.checkpoint_every]
+    leads = {}
+    for model in models:
+        nearest: list[tuple[float, str]] = [(0, model)]
+        found: dict[str, float] = {}
+        while nearest:
+            lead, name = heappop(nearest)
+            if name not in found:
+                found[name] = lead
+                for other, step in steps[name]:
+                    heappush(nearest, (lead + step, other))
+        for name in (*models, *(each.producer for each in wired)):
+            leads[name, model] = found.get(name, math.inf)
+    return leads
+
+
 def most_cuts(run: RunSpec) -> int:
     """That a producer may keep at once."""
     pending = pending_cuts(couplings(run.components, all_versions=False).values())
-    return run.keep_checkpoints + pending if cut_period(run) else 0
+    return run.keep_checkpoints + pending + cuts_apart(run) if cut_period(run) else 0
 
 
 def with_recovery(
@@ -64,25 +97,16 @@ def with_recovery(
     for name, spec in components.items():
         if "replay" in tables[name] and spec.replay != "rewind":
             tables[name].fail("replay", 'with recover = "together" no model replays. Remove this.')
-    models = [name for name, spec in components.items() if spec.checkpoint_every]
-    if not models:
+    if not any(spec.checkpoint_every for spec in components.values()):
         storage.fail("recover", '"together" goes back to a cut. Give the models checkpoint_every.')
-    coupled = _coupled_to(models[0], components)
-    if apart := [name for name in models if name not in coupled]:
-        storage.fail(
-            "recover",
-            f'"together" needs cuts that all models share, but no chain of inputs keeps {apart[0]} '
-            f"in step with {models[0]}. Give each its own run.",
-        )
+    for (name, model), lead in _leads(components).items():
+        if lead == math.inf:
+            storage.fail(
+                "recover",
+                f'"together" needs cuts that all models share, but no chain of inputs keeps {name} '
+                f"in step with {model}. Give each its own run.",
+            )
     return {name: replace(spec, replay="together") for name, spec in components.items()}
-
-
-def _coupled_to(name: str, components: Mapping[str, ComponentSpec]) -> set[str]:
-    links = [{n, read.producer} for n, spec in components.items() for read in spec.inputs.values()]
-    reached = {name}
-    while further := set().union(*(link for link in links if link & reached)) - reached:
-        reached |= further
-    return reached
 
 
 def cannot_go_back(components: Mapping[str, ComponentSpec]) -> list[str]:

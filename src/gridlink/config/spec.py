@@ -207,6 +207,11 @@ class ComponentSpec(Struct, frozen=True, kw_only=True):
     detach_on_close: bool | UnsetType = UNSET
 
     @property
+    def can_restart(self) -> bool:
+        """Under "together", a producer that takes no checkpoints is a stand-in."""
+        return self.checkpoint_every > 0 or not self.outputs or self.replay == "together"
+
+    @property
     def restarts_alone(self) -> bool:
         """Whether it may go back to its own checkpoint, while the others wait."""
         return self.checkpoint_every > 0 and self.replay != "together"

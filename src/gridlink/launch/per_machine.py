@@ -67,7 +67,7 @@ def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerCon
     if config.seed is not None or not folder.manifest().seeds:
         raise ConfigError("A spare needs --seeds, and cannot be one of them.")
     launched = {name: spec for name, spec in run.components.items() if spec.command}
-    fixed = [name for name, spec in launched.items() if spec.outputs and not spec.checkpoint_every]
+    fixed = [name for name, spec in launched.items() if not spec.can_restart]
     if fixed and len(fixed) == len(launched):
         raise ConfigError(f"A spare could not restart {fixed[0]}: it has no checkpoint_every.")
     for name in fixed:

@@ -20,18 +20,23 @@ _PATIENCE = 2.0
 class RestartPolicy:
     """Counts each task's restarts since its component's last complete checkpoint."""
 
-    def __init__(self, folder: RunFolder, most: int) -> None:
-        self._folder, self._most = folder, most
+    def __init__(self, folder: RunFolder, most: int, together: bool = False) -> None:
+        self._folder, self._most, self._together = folder, most, together
         self.counts: Counter[Task] = Counter()
         self._furthest: dict[str, int] = {}
         """A rewind sets checkpoints back, and taking them again is no progress."""
         self._seen: set[tuple[Task, int, str, str]] = set()
 
+    def needs_rewind(self, crash: Crash) -> bool:
+        """Whether it was turned away, through no fault of its own, until the run goes back."""
+        return self._together and (crash.error == "ReplayMismatch" or "DataLost: " in crash.words)
+
     def why_not(self, crash: Crash, group: Collection[Task]) -> str:
         """Empty if the group is to start again, which then counts."""
         if not group:
             return "It has outputs but no checkpoint_every, so it cannot restart."
-        if crash.error and not crash.doubtful:
+        turned_away = self.needs_rewind(crash)
+        if crash.error and not (crash.doubtful or turned_away):
             return f"A restart would meet the same {crash.error}."
         if NO_ROOM in crash.complaint:
             return "A restart would wait for the same consumer."
@@ -39,7 +44,7 @@ class RestartPolicy:
         tries = self.counts[crash.task]
         if tries >= self._most:
             return f"It had been restarted {tries} time{'' if tries == 1 else 's'}."
-        if step and not crash.complaint and crash.killer not in _FROM_OUTSIDE:
+        if step and not (crash.complaint or crash.killer in _FROM_OUTSIDE or turned_away):
             last_line = re.sub(r"\d+", "", crash.words.strip().rpartition("\n")[2])
             if (signature := (crash.task, crash.status, last_line, step)) in self._seen:
                 return "It had been restarted, and crashed at the same step in the same way."
@@ -52,7 +57,8 @@ class RestartPolicy:
         name = task.component
         with suppress(GridlinkError):
             status = admin.status(self._folder, _PATIENCE)
-            checkpoint = next(each.restart_time for each in status.components if each.name == name)
+            counted = (each for each in status.components if each.name == name or self._together)
+            checkpoint = max(each.restart_time for each in counted)
             if checkpoint > self._furthest.get(name, 0):
                 self._furthest[name] = checkpoint
                 for each in group:

@@ -5,7 +5,6 @@ import signal
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from queue import Empty
@@ -117,7 +116,7 @@ class _Supervisor:
         self._tasks, self._repeatable = launcher.tasks(), repeatable
         self._lives: dict[Task, TaskProcess] = {}
         self._crashes: list[Crash] = []
-        self._tries = RestartPolicy(launcher.folder, restarts)
+        self._tries = RestartPolicy(launcher.folder, restarts, launcher.run.recovers_together)
         self._exited: list[Task] = []
         """Those that gave 0. They have finished once the coordinator has heard so."""
         self._false_ends = FalseEnds(launcher.run)
@@ -397,7 +396,6 @@ class _Supervisor:
         if self._follow_rewind(crashes):
             return
         restarting: dict[Task, None] = {}
-        together = self._launcher.run.recovers_together
         for crash in sorted(crashes, key=lambda crash: bool(crash.complaint)):
             if crash.task in restarting:
                 continue
@@ -413,13 +411,8 @@ class _Supervisor:
             if not self._tries.counts[crash.task]:
                 self._launcher.check_first_start(crash)
             group = self._restart_group(crash.task)
-            if together and crash.error == "ReplayMismatch":  # Its join was refused.
-                crash = replace(crash, error="")
             if reason := self._tries.why_not(crash, group):
                 raise self._find_cause(crash, reason)
-            if together and self._takes_all_back(crash):
-                count = f"{self._tries.counts[crash.task]} of {self._restarts}"
-                return self._go_back(f"{crash} ({count}). Rewound", needed=True)
             restarting |= dict.fromkeys(group)
             what = "it" if len(group) == 1 else f"all of {crash.task.component}"
             tries = self._tries.counts[crash.task]
@@ -429,7 +422,11 @@ class _Supervisor:
         for component in self._launcher.restarted_elsewhere():
             log.warning("Restarting %s, whose ranks on another machine start again.", component)
             restarting |= dict.fromkeys(self._tasks_of(component))
-        self._restart(list(restarting))
+        specs = (self._launcher.run.components[task.component] for task in restarting)
+        if any(s.restarts_at_cut for s in specs) or any(map(self._tries.needs_rewind, crashes)):
+            self._go_back("The run recovers together. Rewound", needed=True)
+        else:
+            self._restart(list(restarting))
 
     def _is_dispensable(self, crash: Crash) -> bool:
         """One that has detached itself must still finish, unless it only finds its reads gone."""
@@ -475,7 +472,7 @@ class _Supervisor:
         readers = {each.consumer: each.producer for each in misled}
         for reader, producer in readers.items():
             spec = self._launcher.run.components[reader]
-            if not spec.command or (spec.outputs and not spec.checkpoint_every):
+            if not (spec.command and spec.can_restart):
                 raise self._ended_falsely(producer, reader)
             if not (spec.checkpoint_every and reader in self._launcher.ranks(restarting)):
                 log.warning("Restarting %s, which may have seen %s close.", reader, producer)
@@ -502,15 +499,11 @@ class _Supervisor:
         self._go_back(why, needed=not elsewhere)
         return True
 
-    def _takes_all_back(self, crash: Crash) -> bool:
-        """Under `recover = "together"`. An archiver that has lost nothing starts again alone."""
-        spec = self._launcher.run.components[crash.task.component]
-        return bool(spec.checkpoint_every or spec.outputs) or "DataLost: " in crash.words
-
     def _go_back(self, why: str, needed: bool) -> None:
-        cut = self._ask(partial(self._launcher.rewind, needed))
+        """Tasks are ended first, since one that is still starting would join the new history."""
         self._relaunch(self._lives)
         self._end(list(self._lives))
+        cut = self._ask(partial(self._launcher.rewind, needed))
         log.warning("%s to %s. Every component starts again.", why, time_text(cut))
         self._relaunch(self._tasks, job=True)
         self._start(self._tasks)
@@ -526,9 +519,9 @@ class _Supervisor:
 
     def _restart_group(self, task: Task) -> list[Task]:
         spec = self._launcher.run.components[task.component]
-        if spec.checkpoint_every or (spec.outputs and spec.replay == "together"):
-            return self._tasks_of(task.component)
-        return [] if spec.outputs else [task]
+        if not spec.can_restart:
+            return []
+        return self._tasks_of(task.component) if spec.checkpoint_every or spec.outputs else [task]
 
     def _find_cause(self, fatal: Crash, reason: str) -> Exception:
         deadline = time.monotonic() + CAUSE_PATIENCE

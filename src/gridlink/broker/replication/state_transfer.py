@@ -18,7 +18,7 @@ from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze, thaw
 from gridlink.broker.storage.digest_log import Digests
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
-from gridlink.config.cuts import cut_period
+from gridlink.config.cuts import cut_period, cuts_apart
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
@@ -55,6 +55,7 @@ def begin_epoch(
         names, records = context.view.spec.components, context.view.components
         state.checkpoints_at_loss = {name: records[name].checkpoint for name in names}
     state.cut_period = cut_period(context.view.spec)
+    state.cuts_apart = cuts_apart(context.view.spec)
     state.keep_only(context.view.cuts())
     state.stored |= from_disk or placement.durable
     # After an edit the shard begins anew. A disk from before that must not pass for a copy of it.

@@ -21,7 +21,7 @@ def first_put(coupling: Coupling, cut: int) -> int:
 
 
 def keep(
-    couplings: Mapping[str, Coupling], stream: OutputState, period: int, latest_cut: int
+    couplings: Mapping[str, Coupling], stream: OutputState, period: int, latest_cut: int, apart: int
 ) -> None:
     """The stream's last put was the last before one or more multiples of the cuts' period."""
     last = stream.next - stream.period
@@ -32,7 +32,7 @@ def keep(
         if copy and (copy.reads or copy.unfolded or copy.total):
             feed.cuts[stream.next] = copy
             latest = first_put(coupling, latest_cut)
-            pending = sorted(put for put in feed.cuts if put > latest)
+            pending = sorted(put for put in feed.cuts if put > latest)[: -apart or None]
             for stale in pending[: -pending_cuts(couplings.values())] if pending[PENDING:] else ():
                 del feed.cuts[stale]
 

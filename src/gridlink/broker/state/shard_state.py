@@ -48,6 +48,7 @@ class ShardState(Struct):
     schedules: dict[str, Blob] = msgspec.field(default_factory=dict, name="intakes")
     cut_period: int = 0
     latest_cut: int = 0
+    cuts_apart: int = 0
     rewinds: tuple[int, ...] = ()
     """Those that it has heeded."""
     recovered_in: int = -1
@@ -178,7 +179,7 @@ class ShardState(Struct):
             elif (window := coupling.read_of(time)) is not None and window >= feed.floor:
                 feed.unfolded[time] = piece
         if self.cut_period and stream.next % self.cut_period < stream.period:
-            cuts.keep(self.couplings, stream, self.cut_period, self.latest_cut)
+            cuts.keep(self.couplings, stream, self.cut_period, self.latest_cut, self.cuts_apart)
         return "same"
 
     def note_lost(self, made: LostPuts) -> None:

@@ -37,7 +37,7 @@ class ComponentSteps:
 
     def spare_for(self, node: str, struck: list[str], lost: set[str]) -> str:
         specs = [self._specs[name] for name in struck]
-        if not self._placed or any(spec.outputs and not spec.checkpoint_every for spec in specs):
+        if not (self._placed and all(spec.can_restart for spec in specs)):
             return ""
         seats = [seat for hosts in self._layout.values() for seat in hosts]
         needed, taken = seats.count(node) * self._job.threads, lost.union(seats)
