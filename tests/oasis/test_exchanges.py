@@ -172,6 +172,17 @@ def test_a_rank_that_lacks_a_field_holds_nobody_and_nor_does_a_model_that_ends_e
     assert two.answers(1)["get", "B"] == [(time, 3, [time] * 3) for time in range(0, 200, 10)]
 
 
+def test_a_negative_lag_lets_its_sender_run_that_far_ahead(new_job):
+    job = new_job(20, entry("A OFTEN", 1), entry("A SELDOM", 20, lag=-15))
+    one, two = job.model("one", 1, "A"), job.model("two", 1, "", "OFTEN SELDOM")
+    two.get("SELDOM", 0)
+    for time in range(20):
+        one.put("A", time, [time])
+        two.get("OFTEN", time)
+    job.run()
+    assert (two.got("SELDOM").item(), two.got("OFTEN").ravel().tolist()) == (15, list(range(20)))
+
+
 def test_a_model_may_have_hundreds_of_entries(new_job):
     names = [f"F{n}" for n in range(140)]
     job = new_job(10, *(entry(f"{name} {name}") for name in names))
@@ -194,7 +205,7 @@ def test_a_model_may_have_hundreds_of_entries(new_job):
         (entry("A B"), "B*2", [], "two defines B as one of 2"),
         (entry("A:X B:Y"), "B", [], "one defines part of this group, but not X"),
         (entry("A B", MAPPING="absent.nc"), "B", [], "absent.nc, does not exist"),
-        (entry("A B", grids="2 2 3 1 g g"), "B", [], "it gives g 2 × 2 cells"),
+        (entry("A B"), "B", [0, 0], "has been exchanged for this time already"),
     ],
     ids=range(9),
 )

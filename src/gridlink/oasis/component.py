@@ -172,8 +172,7 @@ class Component:
             teams[key] = Team(members, cells, store[role.owners[key]], comm.rank)
         site = Site(self.namcouple, self.world.name, self.world.number, self._home, store)
         self._connection = link = Connection(folder, role, comm.rank, teams)
-        sends = sorted(role.sends, key=lambda port: port.entry.sequence)
-        self._senders = [Sender(port, teams[port.partition], site, link) for port in sends]
+        self._senders = [Sender(port, teams[port.partition], site, link) for port in role.sends]
         self._receivers = [
             Receiver(port, teams[port.partition], site, link) for port in role.receives
         ]

@@ -55,7 +55,6 @@ class End(Struct, frozen=True, kw_only=True):
     grid: str = ""
     shape: tuple[int, int] | None = None
     """Rows and columns. Only their product is to be trusted."""
-    periodic: bool = False
     linear: Linear = Linear()
     checked: bool = False
     """CHECKIN or CHECKOUT."""

@@ -203,10 +203,7 @@ def _with_grids(entry: Entry, section: _Section) -> Entry:
     if abs(lag := keys.get("LAG", 0)) > entry.period:
         line.fail(f"LAG={lag} is longer than the period, {entry.period}.")
     if section.lines and re.match(r"(?i)[PR] \d+ ", " ".join(section.lines[0].words)):
-        kinds = section.take("the grids' kinds")
-        for side in (0, 1):
-            is_periodic = kinds.choice(2 * side, "a kind of grid", ("P", "R")) == "P"
-            ends[side] = replace(ends[side], periodic=is_periodic)
+        section.take("the grids' kinds")  # OASIS joins every grid's first and last column.
     return replace(entry, source=ends[0], target=ends[1], lag=lag, sequence=keys.get("SEQ", 0))
 
 

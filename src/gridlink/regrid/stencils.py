@@ -37,12 +37,10 @@ class Quadrangles(NamedTuple):
         return np.stack([_products(a, b) for b in (y, dy) for a in (x, dx)], axis=-1)
 
 
-def on_lattice(
-    source: Centres, shape: tuple[int, ...], periodic: bool, target: Centres
-) -> Quadrangles:
+def on_lattice(source: Centres, shape: tuple[int, ...], target: Centres) -> Quadrangles:
     """For rows of equal length. Where quadrangles overlap the first stands, and a seam is last."""
     index = np.arange(len(source[0])).reshape(shape)
-    strips = [index, index[:, [-1, 0]]] if periodic else [index]
+    strips = [index, index[:, [-1, 0]]]
     rings = np.concatenate(
         [
             np.stack([s[:-1, :-1], s[:-1, 1:], s[1:, 1:], s[1:, :-1]], axis=-1).reshape(-1, 4)

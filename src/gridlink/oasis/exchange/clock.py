@@ -19,6 +19,8 @@ class Clock:
             raise UsageError(f"the time must be less than $RUNTIME, which is {self._runtime}.")
         if self.latest is not None and time < self.latest:
             raise UsageError(f"time cannot go back, and the last call was for {self.latest}.")
+        if time == self.latest == self.next_due - self._period:
+            raise UsageError("the field has been exchanged for this time already.")
         if time > self.next_due:
             raise UsageError(
                 f"the model has stepped over the coupling time {self.next_due}. The period, "

@@ -45,7 +45,8 @@ class Receiver:
 
     @property
     def has_gets_left(self) -> bool:
-        return self._team.is_member and all(clock.is_running for clock in self._clocks.values())
+        reads = self._team.is_member and self.entry.travels
+        return reads and all(clock.is_running for clock in self._clocks.values())
 
     def _receive(self, time: int) -> Fields:
         entry = self.entry

@@ -71,7 +71,8 @@ class Sender:
     def finish(self) -> None:
         """Stage what the next job goes on from."""
         variables = self._files.lagged(self._for_next_job) if self._for_next_job else {}
-        if self._reduces and any(clock.latest is not None for clock in self._clocks.values()):
+        times = [clock.latest for clock in self._clocks.values() if clock.latest is not None]
+        if self._reduces and any(time + self.entry.period >= self._runtime for time in times):
             variables |= self._open_windows()
         self._files.stage_restart(variables)
         if self.entry.lag > 0 and not self._for_next_job and self._team.is_root:

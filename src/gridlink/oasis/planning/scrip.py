@@ -11,14 +11,14 @@ from gridlink.oasis.planning.maps import Links
 from gridlink.regrid import clipping, neighbours, separable, stencils
 
 
-def compute(scrip: Scrip, source: FileGrid, target: FileGrid, periodic: bool) -> Links:
+def compute(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
     """No masked cell has a link."""
     if scrip.method == "CONSERV":
         links = _conservative(scrip, source, target)
     elif scrip.method.startswith("LOCC"):
         links = _locally_conservative(scrip, source, target)
     elif scrip.method.startswith("BI"):
-        links = _interpolating(scrip, source, target, periodic)
+        links = _interpolating(scrip, source, target)
     else:
         cells = np.flatnonzero(target.unmasked)
         links = _by_neighbours(source, target, cells, scrip.neighbours, scrip.variance)
@@ -65,7 +65,7 @@ def _locally_conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> L
     return Links(back.sources, back.targets, back.weights * ratios[:, None])
 
 
-def _interpolating(scrip: Scrip, source: FileGrid, target: FileGrid, periodic: bool) -> Links:
+def _interpolating(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
     """A target with no centres round it, or a masked one, takes its four nearest by distance."""
 
     def at_sea(targets: Ints, sources: Ints, weights: Floats) -> Links:
@@ -74,7 +74,7 @@ def _interpolating(scrip: Scrip, source: FileGrid, target: FileGrid, periodic: b
 
     is_cubic = scrip.method == "BICUBIC"
     if scrip.grid_kind == "LR":
-        found = stencils.on_lattice(source.centres, source.shape, periodic, target.centres)
+        found = stencils.on_lattice(source.centres, source.shape, target.centres)
         links = at_sea(*found[:2], found.bicubic() if is_cubic else found.bilinear())
     else:
         found = stencils.on_reduced(source.centres, target.centres)

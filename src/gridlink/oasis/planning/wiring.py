@@ -31,6 +31,8 @@ Table = dict[str, Any]
 """Of a run file."""
 PLACELESS = "-by-index"
 """Ends the name of a grid whose coordinates are made up."""
+_SLACK = 4
+"""Puts that a sender may be ahead besides."""
 
 
 def run_name(wanted: str, taken: Collection[str]) -> str:
@@ -80,6 +82,8 @@ class Wiring:
         """Completes `components`, which may hold native ones, and inputs from them."""
         self._namcouple, self._home, self._store = namcouple, home, store
         self._has_natives = bool(components.keys() - models.keys())
+        self._lead = -sum({entry.lag for entry in namcouple.entries if entry.lag < 0})
+        """How far one model may have to be ahead of another."""
         self._file_grid = cache(lambda name, size: FileGrid(home, name, size))
         self._links: dict[object, Links] = {}
         self._maps: dict[object, str] = {}
@@ -137,11 +141,6 @@ class Wiring:
             if others:
                 raise ConfigError(f"{model.name} has this group's fields on different partitions.")
             size = model.partitions[key].size
-            if end.shape and math.prod(end.shape) != size:
-                raise ConfigError(
-                    f"it gives {end.grid} {end.shape[1]} × {end.shape[0]} cells, but "
-                    f"{model.name}'s partition {key} has {size}."
-                )
             names: dict[str, str] = {}
             for field in end.fields:
                 names[field] = run_name(field, names.values())
@@ -212,6 +211,7 @@ class Wiring:
             "grid": taker.domain(entry.target.grid + PLACELESS, cells, taken.partition),
             "weights": self._maps[use],
             "normalize": "cell",
+            "max_behind": _SLACK + math.ceil(self._lead / entry.period),
         }
         taken.stream = taker.add(taker.inputs, entry.target.fields[0], read)
         if entry.conserv:
@@ -234,7 +234,7 @@ class Wiring:
             raise ConfigError(f"its map, {self._home / entry.map_file}, does not exist.")
         source = self._file_grid(entry.source.grid, sizes[0])
         target = self._file_grid(entry.target.grid, sizes[1])
-        links = scrip.compute(entry.scrip, source, target, entry.source.periodic)
+        links = scrip.compute(entry.scrip, source, target)
         with netcdf.changing(self._home / entry.map_file, self._namcouple.file_format) as file:
             store_map(file, links, sizes, f"SCRIPR {entry.scrip.label}")
         return links
@@ -284,5 +284,6 @@ def _deliver_sums(sender: _Party, sent: Port, taker: _Party, taken: Port) -> Non
     read = {
         "from": f"{sender.role.name}.{sent.sums_stream}",
         "grid": taker.domain("sums", one_cell, taken.partition, copies=0),
+        "max_behind": taker.inputs[taken.stream]["max_behind"],
     }
     taken.sums_stream = taker.add(taker.inputs, f"{taken.stream}-sums", read)
