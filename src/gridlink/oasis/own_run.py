@@ -4,6 +4,7 @@ As under Slurm, the machines share the folder, and the first one's broker is the
 """
 
 import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -82,8 +83,10 @@ class OwnRun:
         self._comm.meet()
         if self._keeper:
             self._keeper.communicate()
-        if self._comm.rank == 0:
+        self._comm.meet()
+        if self._comm.rank == 0:  # Only the logs, the report and any archive are of use now.
             Store(self.folder).remove()
+            shutil.rmtree(RunFolder(self.folder).data_dir(""), ignore_errors=True)
 
     def _machines(self) -> list[_Machine]:
         own = _Machine(socket.gethostname(), self._comm.rank, os.sched_getaffinity(0))
