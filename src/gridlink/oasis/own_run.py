@@ -67,7 +67,7 @@ class OwnRun:
             self.folder = Path(place)
             if not roles:
                 return roles
-            brokers = _brokers(here, len(machines), address, port)
+            brokers = _brokers(here, len(machines), comm.size, address, port)
             if keeps:
                 self._start_keeper(keeper.Orders(brokers, machines[here].busy_cores))
             comm.meet()
@@ -175,9 +175,14 @@ class OwnRun:
             say(f"The job has finished, but its brokers did not stop in good order: {error}")
 
 
-def _brokers(machine: int, machines: int, address: str, port: int) -> list[BrokerConfig]:
-    """A lone machine has two. They count as machines, so that steps stay in memory: no later job
-    resumes this run, and so the disk would save nothing."""
+def _brokers(
+    machine: int, machines: int, ranks: int, address: str, port: int
+) -> list[BrokerConfig]:
+    """A lone machine has one for every four ranks, from two to eight (journal/oasis.md).
+
+    They count as machines, so that steps stay in memory. No later job resumes this run, and so the
+    disk would save nothing.
+    """
     is_alone = machines == 1
     return [
         BrokerConfig(
@@ -189,7 +194,7 @@ def _brokers(machine: int, machines: int, address: str, port: int) -> list[Broke
             seed=None if index else 0,
             shared_host=True,
         )
-        for index in ((0, 1) if is_alone else (machine,))
+        for index in (range(min(max(ranks // 4, 2), 8)) if is_alone else (machine,))
     ]
 
 

@@ -1,0 +1,122 @@
+# A library in OASIS's place
+
+## The problem
+
+Nearly every model that could use Gridlink calls OASIS3-MCT, and nobody rewrites that to try a coupler. We had notes on
+5.2's behaviour, and 20 cases of a toy recorded under it. True OASIS, NEMO and WAVEWATCH III were built beside the
+project. From OASIS came the names and values of its interface, the facts in its user guide, and what it was seen to do.
+None of its code is here.
+
+## Where the map is applied
+
+| Option | |
+| --- | --- |
+| Each reader asks for the source cells of its rows, and multiplies | Needs nothing of the core. But it is a second engine, every rank reads the map, and a fine source travels whole. `paths/oasis-reader-multiplies.patch` |
+| **An input with `weights`** | The schedule sums where that pays, `plan` tells the truth, and the library gains whatever the core does |
+
+Ms a step of `benchmarks.oasis`, three rounds in turns. Others had the 32 cores at a load of 27 to 69, so only large
+differences count. The last of each three had the least load.
+
+| | 1 rank, ten entries | 1 rank, group | 12 ranks, ten entries | 12 ranks, group |
+| --- | --- | --- | --- | --- |
+| **As built** | 36, 44, 26 | 17, 23, 10 | 68, 113, 28 | 34, 47, 12 |
+| The reader multiplies | 34, 41, 26 | 37, 34, 24 | 57, 95, 38 | 24, 34, 18 |
+| Copies on disk, one machine's default | 36, 78, 36 | 24, 44, 26 | 78, 130, 60 | 27, 28, 25 |
+| Puts that wait | 49, 48, 55 | 18, 14, 16 | 137, 88, 93 | 17, 12, 12 |
+| `delivery = "bundled"` | 30, 33, 24 | 16, 17, 15 | 67, 42, 44 | 39, 10, 16 |
+
+`weights` halves a group's time at one rank, and ties otherwise. The core lacked one thing: a map that is taken as
+written. That is now `map_method = "weighted sum"`. One process rewrites each map so, without unowned sources, and with a
+put's further arrays as more source cells. So gradients needed nothing new. A copy is such a map too, since a true grid's
+repeated cells would otherwise lose their own values.
+
+At first negative weights, which SCRIP's maps often have, took the staged path: 54 and 41 ms, against 23 and 12. That path
+guards a division which such a map does not make. Without it they took 35 and 19, against 31 and 15 at the same load.
+
+## True grids
+
+The viewer, the archiver and native readers need a true grid and mask, while OASIS also moves masked cells. Widening the
+mask would have mixed land into a native reader's coast. So an entry's output has the true mask, and a second, `-raw`, is
+put only if its map needs more. A map made by the masks costs one put and one get.
+
+Ranks without cells of a partition make no calls for it. We expected to need empty puts and gets; the core already waits
+only for ranks that are needed.
+
+## Brokers under a plain mpirun
+
+One path serves one machine and many: Slurm's arrangement of a shared folder and a single seed, whose address goes round
+by MPI. Each machine's first rank starts a keeper, and holds its standard input, so the brokers end however the rank does.
+No later job resumes the run, so a lone machine's brokers count as machines, and steps stay in memory.
+
+Brokers on a lone machine with 24 ranks, ms a step, at loads of 13, 13 and 28:
+
+| | 2 | 4 | **6** | 8 | 12 |
+| --- | --- | --- | --- | --- | --- |
+| Ten entries | 22, 25, 36 | 17, 18, 30 | 17, 16, 24 | 14, 16, 23 | 16, 20, 24 |
+| One group | 6.7, 6.9, 13 | 7.4, 6.5, 12 | 5.3, 6.6, 10 | 5.9, 6.3, 10 | 6.3, 12, 9.0 |
+
+## The run before the models
+
+Brokers need the whole run, but only a model knows its fields, bundles and cells. For `gridlink run` we weighed, without
+building them, a run file that repeats all that, and a supervisor that starts the brokers late. We chose a rehearsal: each
+model runs to `oasis_enddef`, leaves its definitions in a file, and is ended. It costs one more initialization. The supervisor
+is unchanged, and a restarted model needs to meet nobody.
+
+## Restart files
+
+New variables wait in the run's folder until all components have finished. Several files cannot be renamed at once, so a note
+lists them meanwhile. The next job undoes, and does not finish, such a change: the job failed, so its user will run it again.
+
+## The global fix-up
+
+`regrid/fixup.py` adds each rank's cells exactly, as one long integer, so sums may be added in any order. The library
+adds them by MPI, and sends the source's totals as an output of one cell. For a run file's `conserve`, the brokers must
+carry the ranks' sums in place of MPI; `integrals` and `fixed` can stay.
+
+## What true OASIS showed beyond the cases
+
+About 100 generated namcouples and a dozen probes ran under both libraries. Our first guesses were wrong in these:
+
+- `BSSPOS` takes each sign's mean over that sign's own area.
+- Only a put that arrives exactly at `$RUNTIME` goes to the restart file. A later one is dropped.
+- Under a negative lag, puts before the first send count in its window.
+- `put_inquire` goes by the last entry that is due. An `EXPOUT` bundle's get gives 3, not 12. `SEQ` orders nothing.
+- `BILINEAR` joins the first and last column even under `R`. Sizes in the namcouple may be wrong without harm.
+- With areas in m², `TR` corrects nothing. We refuse that.
+- Two formulas for `LOCCGAUS` were 5 to 40% off, and its weights are no Gaussian of the distance. It is refused.
+
+These still differ. In a job's last period, OASIS puts off a `write_restart` to the next send, and for a group it also writes
+half-filled `TA` files. In one chain with `AVERAGE` of a group with further arrays, the second job's first get differed by half;
+the first job's files agreed, and the cause is not known. On reduced grids, its `BICUBIC` lowers the order row by row at a coast, and its
+`BILINEAR` goes by distance between the outer rows.
+
+All 52 namcouples in the repositories of OASIS, NEMO and WAVEWATCH III are read. NEMO (3 ranks, 24 steps) and WAVEWATCH III
+(2 ranks, 20 steps) were built by their own scripts against both libraries; docs/oasis.md has how far they agree.
+
+## Speed: the aim is missed at 12 ranks
+
+Five rounds in turns, at a load of 7, with two brokers; median and range in ms.
+
+| | Gridlink | OASIS 5.2 |
+| --- | --- | --- |
+| 1 rank, ten entries | 19.6 (18.3–22.4) | 20.5 (18.6–22.9) |
+| 1 rank, group | 9.8 (9.2–10.1) | 20.3 (17.0–25.9) |
+| 12 ranks, ten entries | 23.8 (21.2–26.0) | 2.8 (2.7–3.0) |
+| 12 ranks, group | 7.8 (7.0–8.3) | 2.3 (2.1–2.3) |
+
+The manual's figures for 12 ranks are the medians for six brokers above, which did not take turns with OASIS. Under heavy load
+OASIS's spinning makes it look up to 40 times slower, so compare only on a quiet machine.
+
+By a profile of a rank, this library is 15% of a step's processor time at 1 rank and 25% at 12. The rest is `Link.put` and `Link.get`.
+
+## What is left
+
+1. **Speed.** At 12 ranks, 20 calls must fit 2.8 ms, so the core's put and get need to cost 0.1 ms. The kernel also sums four
+   planes at once, so an entry of one field wastes three lanes. Then trim this layer: the copy into the model's array, and a group's staging.
+2. `conserve` in the run file. `LOCCGAUS`, `BLASNEW` with fields, `fracwgt`, C and pyOASIS. The differences above.
+3. One process makes all weights and holds all grids at `oasis_enddef`: about 3 s for two maps from a million cells. Every broker reads each map whole.
+4. Untried: real machines (three network namespaces pass), Slurm, XIOS, and any compiler or MPI but gfortran 12 and Open MPI 4.1.
+   Several machines have one broker each, however many ranks they run.
+5. `gridlink run` cannot resume an OASIS job, and `up` and `plan` do not take `oasis = true`. `status` numbers only the ranks that have cells,
+   and under Slurm only those are given room.
+6. A guest with no `--from` also takes the `-raw` and `-sums` outputs.
