@@ -42,9 +42,10 @@ def compile_models(folder: Path) -> dict[str, list[str]]:
     return commands
 
 
-def measure(command: list[str], case: str) -> tuple[float, float, str]:
+def measure(command: list[str], case: str, steps: int | None) -> tuple[float, float, str]:
     """The median step in ms, with and without waiting, and a hash of every last frame."""
-    grids, steps = CASES[case]
+    grids, usual = CASES[case]
+    steps = steps or usual
     text = "".join(
         f"[components.{name}]\nranks = {RANKS}\ninputs.in = '{partner}.out'\n"
         f"outputs.out = {{ every = 1, fields = {[f'f{k:02}' for k in range(20)]} }}\n"
@@ -77,13 +78,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=9)
     parser.add_argument("--case", choices=CASES, help="only this one")
+    parser.add_argument("--steps", type=int, help="in place of each case's own number")
     options = parser.parse_args()
+    if (options.steps or 0) % 4:
+        parser.error("--steps must be a multiple of 4")
     repeats = options.repeats
     failures = []
     with tempfile.TemporaryDirectory() as programs:
         commands = compile_models(Path(programs))
         for case in [options.case] if options.case else CASES:
-            rounds = [{k: measure(c, case) for k, c in commands.items()} for _ in range(repeats)]
+            rounds = [
+                {k: measure(c, case, options.steps) for k, c in commands.items()}
+                for _ in range(repeats)
+            ]
             if len({bits for results in rounds for *_, bits in results.values()}) > 1:
                 failures.append(f"the bits differ ({case})")
             times = {k: [results[k][0] for results in rounds] for k in commands}

@@ -39,7 +39,7 @@ def model(step_seconds: float) -> None:
     with gridlink.join(os.environ["GRIDLINK_COMPONENT"], grid=grid, cells=cells) as link:
         for step in range(1000):
             link.put("state", step, {"value": np.full(8, float(step))})
-            link.get("other", step)
+            assert np.allclose(link.get("other", step)["value"], step)
             time.sleep(step_seconds - time.time() % step_seconds)
 
 
@@ -90,18 +90,21 @@ def usage(machine: psutil.Process) -> dict[str, np.ndarray]:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.idle", description=__doc__)
     parser.add_argument("--step-seconds", type=float, default=1e6, help="by default, no step ends")
-    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--seconds", type=float, default=10, help="to settle, and then to measure")
     parser.add_argument("--rank", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.rank:
         return model(options.step_seconds)
     with tempfile.TemporaryDirectory(prefix="gridlink-idle-") as name, ExitStack() as ending:
         machines, folder = start(Path(name), options.step_seconds, ending), Path(name) / "m0"
-        time.sleep(10)
+        while not RunFolder(folder).cards():
+            if machines[0].status() == psutil.STATUS_ZOMBIE:
+                sys.exit("FAILED: the first machine did not start")
+            time.sleep(0.1)
         while len(admin.progress(RunFolder(folder), 60).unput) < 2:
             time.sleep(1)
         brokers = admin.status(RunFolder(folder)).brokers
-        time.sleep(10)
+        time.sleep(options.seconds)
         before = [usage(machine) for machine in machines]
         time.sleep(options.seconds)
         after = [usage(machine) for machine in machines]

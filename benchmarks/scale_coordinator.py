@@ -1,4 +1,4 @@
-"""The coordinator's work in a large run's start, a checkpoint, a restart and the next job.
+"""The coordinator's work in a large run's start, checkpoint, restart and end, and its next job.
 
 The coordinator is the real one. Brokers are stand-ins that answer after a random delay, and the
 clock is a model: it advances by the coordinator's own processor time, times `--slowness`, and by
@@ -9,6 +9,7 @@ import argparse
 import heapq
 import math
 import random
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -41,8 +42,10 @@ from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.records import ComponentRecord, Placement
 from gridlink.wire.report import Health, RankReport
 
-_RANKS = 10
 _COMMIT_SECONDS = 0.02
+_SUPERVISORS_SECONDS = 2.0
+"""Over which the machines' supervisors speak, as a job starts or ends."""
+_LONGEST_REST = 300.0
 _HEALTH = Health(disk_free=1 << 40)
 
 
@@ -72,6 +75,8 @@ class World:
     def run(self, title: str, is_done: Callable[[], bool]) -> None:
         began, self.totals = self._now, Counter()
         while not is_done():
+            if self._now - began - self.totals["busy"] > _LONGEST_REST:
+                sys.exit(f"FAILED: the phase {title!r} does not end")
             due, _, charged, action = heapq.heappop(self._events)
             self._now, start = max(self._now, due), time.process_time()
             action()
@@ -84,7 +89,7 @@ class World:
                 self.later(0, partial(broker.receive, messages), charged=False)
         busy, sends, size = (self.totals[name] for name in ("busy", "sends", "bytes"))
         print(
-            f"{title:12} {self._now - began:6.2f} s, busy for {busy:5.2f} s, "
+            f"{title:14} {self._now - began:6.2f} s, busy for {busy:5.2f} s, "
             f"{sends:7,} sends, {size / 1e6:6.1f} MB of records"
         )
 
@@ -99,16 +104,19 @@ class Broker:
             name=self.name, life=life, address=f"10.0.0.{number}:4", machine=self.name, share=share
         )
         self._component = ("ocean", "air")[number % 2]
-        self._lives = dict.fromkeys(range(number // 2 * _RANKS, (number // 2 + 1) * _RANKS), 0)
+        ranks = spec.components[self._component].ranks // (machines // 2)
+        self._lives = dict.fromkeys(range(number // 2 * ranks, (number // 2 + 1) * ranks), 0)
         self._ready: set[tuple[str, int]] = set()
-        self._sealed: set[str] = set()
-        self.serves = self.marked = False
+        self._components: dict[str, ComponentRecord] = {}
+        self._has_reported = False
+        self.serves = self.marked = self.heard = False
         self._unclaimed: set[int] = set()
         self.coordinator: Coordinator
 
     @property
     def can_plan(self) -> bool:
-        return self.serves and len(self._sealed) == 2
+        states = [record.registration for record in self._components.values()]
+        return self.serves and states == ["sealed", "sealed"]
 
     def send(self, message: Any, body: Body | None = None) -> None:
         self._world.outbox.setdefault(self, []).append((message, body))
@@ -124,8 +132,22 @@ class Broker:
     def start(self, coordinator: Coordinator) -> None:
         self.coordinator = coordinator
         self.tell(m.RegisterBroker(self.card, {}, _HEALTH, self._run))
-        self.claim(3)
+        self.announce_relaunch()
         self._beat()
+
+    def announce_relaunch(self) -> None:
+        self._announce(m.Relaunch(0, self._ranks, self.card.life, 1, ["ocean", "air"]))
+
+    def announce_exits(self) -> None:
+        self._announce(m.Exited(0, self._ranks, self.card.life, 2))
+
+    @property
+    def _ranks(self) -> dict[str, list[int]]:
+        return {self._component: list(self._lives)}
+
+    def _announce(self, word: m.Relaunch | m.Exited) -> None:
+        self.heard = False
+        self.tell(word, _SUPERVISORS_SECONDS)
 
     def claim(self, within: float) -> None:
         self._unclaimed = set(self._lives)
@@ -161,14 +183,19 @@ class Broker:
                     _digests[body.digest] = _digest(unpack(body))
                 if body:
                     self._update(*_digests[body.digest])
+            elif isinstance(message, m.Failed):
+                sys.exit(f"FAILED: {self.name} was refused: {message}")
+            self.heard |= isinstance(message, m.Okay)
             self.marked |= isinstance(message, m.CommitCheckpointReply)
 
     def _beat(self) -> None:
         self.tell(m.Heartbeat(_HEALTH, waiting=not self.can_plan))
         self._world.later(5, self._beat, charged=False)
 
-    def _update(self, sealed: set[str], placements: dict[int, list[Placement]]) -> None:
-        self._sealed |= sealed
+    def _update(
+        self, components: dict[str, ComponentRecord], placements: dict[int, list[Placement]]
+    ) -> None:
+        self._components |= components
         for placement in placements.get(self.card.life, ()):
             epoch = placement.shard, placement.epoch
             if not placement.active and epoch not in self._ready:
@@ -176,17 +203,22 @@ class Broker:
                 self.tell(m.Ready(*epoch, stored=False), 1)
             elif placement.active and placement.shard == self.name and not self.serves:
                 self.serves = True
-                footprint = _footprint(self.name, self.card.machines)
-                self.tell(m.ReportFootprint(self._component, self.name, footprint), 2)
+        own = self._components.get(self._component)
+        if self.serves and own and own.shards and not self._has_reported:
+            self._has_reported = True
+            footprint = _footprint(self.name, self.card.machines)
+            self.tell(m.ReportFootprint(self._component, self.name, footprint), 2)
 
 
-_digests: dict[bytes, tuple[set[str], dict[int, list[Placement]]]] = {}
+_digests: dict[bytes, tuple[dict[str, ComponentRecord], dict[int, list[Placement]]]] = {}
 """All brokers share the work of reading a body."""
 
 
-def _digest(records: dict[str, bytes]) -> tuple[set[str], dict[int, list[Placement]]]:
-    """The sealed components, and the placements by holder."""
-    sealed, placements = set(), {}
+def _digest(
+    records: dict[str, bytes],
+) -> tuple[dict[str, ComponentRecord], dict[int, list[Placement]]]:
+    """The components, and the placements by holder."""
+    components, placements = {}, {}
     for key, value in records.items():
         if key.startswith("placement/"):
             placement = msgspec.msgpack.decode(value, type=Placement)
@@ -194,8 +226,8 @@ def _digest(records: dict[str, bytes]) -> tuple[set[str], dict[int, list[Placeme
                 placements.setdefault(holder.life, []).append(placement)
         elif key.startswith("component/"):
             record = msgspec.msgpack.decode(value, type=ComponentRecord)
-            sealed |= {key} if record.registration == "sealed" else set()
-    return sealed, placements
+            components[key.removeprefix("component/")] = record
+    return components, placements
 
 
 def _footprint(name: str, machines: int) -> bytes:
@@ -217,17 +249,20 @@ def job(options: argparse.Namespace, keys: dict[str, bytes], title: str) -> tupl
             "x": ReadField(source="x", method="bilinear" if options.dense else "conservative")
         }
         read = InputSpec(producer=partner, output="state", fields=fields, every=1)
-        ranks = options.machines // 2 * _RANKS
+        ranks = options.machines // 2 * options.ranks
         return ComponentSpec(ranks=ranks, outputs=outputs, inputs={"in": read}, checkpoint_every=1)
 
     spec = RunSpec(components={"ocean": model("air"), "air": model("ocean")})
     world = World(options, keys)
     brokers = [Broker(world, spec, k, options.machines) for k in range(options.machines)]
     records = WriteBatcher(world, world, b"", dict(keys), lambda: None)
-    coordinator = Coordinator(world, spec, brokers[0].card, records)
+    coordinator = Coordinator(world, spec, brokers[0].card, records, terms={})
     for broker in brokers:
         world.later(random.random(), partial(broker.start, coordinator), charged=False)
-    world.run(title, _all_of(brokers, "can_plan"))
+    world.run(f"{title} start", _all_of(brokers, "heard"))
+    for broker in brokers:
+        broker.claim(3)
+    world.run("its set-up", _all_of(brokers, "can_plan"))
     return world, brokers
 
 
@@ -246,12 +281,15 @@ def main() -> None:
     prog = "python -m benchmarks.scale_coordinator"
     parser = argparse.ArgumentParser(prog=prog, description=__doc__)
     parser.add_argument("--machines", type=int, default=1000)
+    parser.add_argument("--ranks", type=int, default=10, help="on each machine")
     parser.add_argument("--slowness", type=float, default=3)
     parser.add_argument("--send-us", type=float, default=100)
     parser.add_argument("--dense", action="store_true", help="every shard may need every other")
     options, keys = parser.parse_args(), {}
+    if options.machines < 2 or options.machines % 2:
+        parser.error("--machines must be even, since each of two models takes half")
     random.seed(0)
-    world, brokers = job(options, keys, "first job")
+    world, brokers = job(options, keys, "first")
     next_job, rested = dict(keys), world.now() + 15
     world.run("15 s of rest", lambda: world.now() > rested)
     for broker in brokers:
@@ -263,7 +301,12 @@ def main() -> None:
     for broker in brokers[::2]:
         broker.claim(1)
     world.run("restart", _all_of(brokers, "claimed"))
-    job(options, next_job, "next job")
+    for broker in brokers:
+        broker.announce_exits()
+    world.run("end", _all_of(brokers, "heard"))
+    told = world.now() + 2
+    world.run("its news", lambda: world.now() > told)
+    job(options, next_job, "resumed")
 
 
 if __name__ == "__main__":

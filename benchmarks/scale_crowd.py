@@ -11,6 +11,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from math import inf
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -56,7 +57,10 @@ def run_ranks(job: driver.Job, ranks: list[tuple[str, int]]) -> None:
 
 
 def _stall(job: driver.Job, status: Status, await_exchanges: Callable[[int], None]) -> float:
-    """Freeze an ocean broker as its last puts begin. The time until one of them is saved."""
+    """Freeze an ocean broker as its last puts begin. The time until one of them is saved.
+
+    It is infinite if this process was too late, and all were saved before.
+    """
     scenario, records = job.scenario, job.records["ocean"]
     others = {broker.name: broker for broker in status.brokers[3:]}
     homes = {r.rank: r.holders[0] for r in status.ranks if r.component == "ocean"}
@@ -74,7 +78,7 @@ def _stall(job: driver.Job, status: Status, await_exchanges: Callable[[int], Non
     finally:
         broker.resume()
     saved = (records["ended"] - records["exchange"] + records["put"])[ranks, -1]
-    return float(saved[saved > frozen].min() - frozen)
+    return float(saved[saved > frozen].min(initial=inf) - frozen)
 
 
 def measure(job: driver.Job) -> None:

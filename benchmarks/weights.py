@@ -136,7 +136,7 @@ def orders(options, folder):
         "Voronoi to cube": (lambda n: shapes.voronoi(6 * n * n), lambda n: shapes.cube(3 * n)),
     }
     expected = {"conservative": 1, "conservative2": 2, "bilinear": 2, "nearest": 1}
-    for title, (source, target) in pairs.items():
+    for title, (source, target) in list(pairs.items())[: options.pairs]:
         grids = [(source(n), target(n)) for n in (15, 30, 60)]
         for method, wanted in expected.items():
             errors = [shapes.mean_error(method, *pair) for pair in grids]
@@ -155,6 +155,7 @@ def main():
     parser.add_argument("--cores", type=int, nargs="+", default=[1, 16])
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--large", action="store_true", help="ten times the cells in both grids")
+    parser.add_argument("--pairs", type=int, help="of grids in `orders`; by default all three")
     options = parser.parse_args()
     if options.study in ("agreement", "conservation") and not REAL_GRIDS.is_dir():
         sys.exit(f"This study needs the real grid files in {REAL_GRIDS}.")

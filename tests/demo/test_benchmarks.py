@@ -1,6 +1,8 @@
 """The benchmarks run and find no wrong value. Their speed is not judged here."""
 
 import json
+import os
+import re
 import subprocess
 import sys
 
@@ -11,6 +13,7 @@ from benchmarks import compare, grids
 from benchmarks.result import Result
 from benchmarks.workload import WARM_UP, Workload
 from gridlink.apps.demo.lattice import Lattice
+from tests.bindings.compiling import need
 from tests.harness import PATIENCE, REPOSITORY
 
 TINY = (
@@ -19,10 +22,11 @@ TINY = (
 )
 
 
-def printed_by(command):
+def printed_by(command, **environment):
     done = subprocess.run(
         [sys.executable, "-m", *f"benchmarks.{command}".split()],
         cwd=REPOSITORY,
+        env=os.environ | environment,
         capture_output=True,
         text=True,
         timeout=PATIENCE,
@@ -61,6 +65,74 @@ def test_the_whole_job_is_measured():
     result = json.loads(printed_by("whole_job --scale cores --steps 1 --ranks-per-machine 8"))
     assert (result["ranks"], result["brokers"]) == (29, 4)
     assert result["step_ms"] > 0
+    assert result["ranks_processor_ms"] > 0
+
+
+SMALL_DEMO = "--fraction 0.008 --step-seconds 0.01"
+CRITICAL_PATH = "critical_path --ranks 2 1 1 --rows 12 --steps 3 --work-ms 1"
+OTHERS = {
+    "bindings --repeats 1 --case thin --steps 8": ("thin Fortran", "cc", "gfortran"),
+    "broker_memory --machines 5 --steps 2 --step-seconds 0.01": ('"peak_mib"',),
+    f"combining {TINY}": ("merged / parts",),
+    f"compare overhead --runs 1 --steps 2 {SMALL_DEMO}": ("overhead: brokers' processor",),
+    "disk --steps 20 --checkpoint 5": ("checkpoint ms",),
+    "failover --fault killed --fraction 0.1 --step-seconds 0.2 --gap 40": ("then its partner",),
+    "idle --seconds 0.1": ("coordinator +broker", "etcd", "taskset"),
+    "oasis --ranks 1 --steps 12 --repeats 1": ("one group: Gridlink", "mpirun", "mpif90"),
+    f"rewind --between 3 {SMALL_DEMO}": ("Exchange after",),
+    "root_cause 0.001": ("dead rank .* ocean rank 2, which has no process",),
+    "scale_coordinator --machines 80 --ranks 3": (r"\nend .*\nits news .*\nresumed start",),
+    "scale_crowd --fraction 0.012 --steps 4 --step-seconds 0.5": ("840 values checked, 0 wrong",),
+    "weights orders --pairs 1": ("regular to cube, nearest",),
+    "wide put --runs 1": ("A synced put",),
+    f"working --steps 6 {SMALL_DEMO}": ('"steps":6,.*"checked_values":[1-9].*"wrong_values":0',),
+    f"working deferred --steps 6 {SMALL_DEMO}": ('"steps":6,',),
+}
+"""What each prints once its own checks have passed, and then the programs that it needs."""
+
+
+@pytest.mark.parametrize("command", OTHERS, ids=lambda command: command.split()[0])
+def test_a_benchmark_runs_to_its_end_at_a_tiny_size(command):
+    printed, *programs = OTHERS[command]
+    need(*programs)
+    mpi = "ALLOW_RUN_AS_ROOT", "ALLOW_RUN_AS_ROOT_CONFIRM", "MCA_rmaps_base_oversubscribe"
+    assert re.search(printed, printed_by(command, **{f"OMPI_{name}": "1" for name in mpi}))
+
+
+def test_no_benchmark_is_left_out_but_the_one_of_other_couplers():
+    folder = REPOSITORY / "benchmarks"
+    programs = [file for file in folder.glob("*.py") if '"__main__"' in file.read_text()]
+    programs += [file.parent for file in folder.glob("*/__main__.py")]
+    here = {"critical_path", "exchange", "floor", "rank_memory", "whole_job"}
+    here |= {command.split()[0] for command in OTHERS}
+    in_test_scale_benchmarks = {"scale", "scale_namespaces", "scale_rank"}
+    left = {path.stem for path in programs} - here - in_test_scale_benchmarks
+    assert left - {"rank_memory_model"} == {"peers"}
+
+
+SPOIL_ONE_PUT = """
+import gridlink
+
+put = gridlink.Link.put
+
+def spoiled(link, name, t, fields):
+    if (name, t) == ("winds", 3600):
+        fields["f5"] *= 1 + 1e-9
+    return put(link, name, t, fields)
+
+gridlink.Link.put = spoiled
+"""
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="each of four ranks needs a core")
+def test_the_critical_path_checks_every_value(tmp_path):
+    result = json.loads(printed_by(CRITICAL_PATH))
+    sea, air = 48 * 96, 12 * 24
+    assert result["checked_values"] == 13 * (22 * sea + 22 * air + 10 * sea)
+    assert result["wrong_values"] == 0
+    (tmp_path / "sitecustomize.py").write_text(SPOIL_ONE_PUT)
+    with pytest.raises(AssertionError, match="values were wrong"):
+        printed_by(CRITICAL_PATH, PYTHONPATH=str(tmp_path))
 
 
 def test_a_comparison_gives_medians_ranges_and_ratios():

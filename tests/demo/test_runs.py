@@ -80,7 +80,7 @@ def test_a_day_is_run_and_archived_and_a_spoiled_archive_is_noticed(tmp_path):
     summary = passed(done := cli(*SMALL, "--steps", 48, "--dir", tmp_path))
     key = (tmp_path / "viewer.url").read_text().strip().split("#")[1]
     assert "viewer.url" in done.stderr and key not in done.stderr + done.stdout
-    assert summary["archive_files"] == 2
+    assert (summary["archive_files"], summary["measured_steps"]) == (2, 48)
     assert summary["conservation_error"] < 1e-13
     assert min(summary[key] for key in ("free_seconds", "rank_cpu_ms", "broker_cpu_ms")) > 0
     assert not locks.running(RunFolder(tmp_path))
@@ -136,7 +136,8 @@ def test_machines_run_their_shares_and_a_report_needs_all_their_results(tmp_path
     results([start_machine(run, seeds, index, f"{index}/4") for index in range(4)])
     for disk in disks:
         shutil.copytree(disk / "results", directory / "results", dirs_exist_ok=True)
-    passed(cli("demo", "--report", "--json", "--dir", directory))
+    assert passed(cli("demo", "--report", "--json", "--dir", directory))["measured_steps"] == 0
+    assert "give --prepare --hosts" in cli("demo", "--report", "--dir", directory).stdout
 
     min((directory / "results").glob("atmosphere-*")).unlink()
     report = cli("demo", "--report", "--dir", directory)

@@ -1,6 +1,7 @@
 """The benchmarks across machines run, in namespaces. Their speed is not judged here."""
 
 import json
+import math
 import shutil
 import subprocess
 import sys
@@ -39,6 +40,15 @@ def test_a_spare_replaces_a_machine_that_the_demo_loses(measure):
     found = measure(f"5 demo --spare --lose 3 --idle-seconds 1 {demo}")
     assert found["ranks_restarted"] > 0
     assert found["checked_values"] > found["wrong_values"] == 0
+
+
+def test_overhead_is_measured_when_machines_run_their_shares(measure):
+    found = measure(
+        "4 demo --fraction 0.008 --exchanges 12 --steps 8 --step-seconds 0.02 --one-job"
+    )
+    assert found["checked_values"] > found["wrong_values"] == 0
+    for arm in ("overhead", "null", "known"):
+        assert all(map(math.isfinite, found[f"{arm}_percent_margin_0.02s"]))
 
 
 def test_the_floor_is_spread_over_hosts(measure):
