@@ -35,6 +35,9 @@ DOUBLE, SINGLE = (Grid.rectilinear(EDGES.astype(kind), [0, 1]) for kind in ("f8"
 
 
 def text(case, folder):
+    if case == "merged":
+        part = '{ from = "land.out", fields = ["x"] }'
+        return TEXT.replace('from = "land.out"', f"merge = {{ a = {part}, b = {part} }}")
     mapped = f'fields = ["q"]\nweights = "{folder}/map.nc"\n'
     return TEXT + (mapped if case == "lossy_map" else 'fields = ["x"]\n')
 
@@ -68,8 +71,9 @@ def store(case):
         run = Run(scratch, text(case, scratch)).up()
         with run.join("land", grid=DOUBLE) as link:
             for t in range(4):
-                link.put("out", t, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
-        grid = SINGLE if case in ("rounded_edges", "half_planned") else DOUBLE
+                x = np.ma.masked_equal([[0.0, 7 + t * (case == "merged")]], 0)
+                link.put("out", t, {"x": x, "q": np.ones((1, 2))})
+        grid = DOUBLE if case in ("same_edges", "lossy_map") else SINGLE
         ends = (2, 0) if case == "half_planned" else (2, 1)
         read(run, grid, *ends, field="q" if case == "lossy_map" else "x")
         run.down()
@@ -96,6 +100,10 @@ def test_a_sliver_counts_only_in_the_reads_that_had_begun(unpacked):
     run = unpacked("rounded_edges").up()
     assert read(run, SINGLE, 4, 4) == [[7, 7], [7, -1, -1]]
     assert "sea.in is planned again, and has corrected weights from its read at t=2" in logged(run)
+
+
+def test_a_merge_follows_its_parts_through_the_changeover(unpacked):
+    assert read(unpacked("merged").up(), SINGLE, 4, 4) == [[9, 10], [8, -1, -1]]
 
 
 def test_a_run_whose_weights_are_unchanged_is_told_nothing(unpacked, caplog):

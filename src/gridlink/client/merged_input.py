@@ -139,8 +139,8 @@ class MergedInput:
                 if part is not self._last:
                     words, at, unread = part.commit(time)
                     words[at], cursor.held[name] = unread, time
-        if self._merger is None:
-            assemblers = [part.assembler for part in self.parts.values()]
+        assemblers = [part.assembler for part in self.parts.values()]
+        if self._merger is None or self._merger.parts != assemblers:  # Each plan has its own.
             self._merger = Merger(self.coupling, self._share, assemblers)
         frame, read = self._merger.merge(time), self.coupling.input
         return of_its_time(frame, read) if read.versions else frame

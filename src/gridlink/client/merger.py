@@ -127,7 +127,7 @@ class Merger:
     def __init__(
         self, coupling: MergedCoupling, share: LocalCells, parts: Sequence[PartAssembler]
     ) -> None:
-        self._coupling, self._parts = coupling, parts
+        self._coupling, self.parts = coupling, parts
         self._specs = specs = coupling.fields
         self._exists = share.cells.mask[share.places]
         self._order = sorted(parts[0].values, key=lambda name: specs[name].levels)
@@ -154,7 +154,7 @@ class Merger:
     @in_standard_mode
     def merge(self, time: int) -> Frame:
         """Of the frames that the parts last made."""
-        if (masks := [each for part in self._parts for each in part.masks()]) != self._masks:
+        if (masks := [each for part in self.parts for each in part.masks()]) != self._masks:
             self._follow(masks)
         for wide, narrow in self._widened:
             wide[...] = narrow
@@ -204,24 +204,24 @@ class Merger:
         self._masks = masks
 
     def _batched(self) -> Iterator[_Batch]:
-        kinds, specs, at = [part.kinds() for part in self._parts], self._specs, 0
+        kinds, specs, at = [part.kinds() for part in self.parts], self._specs, 0
         for kind, alike in groupby(
             self._order, lambda n: (specs[n].levels, *(k[n] for k in kinds))
         ):
             names = list(alike)
-            size = sum(self._parts[0].values[name].size for name in names)
+            size = sum(self.parts[0].values[name].size for name in names)
             picks, sources = [self._picks[n] for n in names], self._sources[specs[names[0]].levels]
             yield _Batch(names, kind, picks, sources, slice(at, at := at + size))
 
     def _blend(self, name: str) -> _Blend:
         fill, numbered = self._coupling.merge.fill, None
         undivided = self._coupling.input.normalize == "cell" or bool(self._specs[name].extensive)
-        given = [part.fraction(name) for part in self._parts]
+        given = [part.fraction(name) for part in self.parts]
         own = [np.maximum(each, 0) for each in given] if fill == "nearest" else given
         weights = shares = self._less_the_rest(own, name)
         total = fraction = reduce(np.add, shares)
         if fill != "none":
-            covers = np.array([part.covers[name] for part in self._parts])
+            covers = np.array([part.covers[name] for part in self.parts])
             bare = (covers <= 0).all(axis=0) & self._exists
             numbered = bare if fill != "nearest" and bare.any() else None
         if fill == "nearest":
@@ -248,7 +248,7 @@ class Merger:
         if merge.rest and len(own) > 1:
             k = merge.parts.index(merge.rest)
             share = own[k] - reduce(np.add, own[:k] + own[k + 1 :])
-            round_off = max(part.round_off(name) for part in self._parts)
+            round_off = max(part.round_off(name) for part in self.parts)
             left[k] = np.where(share > round_off * own[k], share, 0)
         return left
 
