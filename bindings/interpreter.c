@@ -7,6 +7,7 @@
 #include "interpreter.h"
 
 #include <fenv.h>
+#include <link.h>
 #include <pthread.h>
 #include <signal.h>
 
@@ -44,6 +45,14 @@ static void give_back(const model_settings *model) {
     pthread_sigmask(SIG_UNBLOCK, &pipe, NULL);
 }
 
+/* glibc takes a program's thread-local data, such as threadprivate arrays, out of each stack. */
+static int add_thread_locals(struct dl_phdr_info *object, size_t unused, void *size) {
+    (void)unused;
+    for (int n = 0; n < object->dlpi_phnum; n++)
+        if (object->dlpi_phdr[n].p_type == PT_TLS) *(size_t *)size += object->dlpi_phdr[n].p_memsz;
+    return 0;
+}
+
 /* PYTHONPATH, PYTHONHOME and the like are meant for whichever Python a job's modules provide. */
 static PyStatus start_interpreter(void) {
     PyPreConfig early;
@@ -72,6 +81,9 @@ static PyStatus start_interpreter(void) {
         if (folder) PyList_Insert(PySys_GetObject("path"), n, folder);
         Py_XDECREF(folder);
     }
+    size_t stack = 8 << 20;
+    dl_iterate_phdr(add_thread_locals, &stack);
+    PyThread_set_stacksize(stack);
     PyEval_SaveThread();
     return status;
 }

@@ -247,6 +247,14 @@ def aligned_memory(size: int) -> mmap.mmap:
 
 def _write_all(descriptor: int, data: memoryview, offset: int) -> int:
     while data:
-        written = os.pwritev(descriptor, [data], offset)
+        try:
+            written = os.pwritev(descriptor, [data], offset)
+        except OSError as error:
+            flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+            if error.errno != errno.EINVAL or not flags & os.O_DIRECT:
+                raise
+            # Direct writes may need larger blocks, as on Lustre with 64 kB pages.
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, flags & ~os.O_DIRECT)
+            continue
         data, offset = data[written:], offset + written
     return offset

@@ -23,7 +23,7 @@ def budget(spec: FieldSpec, sent: Floats, received: Floats) -> Budget:
     return Budget(sent, received) if spec.levels else Budget(float(sent[0]), float(received[0]))
 
 
-@np.errstate(invalid="ignore")
+@np.errstate(all="ignore")
 def integrals(
     coupling: Coupling,
     areas: Floats,

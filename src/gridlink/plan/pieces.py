@@ -95,7 +95,7 @@ class PieceWriter:
             raise UsageError(f'field "{name}" holds {array.dtype}, but must hold real numbers.')
         if array.shape != field_shape(spec, self._cells):
             raise UsageError(self._wrong_shape(name, spec, array.shape))
-        with np.errstate(over="ignore", invalid="ignore"):  # Invalid cells may hold anything.
+        with np.errstate(all="ignore"):  # Invalid cells may hold anything.
             values = np.require(array, spec.dtype, ["C", "A", "E"])
         mask = np.ma.getmask(array)
         if mask is np.ma.nomask:

@@ -74,7 +74,7 @@ class Preparation:
         return any(whole != 1 for _, whole in self.wholes)
 
     @in_standard_mode
-    @np.errstate(invalid="ignore", divide="ignore", over="ignore")
+    @np.errstate(all="ignore")
     def apply(self, block: Buffer) -> Buffer:
         if self.derivation:
             block = derive(self.derivation, block)

@@ -67,7 +67,7 @@ class Signed(Struct, frozen=True, eq=False):
     needs_all_sources: bool = False
     """Whether the map conserves, which without its negative weights it would not."""
 
-    @np.errstate(invalid="ignore")
+    @np.errstate(all="ignore")
     def apply(self, entries: Planes, extremes: bool) -> Planes:
         """In any other row, drops the negative entries and scales the rest to the row's sum."""
         if entries.counts is None or not len(self.weights):
@@ -145,7 +145,7 @@ class Stages(Struct, frozen=True, eq=False):
                 self.sources, s.offsets, values, inbox.steps,
             )  # fmt: skip
 
-    @np.errstate(invalid="ignore", over="ignore")  # An unmasked NaN or infinity is data.
+    @np.errstate(all="ignore")  # An unmasked NaN or infinity is data.
     def _turn(self, turns: Turns, inbox: Planes) -> Planes:
         u, v = np.split(inbox.values.take(self.sources, axis=1), 2)
         turned = turns.rotation[:, 0, None] * u + turns.rotation[:, 1, None] * v
@@ -161,7 +161,7 @@ class Stages(Struct, frozen=True, eq=False):
         return Planes(np.concatenate(turned), self._counts(inbox), inbox.steps)
 
 
-@np.errstate(invalid="ignore", divide="ignore")
+@np.errstate(all="ignore")
 def _valid_together(inbox: Planes) -> Planes:
     """A vector is valid only as often as both its components are."""
     if inbox.counts is None:

@@ -163,7 +163,7 @@ def compile_embedded(cc: list[str], source: Path, calls: str, scratch: Path) -> 
         f"#define GRIDLINK_FOLDERS {''.join(f'{folder}, ' for folder in folders)}\n"
     )
     includes = "-I.", f"-I{SOURCES}", f"-I{headers}"
-    run([*cc, *FLAGS, *includes, source, SOURCES / "interpreter.c"], scratch)
+    run([*cc, *FLAGS, "-D_GNU_SOURCE", *includes, source, SOURCES / "interpreter.c"], scratch)
 
 
 def signpost(cc: list[str], archive: Path, made: Path) -> Path:

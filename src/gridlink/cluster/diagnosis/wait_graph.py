@@ -246,15 +246,26 @@ class WaitForGraph:
         may_time_out = wait.call == "get" and wait.seconds < BRIEF
         return self._call(key) in self._earlier.calls and not may_time_out
 
+    def _way_out(self, cycle: list[Rank]) -> str:
+        for key, (reader, _) in zip(cycle, [*cycle[1:], cycle[0]], strict=True):
+            wait = self._waits[key]
+            for coupling in self._view.couplings.values() if wait.call == "put" else ():
+                ends = coupling.producer, coupling.input.output, coupling.consumer
+                if ends == (key[0], wait.name, reader) and self._overdue(coupling, wait.time):
+                    last = self._view.components[reader].checkpoint
+                    return (
+                        f"{reader} has completed no checkpoint since t={last}, and is two "
+                        "intervals overdue. Have all its ranks call checkpoint(), or raise its "
+                        "checkpoint_every."
+                    )
+        return "Put before getting, give one input a lag, or raise max_behind."
+
     def _deadlock(self, cycle: list[Rank]) -> Root:
         first = cycle.index(min(cycle))
         cycle = cycle[first:] + cycle[:first]
         steps = [f"{key[0]} rank {key[1]} in {call_text(self._waits[key])}" for key in cycle[:8]]
         chain = ", which waits for ".join([*steps[1:], f"{cycle[0][0]} rank {cycle[0][1]}"])
-        text = (
-            f"deadlock: {steps[0]} waits for {chain}. Put before getting, give one input a lag, "
-            "or raise max_behind."
-        )
+        text = f"deadlock: {steps[0]} waits for {chain}. {self._way_out(cycle)}"
         time = self._waits[cycle[0]].time
         return Root(
             "deadlock", *cycle[0], time, text, Failure("Deadlock", text, *cycle[0], time), 0
