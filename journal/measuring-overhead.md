@@ -59,6 +59,9 @@ size may pay the same.
 
 With 960 ranks and the real coupler, the known 2% read low: 1.2 to 1.9 in five runs, and 0.2 ± 2.8 in a sixth on a busy host. The null read −0.4 to 0, and −1.0 in the sixth.
 
+**Half a point is shown only for the stand-ins and the controls.** The one run with the real coupler and three checkpoints
+(`gridlink demo --full --steps 144 --step-seconds 1`) was ended after 430 s with no result, on a host that withheld a quarter of its cores' time.
+
 ## The critical path
 
 `benchmarks.critical_path` needs no rounds. Each rank has a core, so a step without a coupler is its longest quota and 0.8 ms of barriers.
