@@ -87,7 +87,7 @@ About 100 generated namcouples and a dozen probes ran under both libraries. Our 
 
 These still differ. In a job's last period, OASIS puts off a `write_restart` to the next send, and for a group it also writes
 half-filled `TA` files. In one chain with `AVERAGE` of a group with further arrays, the second job's first get differed by half;
-the first job's files agreed, and the cause is not known. On reduced grids, its `BICUBIC` lowers the order row by row at a coast, and its
+the first job's files agreed, and `test_restarts.py` shows that ours is the true mean. On reduced grids, its `BICUBIC` lowers the order row by row at a coast, and its
 `BILINEAR` goes by distance between the outer rows.
 
 All 52 namcouples in the repositories of OASIS, NEMO and WAVEWATCH III are read. NEMO (3 ranks, 24 steps) and WAVEWATCH III

@@ -9,7 +9,7 @@ from numpy.testing import assert_array_equal
 
 from gridlink.oasis import restarts
 from gridlink.oasis.roles import Store
-from tests.oasis.jobs import eighths, entry, read_file, write_file
+from tests.oasis.jobs import eighths, entry, read_file, write_file, write_map
 
 VALUES = eighths(16, 6)
 REDUCTIONS = {"AVERAGE": np.mean, "ACCUMUL": np.sum, "T_MIN": np.min, "T_MAX": np.max}
@@ -35,6 +35,21 @@ def test_the_next_job_goes_on_from_lagged_fields_and_open_windows(new_job, tmp_p
     left = read_file(tmp_path / "restart.nc")
     assert_array_equal(left["A"], VALUES[15].reshape(2, 3).astype("f4"), strict=True)
     assert (left["OTHER"].tolist(), left["loc000001_cnt"].tolist()) == ([1, 2], [3])
+
+
+def test_a_groups_mean_of_further_arrays_goes_on_in_the_next_job(new_job, tmp_path):
+    write_map(tmp_path / "map.nc", *(maps := eighths(3, 2, 6, seed=1)))
+    puts = eighths(8, 2, 3, 6)  # steps, fields, arrays and cells
+    for first in (0, 4):
+        job = new_job(40, entry("A:B X:Y", 40, LOCTRANS="AVERAGE", MAPPING="map.nc"))
+        one, two = job.model("one", 6, "A B", ranks=2), job.model("two", 2, "", "X Y")
+        for step, (at, name) in itertools.product(range(4), enumerate("AB")):
+            one.put(name, 10 * step, *puts[first + step, at])
+        for name in "XY":
+            two.get(name, 0)
+        job.run()
+    expected = np.einsum("kts,fks->ft", maps, puts[1:5].mean(axis=0))
+    assert_array_equal([two.got(name)[0] for name in "XY"], expected)
 
 
 def test_a_job_that_crashes_after_the_last_put_is_run_again_from_the_same_files(new_job, tmp_path):
