@@ -42,6 +42,9 @@ No read was wrong, but a run could be stranded or stopped:
 | The second loss of both copies ended the job | It passed for a crash "at the same step", and an archiver's restarts were never forgiven | Being turned away is no such crash, and a new cut forgives every component |
 | A lost node cost a start that was refused | Only a crash led to a rewind | The decision is made where all restarts meet |
 | No spare replaced a stand-in's node | Five places asked for `checkpoint_every` | `can_restart` |
+| Models that gained checkpoints with the setting, but had not stopped level, went back to 0 | The edited run had no cut | Such an edit is refused |
+| A job that lost a node, and the spare that held its copy, hung in the rewind | No job ended for a node without ranks | It ends with 75 if a shard waits for that node's broker |
+| After a power cut, the viewer never joined, and held the run | It waited for its own registration, from a shard that had never been written | It then works its map out again |
 | A rewind stood for over a minute (simulator) | It went on asking a shard that had been lost meanwhile | It stops asking |
 
 Two limits remain. If both holders' nodes go silent under Slurm, the loss is not known until Slurm gives them up. And a model that

@@ -20,6 +20,7 @@ from tests.launch import runs
 
 _PATIENCE = 120
 _TEXT = runs.coupled(checkpoints=True, ranks=5, viewer=True)
+_TOGETHER = f'storage.recover = "together"\n{_TEXT}checkpoint_every = 4\n'  # for the viewer too
 _READERS = [(name, rank) for name in ("ocean", "atmosphere") for rank in range(5)]
 _READERS += [("viewer", 0), ("viewer", 1)]
 
@@ -191,7 +192,7 @@ def main():
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     chance = random.Random(options.seed)
-    text = 'storage.recover = "together"\n' * options.together + _TEXT
+    text = _TOGETHER if options.together else _TEXT
     if options.endings:
         for _ in range(options.faults):
             check(options, lambda job: end(job, chance, text), runs.STEPS)

@@ -7,7 +7,7 @@ import psutil
 import pytest
 import xarray
 
-from tests.harness import gridlink_command, wait_until
+from tests.harness import PATIENCE, gridlink_command, wait_until
 from tests.launch.runs import free_seeds, start_machine
 from tests.launch.test_slurm import submit  # noqa: F401
 from tests.runs import experiment
@@ -161,3 +161,37 @@ def test_a_lost_node_costs_a_slurm_job_one_rewind_and_no_refused_start(start_run
     assert said.count("Rewound to") == 1 and "All components finished" in said, said
     assert "ReplayMismatch" not in said
     require_one_version(run, 8, run.path)
+
+
+_NODE2_AND_ITS_FAR_HOLDER = """
+import gridlink
+status = gridlink.RunHandle("run").status()
+nodes = {broker.name: broker.machine for broker in status.brokers}
+near, far = next(rank.holders for rank in status.ranks if nodes[rank.holders[0]] == "node2")
+print(nodes[near], nodes[far])
+"""
+
+
+def test_a_chain_goes_on_when_a_node_is_lost_with_the_spare_that_held_its_copy(
+    start_run,
+    submit,  # noqa: F811
+    monkeypatch,
+):
+    monkeypatch.setenv("NODES", "6")
+    run = start_run(TEXT, up=False)
+    for name in ("round-off", hold := f"hold-ocean-{5 * DAY}"):
+        (run.path / name).touch()
+    steer = f"""
+        until [ -s pair.py ] && python pair.py > victims; do sleep 0.1; done
+        for node in $(cat victims); do ip netns pids $node; done > pids
+        kill -STOP $(cat pids); kill -KILL $(cat pids)
+        scontrol update nodename=$(tr ' ' , < victims) state=down reason=test
+        rm {hold}
+    """
+    cluster = submit(run, steer=steer, nodes=4, spares=2)
+    wait_until((run.path / hold.replace("hold", "held")).exists)
+    (run.path / "pair.py").write_text(_NODE2_AND_ITS_FAR_HOLDER)
+    cluster.result(3 * PATIENCE)
+    assert "that no spare can replace" in (run.path / "slurm-1.out").read_text()
+    assert "All components finished" in (run.path / "slurm-2.out").read_text()
+    require_one_version(run, 8, run.dir)

@@ -7,7 +7,7 @@ from gridlink.client import admin
 from gridlink.config.runfile import load, parse
 from gridlink.plan.file_check import check_files
 from gridlink.wire.messages import Inspect
-from tests.harness import PATIENCE, cli, wait_until
+from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.runs.stories import GRID, check, model, put, values
 
 TOGETHER = 'storage.recover = "together"\n'
@@ -202,6 +202,26 @@ def test_an_edit_is_made_at_a_cut(start_run):
     job(run.up(), 200, 230)
 
 
+@pytest.mark.parametrize("level", [True, False])
+def test_models_that_gain_checkpoints_with_the_setting_must_have_stopped_level(start_run, level):
+    def text(**keys):
+        air = model("air", puts=True, reads={"ocean": {}}, **keys)
+        return model("ocean", puts=True, **keys) + air
+
+    run = start_run(text())
+    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
+        put(ocean, *range(0, 20 if level else 30, 10))
+        put(air, 0, 10)
+        air.get("ocean", 0), air.get("ocean", 10)
+    run.down()
+    edit(run, TOGETHER + text(checkpoint_every=100))
+    if level:
+        assert [link.restart_time for link in join(run.up())] == [20, 20]
+    else:
+        with pytest.raises(ConfigError, match="would take it back to t=0"):
+            run.up()
+
+
 @pytest.mark.parametrize(
     ("text", "words"),
     [
@@ -225,3 +245,22 @@ def test_check_and_plan_name_it_where_kept_steps_outgrow_memory(start_run):
     run = start_run('storage.memory = "64MiB"\n' + models(10**6))
     steps(*join(run), 0, 40)
     assert 'recover = "together"' in cli("plan", "--dir", run.dir).stdout
+
+
+def test_a_viewer_whose_shard_never_reached_a_disk_joins_again_after_a_power_cut(start_run):
+    def view():
+        viewer = run.start(gridlink_command("view", "--component", "map", "--port", 0), broker="b2")
+        wait_until(lambda: run.status().ranks[-1].pid == viewer.pid or not viewer.alive)
+        assert viewer.alive, viewer.output
+        return viewer
+
+    text = TOGETHER + models() + model("map", reads={"ocean": {}}, command="gridlink view")
+    run = start_run(text)
+    with run.join("ocean", grid=GRID):
+        viewer = view()
+        wait_until(lambda: ("map", "") in admin.covers(run.folder))
+        viewer.kill()
+    run.kill_broker(*run.broker_processes())
+    rewind(run.up())
+    with run.join("ocean", grid=GRID):
+        view()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gridlink import errors
 from gridlink.client import admin
+from gridlink.wire.records import RESTARTING
 from tests.simulator.clock import Breach, Process, Thread, sleep
 from tests.simulator.nemesis import Nemesis, scenario_of
 from tests.simulator.rank import Rank
@@ -184,7 +185,9 @@ class Supervised(World):
             lives = [life for life in self.rank_lives if life.key == rank.key]
             entitled = len(lives) > 1 or self.referee.amnesia or self.beyond
         else:
-            entitled = rewound and isinstance(error, errors.RunStopped)
+            entitled = rewound and (
+                isinstance(error, errors.RunStopped) or RESTARTING.text in str(error)
+            )
         if isinstance(error, errors.ReplayMismatch | errors.DataLost) and not self.beyond:
             self.abandoned = max(self.abandoned, rank.history)
         return bool(entitled) or super().entitled(rank, error)

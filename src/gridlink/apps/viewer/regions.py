@@ -3,10 +3,11 @@
 import math
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 
 import numpy as np
 
-from gridlink import Grid
+from gridlink import Grid, Timeout
 from gridlink.apps.choices import regular_grid, same_edges
 from gridlink.apps.consumer import Consumer
 from gridlink.geometry import Bools
@@ -37,24 +38,31 @@ class Regions:
         self._deadline = time.monotonic() + patience
 
     def maps_for(self, couplings: Sequence[Coupling]) -> Iterator[Grid]:
-        """The map for these inputs, and then the one that the viewer had before an edit."""
+        """The map for these inputs, and then those that the viewer may have joined with."""
         sources = list(dict.fromkeys((each.producer, each.output.grid) for each in couplings))
         yield self._present_map((self._component, couplings[0].input.grid), sources)
         stored = self._handle.stored_cells(self._component).get(couplings[0].input.grid)
         if stored is not None and stored.rectilinear:
             yield same_edges(stored.lon, stored.lat)
+        yield globe()
 
     def _present_map(self, own: Source, sources: Sequence[Source]) -> Grid:
         handle = self._handle
         while True:
             covers = handle.covers()
-            if own in covers:  # A component's grid is fixed by its first join.
+            if own in covers and not self._is_forgotten():  # Its first join fixes its grid.
                 return handle.grid(*own)
             if covers.keys() >= set(sources):
                 return self._map_of(sources, covers)
             if time.monotonic() > self._deadline:
                 return globe()
             time.sleep(0.2)
+
+    def _is_forgotten(self) -> bool:
+        """A power cut takes the join of a shard that had never been written."""
+        with suppress(Timeout):
+            return not self._handle.joined_cells(self._component)
+        return False
 
     def _map_of(self, sources: Sequence[Source], covers: Mapping[Source, Bools]) -> Grid:
         cover = np.any([covers[source] for source in sources], axis=0)

@@ -63,6 +63,8 @@ def prepare(
     if draft:
         draft.inheritance_dir.mkdir(parents=True, mode=0o700)
     carried = change.carryovers(draft)
+    if run.recovers_together:
+        refusals.refuse_without_a_cut(stored_run, change.run, change.components(carried))
     if not draft:
         return change.run
     digests = {
@@ -198,18 +200,24 @@ class _Change:
             records[f"placement/{shard}"] = Placement(
                 shard=shard, generation=generation, epoch=old.epoch
             )
-        components = {name: self._record(name) for name in self.run.components}
-        times = {cut for record in components.values() for cut in record.cuts}
-        lacking = set(self._lacking)
-        for name, each in carried.items():
-            lacking |= refusals.lacking_cuts(stored_run, name, each, self._wired, times)
-        for name, record in components.items():
-            cuts = tuple(cut for cut in record.cuts if cut not in lacking)
-            records[f"component/{name}"] = replace(record, checkpoints=cuts)
+        for name, record in self.components(carried).items():
+            records[f"component/{name}"] = record
             ranks = self.run.components[name].ranks
             lives = [stored_run.last_life + 2] * ranks
             records[f"ranks/{name}"] = Ranks([""] * ranks, lives, history=len(rewinds))
         return records
+
+    def components(self, carried: dict[str, ComponentCarryover]) -> dict[str, ComponentRecord]:
+        """Without the cuts from which the edited run could not go on."""
+        records = {name: self._record(name) for name in self.run.components}
+        times = {cut for record in records.values() for cut in record.cuts}
+        lacking = set(self._lacking)
+        for name, each in carried.items():
+            lacking |= refusals.lacking_cuts(self._stored_run, name, each, self._wired, times)
+        return {
+            name: replace(record, checkpoints=tuple(t for t in record.cuts if t not in lacking))
+            for name, record in records.items()
+        }
 
     def _record(self, name: str) -> ComponentRecord:
         """A consumer that begins to take checkpoints shares the cuts that it can go on from."""

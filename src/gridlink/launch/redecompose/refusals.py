@@ -9,6 +9,7 @@ from itertools import product
 
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import RankState
+from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
@@ -21,6 +22,7 @@ from gridlink.launch.redecompose.progress import next_puts
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.wire.carryover import ComponentCarryover, uncomparable
 from gridlink.wire.messages import ANY
+from gridlink.wire.records import ComponentRecord
 
 _CATCH_UP = "First run it as it was, until all its ranks have made the same reads and closed."
 
@@ -127,6 +129,21 @@ def refuse_past_the_cut(stored_run: StoredRun, run: RunSpec) -> None:
                     f"{min(past)} did not stop at the last cut, t={view.last_cut()}, where "
                     'recover = "together" has every job begin. Use `gridlink rewind` first.'
                 )
+
+
+def refuse_without_a_cut(
+    stored_run: StoredRun, run: RunSpec, records: dict[str, ComponentRecord]
+) -> None:
+    """The next job would go back to an earlier cut, or to the beginning, and forget the rest."""
+    edited = ClusterMetadata(run)
+    edited.components = records
+    models = (n for n, spec in run.components.items() if spec.outputs and not own_program(spec))
+    reached = max([stored_run.view.last_cut(), *(records[name].checkpoint for name in models)])
+    if edited.last_cut() < reached:
+        raise ConfigError(
+            f'The edited run would have no cut at t={reached}, so recover = "together" would take '
+            f"it back to t={edited.last_cut()}. First run it without that setting, to the next cut."
+        )
 
 
 def refuse_untraced(stored_run: StoredRun, run: RunSpec) -> None:

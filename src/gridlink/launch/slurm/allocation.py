@@ -173,6 +173,7 @@ class Allocation(Launcher):
         if failing or time.monotonic() - self._asked_at > ASK_EVERY:  # The limit can be moved.
             with suppress(GridlinkError):
                 self._ask_what_is_left()
+                self._unreplaced |= dict.fromkeys(self._awaited_nodes(), -inf)
         self._replace_lost_nodes()
         for node, deadline in list(self._unreplaced.items()):
             due = failing or time.monotonic() > deadline
@@ -253,6 +254,12 @@ class Allocation(Launcher):
             down = (node for node in homes.values() if node not in up and node not in self._lost)
             since, now = self._down_since, time.monotonic()
             self._down_since = {node: since.get(node, now) for node in down}
+
+    def _awaited_nodes(self) -> set[str]:
+        """Lost ones that ran no ranks, but whose brokers may have a shard's only copy."""
+        brokers = admin.status(self.folder, via=self._via).brokers if self._idle else []
+        awaited = {broker.name for broker in brokers if broker.awaited}
+        return self._idle & {home for index, home in self._homes.items() if f"b{index}" in awaited}
 
     def _long_down(self, patience: float, wait: bool) -> str:
         """A node with ranks that has been down for so long. With `wait`, it looks and waits."""
