@@ -5,7 +5,9 @@ import pytest
 
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.grids.grid import Grid
+from gridlink.regrid.weights import weights
 from tests.grids.gridfiles import quads
+from tests.grids.shapes import delivered
 from tests.plan.exchange import couple
 from tests.plan.test_single_precision import KINDS, LON, read
 
@@ -35,6 +37,39 @@ def test_the_same_cells_are_missing_as_in_double_precision(kinds, types, strides
         np.testing.assert_allclose(found.filled(0), wanted.filled(0), 1e-3)
     assert read(TOTAL, *rounded, values)[0].sum() == pytest.approx(values.sum(), 1e-13)
     np.testing.assert_allclose(read(couple(merge_begins=0), *rounded, values)[1], 1, 1e-10)
+
+
+def triangles(lon, lat):
+    corners = (quads(each)[..., [0, 1, 2, 0, 2, 3]] for each in np.meshgrid(lon, lat))
+    return Grid.polygons(*(each.reshape(-1, 3) for each in corners))
+
+
+@pytest.mark.parametrize("kind", ["lattice", "boxes"])
+@pytest.mark.parametrize("types", [("f8", "f4"), ("f4", "f8")], ids="-".join)
+@pytest.mark.parametrize("stride", [1, 3])
+@pytest.mark.parametrize("way", [1, -1])
+def test_triangles_keep_each_total_and_leave_no_specks(kind, types, stride, way):
+    lines = np.array([[300], [40]]) + 0.1 * np.arange(19)
+
+    def pair(types):
+        boxed = KINDS[kind](*lines[:, ::stride].astype(types[0]), mask=None)
+        return (boxed, triangles(*lines.astype(types[1])))[::way]
+
+    source, target = pair(types)
+    rows = weights("conservative", source.cells(), target.cells())
+    exact = weights("conservative", *(grid.cells() for grid in pair(("f8", "f8"))))
+    assert rows.sources.tolist() == exact.sources.tolist()
+    is_inner = np.abs(source.cells().centres()[1] - 40.9) < 0.6
+    shares = delivered(rows, source, target) / source.area.ravel()
+    np.testing.assert_allclose(shares[is_inner], 1, 1e-12)
+
+
+def test_a_corner_that_is_given_at_two_turns_moves_as_one():
+    lon, lat = map(quads, np.meshgrid(LON[140:145].astype("f4"), np.arange(4.0)))
+    lon[:, ::2] -= 360
+    source = Grid.rectilinear(LON[141:144], [1.5, 2.5])
+    found, _ = read(TOTAL, source, Grid.polygons(lon, lat), np.array([1.0, 3]))
+    assert found.sum() == pytest.approx(4, 1e-13)
 
 
 def test_a_polygon_across_a_rings_seam_is_delivered_once():

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Floats, Ints
+from gridlink.grids.arrays import Bools, Floats, Ints
 
 ROUND_OFF = 1e-10
 """Edges closer than this, in degrees, are one edge. It is 0.01 mm on the Earth."""
@@ -99,6 +99,21 @@ def _require_monotonic(edges: Floats, name: str) -> None:
 def intervals(edges: Floats) -> tuple[Floats, Floats]:
     """The lower and upper end of each row or column, whichever way the edges run."""
     return np.minimum(edges[:-1], edges[1:]), np.maximum(edges[:-1], edges[1:])
+
+
+def whole_turns(degrees: Floats) -> Floats:
+    return 360 * np.rint(degrees / 360)
+
+
+def is_short(degrees: Floats) -> Bools:
+    """Numbers such as 45.25 are the same in any precision."""
+    return np.asarray(degrees * 1024 == np.rint(degrees * 1024))
+
+
+def is_rounded(degrees: Floats) -> Bools:
+    """Whether they look rounded to 32 bits, at any turn."""
+    least = degrees - whole_turns(degrees)
+    return np.asarray((least == least.astype("f4")) & ~is_short(least))
 
 
 def onto(values: Floats, low: Floats, high: Floats, most: Floats | float) -> Floats:

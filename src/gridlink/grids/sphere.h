@@ -9,7 +9,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-#define MAX_CORNERS (3 * 64) /* regrid/alignment.py makes three of each of a cell's. */
+#define MAX_CORNERS 64
 #define CAPACITY 1024 /* Clipping adds corners. */
 #define RADIAN (M_PI / 180)
 #define ROUND_OFF 1e-10 /* degrees, as in edges.py */

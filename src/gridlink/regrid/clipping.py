@@ -122,7 +122,8 @@ def _between_boxes(
 def _against_boxes(
     cells: Cells, boxed: Cells, is_target: bool, moments: bool, rounding: float
 ) -> Callable[[slice], _Overlaps]:
-    sides, bounds = boxed.boxes(), cells.boxes()
+    # An edge whose ends have moved onto a box's circle of latitude may bulge into the box.
+    sides, bounds = boxed.boxes(), cells.boxes() + np.array([0, 0, -rounding, rounding])
     index, count = boxes.Index(sides), max(len(boxed), 1)
 
     def work(batch: slice) -> _Overlaps:
@@ -131,7 +132,8 @@ def _against_boxes(
 
         def clip(pairs: slice) -> NDArray[Any]:
             own, theirs = cells.take(asked[pairs] + batch.start), sides[met[pairs]]
-            corners, table = aligned(own, np.hsplit(theirs, 4), rounding, not is_target)
+            lines = theirs[:, :2], theirs[:, 2:]
+            corners, table = aligned(own, lines, _both_sides, rounding, not is_target)
             found = _clip.boxes(corners, corners.shape[1], table, theirs, pairs.start, moments)
             return _records(found, moments)
 
@@ -154,9 +156,7 @@ def _against_lattice(
 
     def work(batch: slice) -> _Overlaps:
         own = cells.take(batch)
-        lon = own.lon - 360 * np.rint((own.lon - meridians[[0, -1]].mean()) / 360)
-        sides = *_either_side(meridians, lon), *_either_side(lat, own.lat)
-        corners, table = aligned(own, sides, rounding, not is_target)
+        corners, table = aligned(own, (meridians, lat), _either_side, rounding, not is_target)
         found = _clip.lattice(corners, corners.shape[1], table, west, east, lat, moments)
         records = _records(found, moments)
         row, strip = np.divmod(records["second"], len(west))
@@ -173,8 +173,13 @@ def _against_lattice(
 
 
 def _either_side(lines: Floats, values: Floats) -> tuple[Floats, Floats]:
-    before = np.searchsorted(lines[1:-1], values)
+    turn = edges.whole_turns(values - lines[[0, -1]].mean())
+    before = np.searchsorted(lines[1:-1], values - turn)
     return lines[before], lines[before + 1]
+
+
+def _both_sides(lines: Floats, _: Floats) -> tuple[Floats, Floats]:
+    return lines[:, :1], lines[:, 1:]
 
 
 def _narrow_columns(west: Floats, east: Floats) -> tuple[Ints, Floats, Floats]:
