@@ -40,3 +40,17 @@ hundreds of run files.
 - The wait for every machine at first held every new Slurm run, whose first node has no share.
 - Killing all four brokers after every rank had closed was meant to test the exit status. The job hangs instead, as it
   does in 0.5.0. That is still open.
+
+## What its tester found
+
+| Fault | Fix |
+| --- | --- |
+| All brokers died after the last close and before the last exit. `run` revived them and gave 0, with none of three puts saved. `--share` hung | The coordinator answers such an exit, and a machine's finish, with `DataLost` |
+| Someone's `down` failed, the next job began, and the first job's `run` gave 0 | A `down` that succeeds says so in the `stopped` file, which the next job only renames |
+| After a rewind, one failed read made the archiver delete a month's sound totals | It reads the file before it judges it |
+| The roll call gave a late machine `lost` × (1 + restarts), where 0.5.0 gave its ranks `stalled` | It waits for `stalled` |
+
+Nine chains of jobs, a rewind and an edit were run while libc's file calls failed at random with `ESTALE`, `EIO`, `EDQUOT` or `EACCES`. Commands
+failed and were repeated, and every archive came out right. The third fault took a directed trial.
+
+A machine that never comes to a new run is not replaced by a spare. 0.5.0 did not replace it either.

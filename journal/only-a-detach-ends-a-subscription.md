@@ -48,3 +48,23 @@ was once rejected for `join`, but `attach` waits for the producers' brokers in a
 
 Gone are that message, the record of which put had passed which close, the supervisor's two searches for lost steps, the archiver's
 wait for its producers, and the warning that a checkpoint could no longer be resumed from.
+
+## What its tester found
+
+**A detach gave up reads that a restart repeats.** One rank of a model with checkpoints had closed under `detach_on_close`, and the
+other was killed in its last step. Both restarted, and the first had `StepReleased`. No job could make those steps, and a reader with no
+outputs then passed for finished.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse `detach` except just after a checkpoint | No. The key is for programs that cannot be changed |
+| The client sends it after its next checkpoint | No. Until then it holds its producer at `max_behind`, which can deadlock a pair |
+| Wait for the processes' exits | No. A producer would fail beside a reader that is slow to exit |
+| **The coordinator keeps the request until the restart time is past the rank's last read, or all ranks have closed** | Built. Meanwhile producers have the room of a close, which is over an interval |
+
+A crash after every rank has closed still fails the job, with `StepReleased`.
+
+**A close after a failed call detached too.** C and Fortran have no exception on its way. A model whose get gave `PeerLost` closed, exited
+with that status, and had no reads in the next job. A link on which a call has failed now detaches nothing by its close.
+
+Edits, new decompositions and rewinds after one rank's detach lost nothing, in ten cases.

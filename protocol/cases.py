@@ -41,6 +41,7 @@ CASES = [
     Case("roll", "roll", "FLAW=none"),
     Case("close", "close", "QUESTIONS=3"),
     Case("detach", "detach", "GUEST=false"),
+    Case("detach", "detach_and_restart", "CHECKPOINTS=true STEPS=2"),
     Case("detach", "guest_returns", "GUEST=true"),
     Case("trace", "trace", "BAD_DISKS=2"),
     Case("take_back", "take_back", "LIVES=3 INTERRUPTS=2"),
@@ -116,6 +117,7 @@ CASES = [
     flaw("close", "not_asked_again", STUCK),
     flaw("detach", "close_drops", LOST),
     flaw("detach", "detach_lapses", LOST),
+    flaw("detach", "detach_at_once", LOST, "CHECKPOINTS=true"),
     flaw("detach", "attach_unheard", LOST, "GUEST=true"),
     flaw("detach", "deposed_cursors", LOST, "GUEST=true"),
     # Rule 11

@@ -1,9 +1,9 @@
 -- What a producer keeps for a reader that closes, joins again or detaches. The producer's near goes
 -- by the cursors that it last heard, which may be old, or come from a deposed holder.
 
-type Flaw: enum { none, close_drops, attach_unheard, deposed_cursors, detach_lapses };
+type Flaw: enum { none, close_drops, attach_unheard, deposed_cursors, detach_lapses, detach_at_once };
 
-const FLAW: none; GUEST: false; STEPS: 4; BEHIND: 1; FAILOVERS: 1;
+const FLAW: none; GUEST: false; CHECKPOINTS: false; STEPS: 4; BEHIND: 1; FAILOVERS: 1;
 
 type
   Epoch: 0..FAILOVERS;  Time: 0..STEPS;
@@ -17,6 +17,8 @@ var
   next, floor: Time;                       -- the producer's first unput step, and its first kept
   rank: enum {READING, CLOSED, ATTACHING};
   detached: boolean;                       -- in the coordinator's records
+  detaching: boolean;                      -- there too: it waits for a checkpoint or the close
+  checkpoint: Time;
   finished: boolean;
 
 function passable(): boolean;
@@ -24,7 +26,7 @@ begin return heard.detached | (heard.closed & (GUEST | FLAW = close_drops)); end
 
 startstate begin
   epoch := 0; heard_from := 0; clear near; clear sent; clear heard; next := 0; floor := 0;
-  rank := READING; detached := false; finished := false;
+  rank := READING; detached := false; detaching := false; checkpoint := 0; finished := false;
 end;
 
 rule "a put" next < STEPS & (next < heard.unread + BEHIND | next < floor + BEHIND | passable()) ==>
@@ -32,22 +34,35 @@ begin next := next + 1; end;
 
 rule "a release" true ==> begin
   if passable() & (heard.detached | next > heard.unread + BEHIND) then floor := next;
+  elsif CHECKPOINTS then if checkpoint > floor then floor := checkpoint; end;
   elsif heard.unread > floor then floor := heard.unread; end;
 end;
 
-rule "a get" rank = READING & !detached & near[epoch].unread < next ==> begin
+rule "a get" rank = READING & !detached & !detaching & near[epoch].unread < next ==> begin
   assert floor <= near[epoch].unread "a step is lost";
   near[epoch].unread := near[epoch].unread + 1;
 end;
 
 rule "the rank closes" rank = READING ==> begin rank := CLOSED; near[epoch].closed := true; end;
 
-rule "it detaches" rank = READING & !GUEST ==> begin detached := true; end;
+rule "it detaches" rank = READING & !GUEST ==> begin detaching := true; end;
+
+rule "that takes effect" detaching
+  & (!CHECKPOINTS | checkpoint = near[epoch].unread | rank = CLOSED | FLAW = detach_at_once) ==>
+begin detached := true; detaching := false; end;
+
+rule "a checkpoint" CHECKPOINTS & rank = READING ==> begin checkpoint := near[epoch].unread; end;
+
+rule "it restarts from there" CHECKPOINTS & rank = READING ==> begin
+  assert !detached | near[epoch].unread = checkpoint "a step is lost";
+  near[epoch].unread := checkpoint; detaching := false;
+end;
 
 rule "its near hears of that" detached ==> begin near[epoch].detached := true; end;
 
 rule "it joins again" rank = CLOSED ==> begin
-  near[epoch].closed := false;
+  near[epoch].closed := false; detaching := false;
+  if CHECKPOINTS then near[epoch].unread := checkpoint; end;
   rank := GUEST & FLAW != attach_unheard ? ATTACHING : READING;
   if FLAW = detach_lapses then detached := false; near[epoch].detached := false; end;
   if GUEST | FLAW = detach_lapses then

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 import xarray
 
+from gridlink.apps.archive.months import take_back
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import rewind
@@ -94,3 +95,10 @@ def test_copies_between_earlier_cuts_are_dropped(start_run):
     job(run := start_run(TEXT.format(interval=3, a="{}"), up=False), range(28))
     days = {int(file.name.split(".")[1]) // DAY for file in run.dir.rglob("*.cut")}
     assert 27 in days and min(days) > 12
+
+
+def test_totals_that_cannot_be_read_are_not_taken_for_damaged(tmp_path):
+    (totals := tmp_path / "0-12.totals").symlink_to("/proc/self/mem")  # A read gives EIO.
+    with pytest.raises(OSError, match="Input/output"):
+        take_back(tmp_path, DAY)
+    assert totals.is_symlink()

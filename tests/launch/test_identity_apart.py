@@ -92,6 +92,13 @@ def test_nor_do_they_start_their_shares_before_the_machine_with_the_old_run_has_
     assert all(each.wait() == 1 and "begins at" not in each.output for each in new)
 
 
+def test_a_new_run_gives_a_late_machine_as_long_as_a_late_rank(start_run):
+    run, seeds = start_run(coupled().replace('"60s"', '"12s"'), up=False), free_seeds()
+    early = [start_machine(run, seeds, index, f"{index}/4", "--restarts", 0) for index in range(3)]
+    wait_until(lambda: early[0].output.count("has not come") > 1)
+    results([*early, start_machine(run, seeds, 3, "3/4")])
+
+
 def test_a_seed_starts_no_etcd_on_the_disk_of_another_run(start_run):
     first, second = stopped(start_run, offset=1000), stopped(start_run)
     shutil.rmtree(disk := second.path / "disk1/data/m1")

@@ -3,6 +3,7 @@
 import os
 import signal
 from functools import partial
+from itertools import product
 
 import psutil
 import pytest
@@ -89,11 +90,48 @@ def test_no_machine_exits_with_0_if_the_last_rank_never_finishes(start_run, endi
     assert ending == "down" or all("failed on machine m3" in each.output for each in others)
 
 
-def test_no_machine_exits_with_0_if_the_last_steps_cannot_be_saved(start_run, tmp_path):
+@pytest.fixture
+def lingering(start_run, tmp_path):
+    """The viewer's process stays after its close. Disks fail while there is a file `failing`."""
     linger = f"viewer {STEPS} && touch viewer.held && while [ -e viewer.held ]; do sleep 0.1; done"
-    run, seeds = start_run(LAGGING.replace(f"viewer {STEPS}", linger), up=False), free_seeds()
+    run = start_run(LAGGING.replace(f"viewer {STEPS}", linger), up=False)
     (tmp_path / "sitecustomize.py").write_text(FAILS_TO_WRITE)
     run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
+    return run
+
+
+def test_a_job_whose_down_failed_fails_though_the_next_has_begun(lingering, tmp_path):
+    supervisor = supervise(run := lingering, "--simulate-machines")
+    only_the_viewer_is_left(run)
+    (tmp_path / "failing").touch()
+    assert run.start(gridlink_command("down", "--dir", run.dir)).wait() == 1
+    (tmp_path / "failing").unlink()
+    run.up()
+    (run.path / "viewer.held").unlink()
+    assert supervisor.wait() == 1 and "NotSaved" in supervisor.output
+    assert all(broker.state == "up" for broker in run.status().brokers)
+
+
+@pytest.mark.parametrize("how", ["run", "share"])
+def test_a_job_fails_if_all_brokers_die_between_its_closes_and_its_last_exit(lingering, how):
+    run, seeds = lingering, free_seeds()
+    run.file.write_text(run.file.read_text().replace('"8s"', '"60s"'))
+    if how == "run":
+        folder, launchers = run.folder, [supervise(run, "--simulate-machines")]
+    else:
+        folder = RunFolder(run.path / "disk0")
+        launchers = [start_machine(run, seeds, index, f"{index}/3") for index in range(3)]
+    only_the_viewer_is_left(run)
+    brokers = admin.status(folder, PATIENCE).brokers
+    for blow, broker in product((signal.SIGSTOP, signal.SIGKILL), brokers):
+        os.kill(broker.pid, blow)
+    (run.path / "viewer.held").unlink()
+    assert all(each.wait() == 1 for each in launchers)
+    assert any("all the brokers stopped at once" in each.output for each in launchers)
+
+
+def test_no_machine_exits_with_0_if_the_last_steps_cannot_be_saved(lingering, tmp_path):
+    run, seeds = lingering, free_seeds()
     machines = [start_machine(run, seeds, index, f"{index}/4") for index in range(4)]
     only_the_viewer_is_left(run)
     (tmp_path / "failing").touch()

@@ -7,7 +7,7 @@ from gridlink.client import admin
 from gridlink.config.runfile import load
 from gridlink.wire import messages as m
 from tests.harness import PATIENCE
-from tests.runs.stories import NORTH, SOUTH, Pending, exchange, model, pair, put, read
+from tests.runs.stories import NORTH, SOUTH, Pending, exchange, model, pair, put, read, table
 
 MANY = range(10, 300, 10)
 BY_KEY = pair(air={"detach_on_close": True})
@@ -17,15 +17,20 @@ def detached(run):
     return [each.name for each in run.status().components if each.detached]
 
 
-def test_a_rank_that_detaches_holds_nobody_and_goes_on_putting(story):
-    run = story(pair(air={"puts": True, "checkpoint_every": 20}) + model("ice", reads={"air": {}}))
+@pytest.mark.parametrize("every", [0, 20], ids=["at once", "from its next checkpoint"])
+def test_a_rank_that_detaches_holds_nobody_and_goes_on_putting(story, every):
+    keys = {"checkpoint_every": every} if every else {}
+    run = story(pair(air={"puts": True, **keys}) + model("ice", reads={"air": {}}))
     ocean, air = run.link("ocean"), run.link("air")
     exchange(ocean, air, 0), put(ocean, 10)
     air.detach(), air.detach()
     with pytest.raises(gridlink.StepReleased, match="detached"):
         read(air, 10)
+    put(air, 0, 10)
+    if every:
+        air.checkpoint(every)
     Pending(put, ocean, *MANY[1:]).result()
-    put(air, 0, 10), air.checkpoint(20), air.close()
+    air.close()
     read(run.link("ice"), 0, 10, input="air")
 
 
@@ -76,6 +81,56 @@ def test_the_key_spares_the_reads_of_a_rank_that_crashes_or_is_being_restarted(s
     admin.tell(run.folder, m.Relaunch(1, {"air": [0]}, 7, 1), PATIENCE)
     air.close()
     exchange(run.link("ocean"), run.link("air"), 0, 10)
+
+
+def test_the_key_spares_those_of_a_rank_that_closes_after_a_call_has_failed(story):
+    """As a program in C or Fortran does, which has no exception on its way."""
+    run = story(table("timeouts", lost=6) + BY_KEY)
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0), ocean.abort()
+    with pytest.raises(gridlink.PeerLost):
+        read(air, 10)
+    air.close()
+    exchange(run.link("ocean"), run.link("air"), 10, 20)
+
+
+def test_the_reads_that_a_restart_repeats_are_kept_until_the_next_checkpoint(story):
+    run = story(pair(air={"checkpoint_every": 40}, max_behind=1))
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0, 10), air.detach()
+    Pending(put, ocean, *range(20, 100, 10)).result()
+    air.abort()
+    read(air := run.link("air"), 0, 10)
+    air.detach(), air.checkpoint(40)
+    assert detached(run) == ["air"]
+
+
+def test_or_until_every_rank_has_closed(story):
+    run = story(pair(air={"ranks": 2, "checkpoint_every": 40, "detach_on_close": True}))
+
+    def read_from_the_checkpoint():
+        ranks = [run.link("air", rank, cells=cells) for rank, cells in enumerate((SOUTH, NORTH))]
+        read(ranks[0], 0, 10, cells=SOUTH), read(ranks[1], 0, 10, cells=NORTH)
+        return ranks
+
+    put(run.link("ocean"), 0, 10)
+    south, north = read_from_the_checkpoint()
+    south.close(), north.abort()
+    south, north = read_from_the_checkpoint()
+    north.close()
+    assert not detached(run)
+    south.close()
+    assert detached(run) == ["air"]
+
+
+def test_where_all_recover_together_they_are_kept_until_the_next_cut(story):
+    every = {"checkpoint_every": 20}
+    run = story(table("storage", recover="together") + pair(every, every | {"puts": True}))
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0, 10), air.detach(), air.checkpoint(20)
+    assert not detached(run)
+    ocean.checkpoint(20)
+    assert detached(run) == ["air"]
 
 
 def test_an_earlier_life_cannot_detach_its_rank(story):

@@ -308,7 +308,7 @@ def test_a_guests_rank_that_is_back_after_its_close_is_never_given_part_of_a_mea
     time.sleep(0.5)
     air = run.guest("air", mean, rank=0, ranks=2)
     first = air.next_time("ocean")
-    assert first <= 300
+    assert 50 < first <= 300
     Pending(put, ocean, *range(230, 310, 10))
     for t in range(first, 310, 50):
         check(air.get("ocean", t), t - 20)

@@ -358,8 +358,7 @@ class Coordinator:
         elif isinstance(request, m.Relaunch | m.Exited):
             reply = registry.hear_supervisor(request)
         elif isinstance(request, m.Finish):
-            early = m.Failed(request.ticket, Failure("Timeout", "its broker has not enlisted yet."))
-            reply = m.Okay(request.ticket) if self._brokers.finish(request) else early
+            reply = self._finish(request)
         elif isinstance(request, m.OfferSpare):
             patience, ticket = self.view.spec.lost * _VACANT, request.ticket
             card = self._brokers.vacancy(request.spare, run.generation, patience, self._replaceable)
@@ -379,6 +378,13 @@ class Coordinator:
     def _is_early(self, request: m.Request) -> bool:
         run, begins_job = self.view.run, isinstance(request, m.Relaunch) and bool(request.job)
         return run.waking or (begins_job and self._roll_call.is_open and not run.stopping)
+
+    def _finish(self, finish: m.Finish) -> m.Reply:
+        """Where all recover together, a rewind may yet start the finished ranks again."""
+        failure = None if self.view.spec.recovers_together else self._registry.why_unfinished()
+        if not (failure or self._brokers.finish(finish)):
+            failure = Failure("Timeout", "its broker has not enlisted yet.")
+        return m.Failed(finish.ticket, failure) if failure else m.Okay(finish.ticket)
 
     def _replaceable(self, name: str) -> bool:
         return self._registry.replaceable(name) and can_replace(self.view, self._brokers, name)
@@ -510,14 +516,14 @@ class Coordinator:
         early, self._early = self._early, []
         absent = awaited(view, brokers) if early and view.run.waking else []
         absent = [name for name in absent if not brokers.gone(brokers.known[name].card.holder)]
-        cause = not_back(absent[:4]) if absent else ""
+        kind, cause = "PeerLost", not_back(absent[:4]) if absent else ""
         if early and not view.run.waking and self._roll_call.is_open:
-            cause = self._roll_call.why_wait()
+            kind, cause = "PeerStalled", self._roll_call.why_wait()
         for since, broker, request in early:
             if not self._is_early(request) or (isinstance(request, m.Drain) and request.lost):
                 self._request(broker, request)
             elif cause and (brokers.ticks - since) * TICK >= view.spec.lost - _NOTICE:
-                failure = Failure("PeerLost", f"The run cannot go on: {cause}.")
+                failure = Failure(kind, f"The run cannot go on: {cause}.")
                 broker.peer.send(m.Failed(request.ticket, failure))
             else:
                 self._early.append((since, broker, request))

@@ -35,6 +35,7 @@ from gridlink.wire.records import (
     FORGOTTEN,
     RESTARTING,
     ComponentRecord,
+    Detaching,
     Placement,
     Supervision,
 )
@@ -166,6 +167,8 @@ class RankRegistry:
                 ranks.marks = {time: who for time, who in ranks.marks.items() if time > mark.time}
                 kept = self._with_checkpoint(component, mark.time)
                 self._change(component, checkpoint=mark.time, checkpoints=kept)
+                for name in self._view.spec.components:
+                    self._settle_detaches(name, {})
             self._records.write(f"ranks/{component}", ranks)
         return m.CommitCheckpointReply(mark.ticket, self._view.restart_time(component))
 
@@ -274,11 +277,35 @@ class RankRegistry:
         if not self.is_replaced(component, rank, detach.life):
             if detach.life != ranks.lives[rank]:
                 return m.Failed(detach.ticket, FENCED)
-            record = self._view.components[component]
-            gone = record.detached_ranks | {rank}
-            if not record.detached:
-                self._change(component, detached_ranks=gone, detached=len(gone) == len(ranks.lives))
+            asked = Detaching(detach.life, detach.last_read, detach.closed)
+            self._settle_detaches(component, {rank: asked})
         return m.Okay(detach.ticket)
+
+    def _settle_detaches(self, component: str, new: dict[int, Detaching]) -> None:
+        """A rank's reads are kept while a crash of any rank would have it make them again."""
+        view, record = self._view, self._view.components[component]
+        if record.detached or not (new or record.detaching):
+            return
+        lives, restart = self.ranks(component).lives, view.restart_time(component)
+        asked = {
+            rank: each
+            for rank, each in (record.detaching | new).items()
+            if each.life == lives[rank] and not self.is_replaced(component, rank, each.life)
+        }
+        is_over = all(
+            asked[rank].closed if rank in asked else rank in record.detached_ranks
+            for rank in range(len(lives))
+        )
+        repeats = view.specs[component].checkpoint_every and not is_over
+        gone = record.detached_ranks.union(
+            rank for rank, each in asked.items() if not repeats or each.last_read < restart
+        )
+        self._change(
+            component,
+            detaching=asked if repeats else {},
+            detached_ranks=gone,
+            detached=len(gone) == len(lives),
+        )
 
     def _detach_closed_guests(self) -> None:
         """Those that `detach` has spared, once no late rank has come for `lost`."""
@@ -319,6 +346,8 @@ class RankRegistry:
 
     def hear_supervisor(self, word: m.Relaunch | m.Exited) -> m.Reply:
         """It speaks of the ranks' present lives, so a late copy must not reach the next ones."""
+        if isinstance(word, m.Exited) and (failure := self.why_unfinished(word.ranks)):
+            return m.Failed(word.ticket, failure)
         job = word.job if isinstance(word, m.Relaunch) else []
         if not word.supervisor:  # From `up`, which voids closes but will tell of no exits.
             records = self._view.components.items()
@@ -341,6 +370,16 @@ class RankRegistry:
                 self._note_lives(component, exited=named)
             self._records.write(f"ranks/{component}", ranks)
         return m.Okay(word.ticket)
+
+    def why_unfinished(self, exiting: Collection[str] = ()) -> Failure | None:
+        """A rank that had closed when all the brokers died makes no call that could say so."""
+        run = self._view.run
+        for name, record in self._view.components.items() if run.fenced_by == "crash" else ():
+            said = record.supervision
+            ended = said and self._view.specs[name].command and (said.exited or name in exiting)
+            if said and ended and not record.supervised(run):
+                return run.refusal(said.generation)
+        return None
 
     def _note_lives(
         self,

@@ -7,7 +7,7 @@ from concurrent.futures import Future, wait
 from threading import Thread
 from typing import TypeVar
 
-from gridlink.errors import PeerLost, Timeout
+from gridlink.errors import PeerLost, PeerStalled, Timeout
 
 log = logging.getLogger(__name__)
 
@@ -17,17 +17,24 @@ _QUIET_SECONDS = 5.0
 """A question that fails sooner has only met a broker that is starting again."""
 
 
-def ask(question: Callable[[], T], seconds: float, meanwhile: Callable[[], None]) -> T:
-    """Repeat it for so long. `meanwhile` looks after the brokers, and may raise to give up."""
-    give_up = time.monotonic() + seconds
+def ask(
+    question: Callable[[], T], seconds: float, meanwhile: Callable[[], None], stalled: float = 0
+) -> T:
+    """Repeat it for so long, or for `stalled` if it waits for a machine that has yet to come.
+
+    `meanwhile` looks after the brokers, and may raise to give up.
+    """
+    began = time.monotonic()
     while True:
         answer, asked_at = _in_background(question), time.monotonic()
         while not wait([answer], _REST).done:
             meanwhile()
         try:
             return answer.result()
-        except (Timeout, PeerLost) as error:
-            if time.monotonic() > give_up:
+        except (Timeout, PeerLost, PeerStalled) as error:
+            if isinstance(error, PeerStalled):
+                seconds = max(seconds, stalled)
+            if time.monotonic() > began + seconds:
                 raise
             if time.monotonic() - asked_at > _QUIET_SECONDS:
                 log.warning("%s", error)

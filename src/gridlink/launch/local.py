@@ -96,13 +96,17 @@ def down(folder: RunFolder) -> None:
         _down(folder)
 
 
-def down_own_job(folder: RunFolder) -> bool:
-    """As `down`, for a supervisor. False if its job is over, and the brokers are a later one's."""
+def down_own_job(folder: RunFolder) -> None:
+    """As `down`, for a supervisor. If a later job has begun, the brokers are left to that one."""
     folder.manifest()
     with locks.turn(folder):
-        if is_own := not folder.resumed_file.exists():
+        if not folder.resumed_file.exists():
             _down(folder)
-    return is_own
+        elif not stop_note.in_file(folder.resumed_file).saved:
+            raise NotSaved(
+                "The `gridlink down` that ended this job did not leave every step on two disks, "
+                "and says why. The next job has begun from what the disks have."
+            )
 
 
 def _abandon_start(folder: RunFolder, sound: bool) -> None:
@@ -154,6 +158,8 @@ def _down(folder: RunFolder) -> None:
         raise NotSaved(f"Only this machine's brokers have stopped. {refusal or ''}")
     if not answered:
         saved_copies.require_two(folder)
+    with suppress(OSError):
+        stop_note.write(folder, replace(stop_note.read(folder), saved=True))
     drop_taken(folder)
 
 

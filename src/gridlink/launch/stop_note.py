@@ -1,6 +1,7 @@
 """How the last job on this machine ended, as its folder's `stopped` file has it."""
 
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 from msgspec import Struct
@@ -27,8 +28,12 @@ def of(run: RunRecord) -> StopNote:
 
 
 def read(folder: RunFolder) -> StopNote:
+    return in_file(folder.stopped_file)
+
+
+def in_file(file: Path) -> StopNote:
     with suppress(OSError, ValueError, msgspec.DecodeError):
-        return msgspec.json.decode(folder.stopped_file.read_bytes(), type=StopNote)
+        return msgspec.json.decode(file.read_bytes(), type=StopNote)
     return StopNote()
 
 

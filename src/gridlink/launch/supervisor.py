@@ -306,7 +306,8 @@ class _Supervisor:
 
     def _ask(self, question: Callable[[], T]) -> T:
         """For as long as a rank with all its restarts would try to join."""
-        return ask(question, (1 + self._restarts) * self._patience, self._mind_the_run)
+        seconds = (1 + self._restarts) * self._patience
+        return ask(question, seconds, self._mind_the_run, self._launcher.run.stalled)
 
     def _mind_the_run(self) -> None:
         self._heed()

@@ -199,6 +199,14 @@ class Supervision(Struct, frozen=True, kw_only=True):
         return self.generation == run.generation and life <= self.exited.get(rank, 0)
 
 
+class Detaching(Struct, frozen=True, array_like=True):
+    """A rank has asked to be detached, and a restart may still repeat its reads."""
+
+    life: int
+    last_read: int
+    closed: bool
+
+
 class Changeover(Struct, frozen=True, kw_only=True):
     """Which reads of an input have later weights than it began with."""
 
@@ -245,6 +253,7 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     detached: bool = False
     detached_ranks: frozenset[int] = frozenset()
     """Those that have detached themselves, for good. The last of them detaches the component."""
+    detaching: dict[int, Detaching] = {}
     guest: ComponentSpec | None = None
     checkpoints: tuple[int, ...] | None = None
     """The complete ones that are, or may become, cuts. An earlier release knew only the last."""

@@ -50,7 +50,8 @@ def _stored_bands(folder: Path) -> list[range]:
 def take_back(folder: Path, end: int) -> None:
     """Put the copies that reach to this time in the place of all totals that reach further."""
     for file in folder.glob("*.totals"):
-        with suppress(Exception), np.load(file) as saved:  # A damaged one goes too.
+        content = file.read_bytes()
+        with suppress(Exception), np.load(io.BytesIO(content)) as saved:  # A damaged one goes too.
             if saved["reach"][1] <= end:
                 continue
         file.unlink()

@@ -61,6 +61,16 @@ class CursorReporter:
         record = self._epoch.view.components.get(self._coupling.consumer)
         return record.detached_ranks if record else frozenset()
 
+    @property
+    def done(self) -> frozenset[int]:
+        """The ranks that have said that they make no more gets, detached or not yet."""
+        record, members = self._epoch.view.components.get(self._coupling.consumer), self.members
+        if not (record and (asked := record.detaching)):
+            return self.detached
+        return self.detached | {
+            rank for rank in members.keys() & asked.keys() if asked[rank].life == members[rank].life
+        }
+
     def follow(self, plans: Sequence[Loaded]) -> None:
         """Producers keep steps for all the plans, which are in order of time.
 
@@ -215,9 +225,11 @@ class CursorReporter:
     def report(self, unread: Mapping[int, int]) -> None:
         name, members = self._coupling.name, self.members
         kept = {rank: member.cursors[name].kept for rank, member in members.items()}
-        if done := dict.fromkeys(self.detached, m.ANY):
-            unread, kept = {**unread, **done}, kept | done
         closed = {rank: member.closed for rank, member in members.items()}
+        if done := self.done:
+            beyond = dict.fromkeys(self.detached, m.ANY)
+            unread, kept = {**unread, **beyond}, kept | beyond
+            closed |= dict.fromkeys(done.difference(beyond), True)
         self._reports += 1
         ranks: list[int] = []
         report: _Report = [], [], []

@@ -190,11 +190,11 @@ class Allocation(Launcher):
 
     def stop(self, failed: bool) -> None:
         self._stopping.set()
-        is_own = True
         try:
             try:
-                is_own = local.down_own_job(self.folder)
+                local.down_own_job(self.folder)
             finally:
+                is_own = not self.folder.resumed_file.exists()
                 if is_own and not local.await_writers(self.folder, self._any_broker_runs):
                     log.warning("Cancelling the brokers' step, which did not end by itself.")
             with locks.turn(self.folder):

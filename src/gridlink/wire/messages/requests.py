@@ -84,6 +84,8 @@ class Detach(Request):
     life: int = 0
     """Of a rank that speaks for itself. If another has taken its place, that one stays."""
     rank: int = 0
+    last_read: int = -1
+    closed: bool = False
 
 
 class Drain(Request):

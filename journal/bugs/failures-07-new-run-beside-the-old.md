@@ -1,0 +1,14 @@
+# New seeds began a new run beside the old one's holders
+
+`failures/07`
+
+**Found by** an independent tester (a model).
+
+**How it showed.** All three seeds had lost their disks. Ranks began at t=0, and the machines with the saved steps were refused.
+
+**Fix.** No rank joins a new run once such a machine has come. With `--share`, a new run waits for every machine.
+
+**Still open.** Without `--share`, the seeds do not know how many machines there are. A rank that joins before the first old holder has come
+begins a new run. The old disks are left as they are. A fix needs the operator to say that a run is new.
+
+**Tests.** `tests/launch/test_identity_apart.py`, and the expected failure in `tests/known_issues/test_lost_seeds.py`.
