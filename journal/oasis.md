@@ -82,6 +82,9 @@ About 100 generated namcouples and a dozen probes ran under both libraries. Our 
 - Under a negative lag, puts before the first send count in its window.
 - `put_inquire` goes by the last entry that is due. An `EXPOUT` bundle's get gives 3, not 12. `SEQ` orders nothing.
 - `BILINEAR` joins the first and last column even under `R`. Sizes in the namcouple may be wrong without harm.
+- `CONSERV` also counts cells that are on no rank, in the target's grid, or under `dst` in the source's.
+- A put whose arrays do not match its map's sets ends the job. We had dropped arrays, or taken zeros.
+- A model may call `MPI_Finalize` without `oasis_terminate`. That hung, until an attribute of `MPI_COMM_SELF` made the call.
 - With areas in m², `TR` corrects nothing. We refuse that.
 - Two formulas for `LOCCGAUS` were 5 to 40% off, and its weights are no Gaussian of the distance. It is refused.
 
@@ -119,4 +122,5 @@ By a profile of a rank, this library is 15% of a step's processor time at 1 rank
    Several machines have one broker each, however many ranks they run.
 5. `gridlink run` cannot resume an OASIS job, and `up` and `plan` do not take `oasis = true`. `status` numbers only the ranks that have cells,
    and under Slurm only those are given room.
-6. A guest with no `--from` also takes the `-raw` and `-sums` outputs.
+6. Brokers outlive the job if their keeper is killed first.
+7. A guest with no `--from` also takes the `-raw` and `-sums` outputs.

@@ -69,12 +69,22 @@ contains
 
   subroutine start_mpi()
     logical :: started
-    integer :: error
+    integer :: key, error
     call mpi_initialized(started, error)
     if (.not. started) call mpi_init(error)
     we_started_mpi = we_started_mpi .or. .not. started
     call tell("load")  ! First, so that our exit handler runs before those of Python's libraries.
     call watch_exit()
+    call mpi_comm_create_keyval(mpi_comm_null_copy_fn, at_finalize, key, 0_mpi_address_kind, error)
+    call mpi_comm_set_attr(mpi_comm_self, key, 0_mpi_address_kind, error)
+  end subroutine
+
+  ! MPI_Finalize begins by deleting the attributes of MPI_COMM_SELF, while all of MPI still works.
+  subroutine at_finalize(comm, key, attribute, state, error)
+    integer :: comm, key, error
+    integer(mpi_address_kind) :: attribute, state
+    call tell("terminate_if_forgotten")
+    error = mpi_success
   end subroutine
 
   subroutine end_mpi()

@@ -52,6 +52,27 @@ def test_a_groups_mean_of_further_arrays_goes_on_in_the_next_job(new_job, tmp_pa
     assert_array_equal([two.got(name)[0] for name in "XY"], expected)
 
 
+def test_mpi_finalize_ends_a_model_as_oasis_terminate_does(new_job, tmp_path):
+    write_file(tmp_path / "restart.nc", A=VALUES[0])
+    job = new_job(10, entry("A B", lag=10))
+    one = job.model("one", 6, "A", ranks=2)
+    one.put("A", 0, VALUES[1])
+    one.do("finalize")
+    job.model("two", 6, "", "B").get("B", 0)
+    job.run()
+    assert_array_equal(read_file(tmp_path / "restart.nc")["A"], VALUES[1])
+
+
+def test_a_job_that_stops_half_way_leaves_no_window_behind(new_job, tmp_path):
+    job = new_job(80, entry("A B", 20, LOCTRANS="AVERAGE"))
+    one = job.model("one", 6, "A")
+    for time in (0, 10):
+        one.put("A", time, VALUES[0])
+    job.model("two", 6, "", "B").get("B", 0)
+    job.run()
+    assert not (tmp_path / "restart.nc").exists()
+
+
 def test_a_job_that_crashes_after_the_last_put_is_run_again_from_the_same_files(new_job, tmp_path):
     write_file(restart := tmp_path / "restart.nc", A=VALUES[0])
     before = restart.read_bytes()

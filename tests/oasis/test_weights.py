@@ -3,6 +3,7 @@
 import itertools
 
 import numpy as np
+import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from gridlink.regrid import stencils
@@ -125,11 +126,15 @@ def test_bicubic_is_exact_for_a_cubic(new_job):
     assert_allclose(got[inner], field(TARGET)[0][inner], rtol=1e-9)
 
 
-def test_second_order_is_nearer_than_first(new_job):
+def test_second_order_is_nearer_than_first_and_needs_its_own_map_and_slopes(new_job):
     x, y = np.radians(SOURCE.lon), np.radians(SOURCE.lat)
     arrays = 2 + np.cos(y) * np.cos(x), -np.sin(y) * np.cos(x), -np.sin(x)
-    orders = [scripr("CONSERV FRACAREA FIRST"), scripr("CONSERV DESTAREA SECOND")]
-    first, second = exchange(new_job, orders, *arrays)
+    (first,) = exchange(new_job, [scripr("CONSERV FRACAREA FIRST")], arrays[0])
+    (second,) = exchange(new_job, [scripr("CONSERV DESTAREA SECOND")], *arrays)
+    with pytest.raises(AssertionError, match=r"FRACAREA\.nc has weights for 1"):
+        exchange(new_job, [scripr("CONSERV FRACAREA SECOND")], *arrays)
+    with pytest.raises(AssertionError, match=r"DESTAREA\.nc has weights for 3"):
+        exchange(new_job, [scripr("CONSERV DESTAREA SECOND")], arrays[0])
     truth = 2 + np.cos(np.radians(TARGET.lat)) * np.cos(np.radians(TARGET.lon))
     whole = TARGET.sea & np.isclose(overlaps().sum(axis=1), TARGET.area)
     assert abs(second - truth)[whole].max() < abs(first - truth)[whole].max() / 3
@@ -176,3 +181,22 @@ def test_each_global_correction_keeps_its_figure_with_the_same_bits_on_any_ranks
     for got, (rule, wanted) in zip(first, expected.items(), strict=True):
         assert_allclose(got, np.where(TARGET.sea, wanted, mapped), 0, 1e-13, err_msg=rule)
     assert_array_equal(exchange(new_job, stages, poisoned, ranks=(3, 1)), first)
+
+
+def test_a_correction_counts_cells_on_no_rank_in_the_grid_that_the_map_is_brought_to(new_job):
+    stages = {"grids": GRIDS, "CONSERV": "BASBAL"}
+    job = new_job(10, *(entry(f"A {at}", MAPPING=f"m.nc {at}", **stages) for at in ("SRC", "DST")))
+    write_map(job.folder / "m.nc", nearest())
+    sent, read = np.arange(SOURCE.size) < 80, np.arange(TARGET.size) < 120
+    one = job.model("one", SOURCE.size, "A", cells=[range(80)], grid=SOURCE)
+    two = job.model(
+        "two", TARGET.size, "", "SRC DST", cells=[range(50), range(50, 120)], grid=TARGET
+    )
+    one.put("A", 0, values := (200 + eighths(SOURCE.size)) * sent)
+    two.get("SRC", 0)
+    two.get("DST", 0)
+    job.run()
+    mapped, a, b = nearest() @ values, SOURCE.area * SOURCE.sea, TARGET.area * TARGET.sea
+    for name, theirs, ours in (("SRC", a * sent, b), ("DST", a, b * read)):
+        added = np.average(values, weights=theirs) - np.average(mapped, weights=ours)
+        assert_allclose(two.got(name)[0, read], (mapped + added * TARGET.sea)[read], rtol=1e-12)

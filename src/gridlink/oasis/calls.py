@@ -153,6 +153,11 @@ def terminate(_: str) -> None:
     _component().terminate()
 
 
+def terminate_if_forgotten(_: str) -> None:
+    if _me and not _me.has_ended:
+        _me.terminate()
+
+
 def at_exit() -> None:
     if _me:
         _me.at_exit()

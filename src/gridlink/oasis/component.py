@@ -54,13 +54,16 @@ class Field(NamedTuple):
         return _one_code(sender.inquire(time) for sender in self.senders)
 
     def _stacked(self, arrays: dict[int, NDArray[Any]], sender: Sender) -> Floats:
-        """As many of a put's arrays as the entry's map takes. An absent one is 0."""
-        if (sets := sender.port.sets) == 1:
-            return np.asarray(self._shaped(arrays[0])[None], np.float64)
-        stack = np.zeros((sets, *self.shape))
-        for n in arrays.keys() & range(sets):
-            stack[n] = self._shaped(arrays[n])
-        return stack
+        sets, map_file = sender.port.sets, sender.port.map_file
+        if not self.shape[1]:
+            return np.zeros((sets, *self.shape))
+        if map_file and list(arrays) != list(range(sets)):
+            raise UsageError(
+                f"the put has {', '.join(f'fld{n + 1}' for n in arrays)}, but {map_file} has "
+                f"weights for {sets}. If that map is of another order, remove it."
+            )
+        each = [self._shaped(arrays[n]) for n in range(sets)]
+        return np.asarray(each if sets > 1 else each[0][None], np.float64)
 
     def _shaped(self, array: NDArray[Any]) -> NDArray[Any]:
         levels, cells = self.shape
@@ -95,7 +98,7 @@ class Component:
         self._receivers: list[Receiver] = []
         self._connection: Connection | None = None
         self._run: OwnRun | GivenRun | None = None
-        self._is_defined = self._has_ended = False
+        self._is_defined = self.has_ended = False
 
     def define_partition(self, name: str, share: Share) -> int:
         shares = self._open_definitions().shares
@@ -140,7 +143,7 @@ class Component:
         own.grid_parts.clear()
 
     def field(self, number: int) -> Field:
-        if not self._is_defined or self._has_ended:
+        if not self._is_defined or self.has_ended:
             raise UsageError("this call must come between oasis_enddef and oasis_terminate.")
         if not 0 < number <= len(self._fields):
             why = "is that of a field that the namcouple lacks" if number == UNCOUPLED else ""
@@ -148,7 +151,7 @@ class Component:
         return self._fields[number - 1]
 
     def terminate(self) -> None:
-        if self._has_ended:
+        if self.has_ended:
             raise UsageError("it has been called already.")
         for sender in self._senders:
             sender.finish()
@@ -156,10 +159,10 @@ class Component:
             self._connection.close(any(each.has_gets_left for each in self._receivers))
         if self._run:
             self._run.end()
-        self._has_ended = True
+        self.has_ended = True
 
     def at_exit(self) -> None:
-        if self._run and not self._has_ended and self.world.rank == 0:
+        if self._run and not self.has_ended and self.world.rank == 0:
             say(f"{self.world.name} ends without oasis_terminate, so no restart file changes.")
 
     def _take_up(self, role: Role, folder: Path) -> None:

@@ -74,6 +74,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     sequence: int = 0
     reduction: Reduction = "INSTANT"
     mapping: str = ""
+    maps_at_target: bool = False
+    """It decides in which grid CONSERV also counts the cells that are on no rank."""
     scrip: Scrip | None = None
     conserv: Conserv | None = None
 

@@ -221,10 +221,10 @@ def _with_stage(entry: Entry, stage: str, section: _Section) -> Entry:
             return replace(entry, source=replace(entry.source, linear=_linear(stage, section)))
         case "BLASNEW":
             return replace(entry, target=replace(entry.target, linear=_linear(stage, section)))
-        case "MAPPING":  # Where and how it is applied changes no bit here.
-            for at in range(1, len(line.words)):
-                line.choice(at, "an option of MAPPING", ("SRC", "DST", "BFB", "SUM", "OPT"))
-            return replace(entry, mapping=line.words[0])
+        case "MAPPING":
+            known, places = ("SRC", "DST", "BFB", "SUM", "OPT"), range(1, len(line.words))
+            options = [line.choice(at, "an option of MAPPING", known) for at in places]
+            return replace(entry, mapping=line.words[0], maps_at_target="DST" in options)
         case "SCRIPR":
             return replace(entry, scrip=_scrip(line))
     for at in range(1, len(line.words)):  # Every sum is exact here.

@@ -44,6 +44,8 @@ class Domain(Struct, frozen=True, kw_only=True):
     """How often it holds the partition, end to end. With 0 it is one cell, for global sums."""
     shape: tuple[int, ...]
     parallels: bool
+    extra: str = ""
+    """In the store, if there are any: cells on no rank, which the team's root reads too."""
     arrays: tuple[str, ...]
     """In the store: the mask, longitudes, latitudes, and perhaps those of the centres."""
 
@@ -79,6 +81,8 @@ class Port(Struct, kw_only=True):
     """Of a field in a file."""
     stream: str = ""
     """Its output or input. One that only writes or reads a file has none."""
+    map_file: str = ""
+    """If the target reads through one, as a native one does not."""
     sets: int = 1
     """How many arrays of a put its map takes."""
     raw_stream: str = ""
@@ -89,6 +93,8 @@ class Port(Struct, kw_only=True):
     """In the store, for CONSERV, CHECKIN and CHECKOUT."""
     areas: str = ""
     area: float = 0.0
+    extra: str = ""
+    """As its domain's."""
 
 
 class Role(Struct, kw_only=True):

@@ -36,7 +36,9 @@ class Connection:
         cells, halo = {}, {}
         for name, domain in role.domains.items():
             team = teams[domain.partition]
-            if domain.copies:
+            if domain.extra and team.is_root:
+                cells[name] = np.append(team.cells, store[domain.extra])
+            elif domain.copies:
                 cells[name] = np.ravel(team.cells + team.size * np.arange(domain.copies)[:, None])
                 halo[name] = ~np.tile(team.owned, domain.copies)
             else:

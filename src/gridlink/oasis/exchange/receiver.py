@@ -66,4 +66,5 @@ class Receiver:
         if self._conservation:
             sums = self._connection.get(self.port.sums_stream, time)["sums"]
             self._conservation.impose(fields, sums)
+            fields = {field: each[..., : len(self._team.cells)] for field, each in fields.items()}
         return fields

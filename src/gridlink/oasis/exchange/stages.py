@@ -66,8 +66,10 @@ class Conservation:
     def __init__(self, port: Port, team: Team, store: Store) -> None:
         self._port, self._team = port, team
         self._rule, self._keeps_mean = _RULES[port.entry.conserv]
-        self._areas = np.where(team.owned, store[port.areas][team.cells], 0)
-        self._unmasked = store[port.unmasked][team.cells]
+        extra = store[port.extra] if port.extra and team.is_root else team.cells[:0]
+        cells = np.append(team.cells, extra)
+        self._areas = np.where(np.append(team.owned, extra >= 0), store[port.areas][cells], 0)
+        self._unmasked = store[port.unmasked][cells]
 
     def measure(self, fields: Fields) -> Floats:
         integrals, divisors = self._integrate(fields)

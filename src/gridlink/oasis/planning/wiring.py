@@ -16,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridlink.errors import ConfigError
+from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.oasis import netcdf
@@ -63,8 +64,11 @@ class _Party:
         streams[name := run_name(wanted, {*self.outputs, *self.inputs})] = table
         return name
 
-    def domain(self, wanted: str, cells: Cells, partition: str, copies: int = 1) -> str:
-        domains, made = self.role.domains, Domain.of(cells, partition, copies, self._store)
+    def domain(
+        self, wanted: str, cells: Cells, partition: str, copies: int = 1, extra: str = ""
+    ) -> str:
+        domains = self.role.domains
+        made = replace(Domain.of(cells, partition, copies, self._store), extra=extra)
         name = next((n for n, each in domains.items() if each == made), run_name(wanted, domains))
         domains[name] = made
         return name
@@ -151,11 +155,19 @@ class Wiring:
             if entry.conserv or (end.checked and grid.has("msk")):
                 port.unmasked = self._store.keep(grid.unmasked)
             if entry.conserv:
-                areas = np.where(model.partitions[key].owners >= 0, grid.active_areas, 0)
-                port.areas, port.area = self._store.keep(areas), math.fsum(areas)
-                if not port.area > 0:
-                    raise ConfigError(f"CONSERV needs unmasked cells with areas in {end.grid}.")
+                self._give_areas(port, grid, model.partitions[key].owners >= 0, way == IN)
             yield party, port
+
+    def _give_areas(self, port: Port, grid: FileGrid, owned: Bools, is_target: bool) -> None:
+        """In OASIS, the side that applies the map sums its own cells, and all of the other's."""
+        areas = grid.active_areas
+        if is_target == port.entry.maps_at_target:
+            areas = np.where(owned, areas, 0)
+        elif is_target and len(extra := np.flatnonzero(~owned & (areas != 0))):
+            port.extra = self._store.keep(extra)
+        port.areas, port.area = self._store.keep(areas), math.fsum(areas)
+        if not port.area > 0:
+            raise ConfigError(f"CONSERV needs unmasked cells with areas in {grid.name}.")
 
     def _shape_in_files(self, model: Model, partition: str) -> tuple[int, int]:
         size = model.partitions[partition].size
@@ -192,7 +204,7 @@ class Wiring:
         owned = sender.model.partitions[sent.partition].owners >= 0
         if (key := (entry.map_file, entry.scrip, sizes)) not in self._links:
             self._links[key] = self._links_of(entry, sizes)
-        links = self._links[key]
+        links, sent.map_file = self._links[key], entry.map_file
         sent.sets, links = links.sets, links.where(owned[links.sources]).stacked(sizes[0])
         if not sent.raw_stream and (sent.sets > 1 or not shown.mask[links.sources].all()):
             cells = _placeholder((sent.sets * sent.shape[0], sent.shape[1]))
@@ -208,7 +220,9 @@ class Wiring:
         read = {
             "from": f"{sender.role.name}.{sent.raw_stream or sent.stream}",
             "fields": dict(zip(taken.names.values(), sent.names.values(), strict=True)),
-            "grid": taker.domain(entry.target.grid + PLACELESS, cells, taken.partition),
+            "grid": taker.domain(
+                entry.target.grid + PLACELESS, cells, taken.partition, extra=taken.extra
+            ),
             "weights": self._maps[use],
             "normalize": "cell",
             "max_behind": _SLACK + math.ceil(self._lead / entry.period),
