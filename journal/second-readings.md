@@ -85,3 +85,21 @@ The requeued case of `test_slurm_chain_script.py` had asserted the bug `edits10/
 | `test_eastward_winds_are_not_turned_for_a_guest_with_another_folder` | The file that it removed is no longer written |
 | `test_cyclic_columns_may_be_halos_with_indices_that_no_rank_owns` | Stricter: its ranks are in different shards |
 | The expected failures of `clients9/08` and `values2/02`, deleted | Sound: one cell is flagged, and the other input is refused |
+
+## Edits, and the changeover of weights
+
+| Test | Verdict |
+| --- | --- |
+| `test_an_edit_waits_for_the_replay` | Stricter: refused up to the bound, and taken at it |
+| `test_a_power_cut_of_synced_copies_bars_no_edit` | Stricter: both orders, and the values |
+| The four "no mean" cases of `test_archive_recounts_a_month.py` | Three now demand the exact month. The fourth demands that only the changed field is missing |
+| `test_copies_of_totals_outlast_a_lead_over_the_latest_cut` | As strict. The last day is in the totals themselves |
+| `test_stored_archive.py`, with gains | As strict. Another test has the refusal without that command |
+| `test_a_replay_of_0_4_0_counts_a_cell_once_that_another_rank_repeats` | It accepts `DataLost`, as was decided, and now checks the frames |
+| `experiments/06`, `edits2/02`, `last12/draft` | Deleted as decided. docs/archive.md has each as a limit |
+| `test_a_read_that_some_ranks_have_made_is_ended_with_their_weights` | Stricter: one rank passes the changeover first |
+| `test_all_shards_and_regrid_workers_change_over_at_the_first_read_that_was_kept` | Weaker: no old read followed the failover. Restored, as a second case |
+| `test_the_replay_has_the_old_weights_and_the_next_read_todays`, `test_an_edit_waits_for_a_checkpoint_or_a_rewind` | As strict |
+| `test_keep_first_is_the_way_for_jobs_that_never_end_at_a_checkpoint` | Its replacement left out `keep-first`, which a refusal still advises. Restored |
+| `test_weights_kept_by_0_5_0.py`, `test_what_0_4_0_began_goes_on.py`, `test_excused_refusals.py` | As strict. Only the deleted warning is no longer demanded |
+| `test_a_stored_run_is_excused_a_second_order_map_only_where_a_new_one_is_refused` | As strict, for behaviour that changed on purpose |

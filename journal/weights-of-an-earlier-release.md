@@ -55,6 +55,23 @@ epoch, and a rewind could need it again. So an input whose weights changed holds
 One case stays unknown. After a power cut under 0.4.0, nothing says how far a consumer without checkpoints had read. Its changeover comes
 after the puts that the disks still have.
 
+**What an independent test of the changeover found.** It made runs with the real 0.4.0 and 0.5.0, on single-precision sources, and compared
+each later frame bit for bit with unbroken runs of both releases. There were about 60 random stories, over twelve kinds of input, with power cuts,
+kills, rewinds, branches, edits and separate folders on etcd.
+
+| Find | Cause | Now |
+| --- | --- | --- |
+| `changeover/05`: a merge gave its last old frame for the rest of the job | It kept its parts' first assemblers | It follows them |
+| `changeover/07`: an archiver never ended | One rank had sources only by slivers. Its gets stopped waiting, while `has_sources` stayed true | That counts only this plan and later ones |
+| `changeover/01`: `up` on a live run of 0.5.0 raised its format and hung. Then only the new `down` opened it, which ended it unsaved | Nothing compared protocols | A broker's card has its protocol. Both refuse |
+| `changeover/06`: gets asked for a job of 0.5.0, which could no longer open the folder | The launcher did not judge ranks that a power cut had taken, and `rewind` did not judge at all | Both refuse first, and assume the worst of such ranks |
+| The same with separate folders: 0.5.0's coordinator crashed | It could not decode an empty `verdict`. It would also take newer plans for 0.4.0's | Both are stored as it reads them. Other inputs may have changed over by then, so the refusal now advises a rewind first |
+| `changeover/04`: with no stored plan at all, a half-made read gets both weights | Nothing says whether they differ | Open |
+| `changeover/08`: without a shared folder, a refused map cannot be mended | That is an edit | Open |
+
+Neither fix for `changeover/04` was built. Refusing would also shut out every such run whose weights are unchanged. Making 0.5.0's plan again,
+with `rounding=0`, would end `changeover/06` too. But a shard with no plan cannot tell a run of 0.5.0 from one of 0.4.0, so the agreement would have to change.
+
 **Grids.** The run's pieces and the model's restart files belong to the old grid. So the run or recording keeps it and warns
 at each join, as one of 0.3.0 does. A grid that the model's own code makes needs `parallels=True` instead, if 0.4.0 guessed that.
 

@@ -1,5 +1,6 @@
 """What a gain in the run file, or an upgrade, still does to reads that had begun."""
 
+import netCDF4
 import pytest
 
 from gridlink import ConfigError, Grid, ReplayMismatch, StepReleased
@@ -13,6 +14,7 @@ from tests.runs import test_edit_after_a_power_cut_of_0_4_0 as power_cut
 from tests.runs import test_gain_before_a_replay as replay
 from tests.runs import test_gain_needs_other_producer_ranks as gain
 from tests.runs import test_replay_across_the_upgrade as upgrade
+from tests.runs import test_weights_of_0_5_0 as rounded
 from tests.runs.stories import NORTH, SOUTH, globe, model, pair, put, read
 from tests.runs.test_edits import edit
 from tests.runs.test_half_planned_by_0_4_0 import unpacked
@@ -104,3 +106,27 @@ def test_an_edit_after_half_the_replay_of_a_power_cut_of_0_4_0_changes_no_read(s
     power_cut.job(run := power_cut.unpacked(start_run), power_cut.TEXT, 30)
     got = outcome(power_cut.job, run, power_cut.DOUBLED, 40)
     promised(isinstance(got, ConfigError) or got == [20, 30], got)
+
+
+@open_bug("changeover/04")
+def test_a_half_made_read_keeps_its_weights_though_no_shard_has_a_plan(start_run):
+    run = start_run(rounded.text("unplanned_edit", ""), up=False)
+    stored.unpack("unplanned_edit_0.5.0.tar.gz", run.dir)
+
+    def second_ranks_read():
+        run.up().join("land", grid=rounded.DOUBLE).close()
+        return rounded.read(run, rounded.SINGLE, 2, 2)
+
+    got = outcome(second_ranks_read)
+    promised("would have both" in str(got) or got == [[], [7]], got)
+
+
+@open_bug("changeover/08")
+def test_a_refused_map_can_be_mended_without_a_shared_folder(start_run, tmp_path, monkeypatch):
+    monkeypatch.setattr(local, "carry_over", lambda *_: None)
+    stored.unpack("lossy_map_0.5.0.tar.gz", tmp_path)
+    run = start_run(rounded.text("lossy_map", tmp_path), up=False)
+    stored.unpack("lossy_map_0.5.0.tar.gz", run.dir)
+    with netCDF4.Dataset(tmp_path / "map.nc", "a") as file:
+        file.map_method = "Conservative"
+    promised(not isinstance(got := outcome(run.up), ConfigError), got)

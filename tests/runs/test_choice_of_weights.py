@@ -117,14 +117,16 @@ def test_a_read_that_some_ranks_have_made_is_ended_with_their_weights(run):
     assert read(run.up(), "sea", 3, 3) == [[25.71, 26], []]
 
 
-def test_all_shards_and_regrid_workers_change_over_at_the_first_read_that_was_kept(run):
+@pytest.mark.parametrize("killed", [(), ("b1",)], ids=["at first", "after a failover"])
+def test_all_shards_and_regrid_workers_change_over_at_the_first_read_that_was_kept(run, killed):
     stored_run = StoredRun(run.folder)
     stored_run.open_states()
     plans = stored_run.plans(stored_run.view.couplings["air.in"])
     assert stored_run.schedule(plans["b1"]).workers
     put(run.up(), 2, 3)
+    run.kill_broker(*killed)
     assert read(run, "air", 2, 2) == [[1], [-1]]
-    run.kill_broker("b1")
+    run.up().kill_broker("b1")
     assert read(run, "air", 3, 3) == [[1], [3]]
     run.up().down()
     assert read(run.up(), "air", 4, 4) == [[1], [3]]

@@ -89,6 +89,12 @@ def test_an_edit_waits_for_a_checkpoint_or_a_rewind(start_run, jobs):
     assert {*job(run, 6)} == {26}
 
 
+def test_keep_first_lets_an_edit_through_while_an_old_read_is_replayed(start_run):
+    text = TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')
+    assert job(edit(run := unpacked(start_run), text + 'replay = "keep-first"'), 5) == [26] * 3
+    assert job(edit(run, text), 7) == [26] * 3
+
+
 def test_an_edit_is_taken_between_checkpoints_once_no_old_read_is_replayed(start_run):
     assert job(run := unpacked(start_run), 5) == [25.71, 26, 26]
     text = TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')

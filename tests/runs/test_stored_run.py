@@ -12,12 +12,13 @@ import tempfile
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import gridlink
 from gridlink.cluster.store import etcd_store
 from gridlink.plan import codec
 from gridlink.wire.folder import FORMAT
-from tests.harness import Run, wait_until
+from tests.harness import Run, cli, wait_until
 from tests.runs import stored
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import GRID, NORTH, SOUTH, blames, check, globe, model, put, table, values
@@ -86,6 +87,19 @@ def test_a_stored_run_resumes_with_its_steps_digests_and_part_filled_mean(story,
     with blames(gridlink.ReplayMismatch, "ocean", 0, 30):
         ocean[0].put("out", 30, {"x": -values(30, SOUTH)})
     steps(ocean, air, range(40, 110, 10))
+
+
+def test_the_live_brokers_of_an_earlier_release_are_left_to_it(story):
+    run = story(TEXT)
+    for card in (cards := run.folder.cards()):
+        run.folder.post(replace(card, protocol=0))
+    try:
+        for command in ["up", run.file], ["rewind"], ["down"]:
+            assert "of another release" in cli(*command, "--dir", run.dir).stderr
+        assert len(run.broker_processes()) == 3
+    finally:
+        run.kill_broker(*run.broker_processes())
+    assert len(run.up().status().brokers) == len(cards)
 
 
 def test_an_array_of_a_large_plan_reads_as_format_2_wrote_it():

@@ -13,12 +13,16 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid
-from tests.harness import Run, cli
+from gridlink.launch.redecompose.stored_run import StoredRun
+from tests.harness import Run, cli, wait_until
 from tests.plan.test_maps_keep_their_word import saved
 from tests.runs import stored
+from tests.runs.mishaps import cut_power
 from tests.runs.test_choice_of_weights import join
 from tests.runs.test_edits import edit
-from tests.runs.test_half_planned_by_0_4_0 import STILL_PLANNING
+from tests.runs.test_half_planned_by_0_4_0 import STILL_PLANNING, apart
+
+__all__ = ["apart"]
 
 TEXT = """
 [components.land]
@@ -32,9 +36,14 @@ max_behind = 8
 """
 EDGES = np.array([0, 0.8, 2])
 DOUBLE, SINGLE = (Grid.rectilinear(EDGES.astype(kind), [0, 1]) for kind in ("f8", "f4"))
+COAST = Grid.rectilinear(EDGES, [0, 1], mask=[[False, True]])
 
 
 def text(case, folder):
+    if case == "unplanned_edit":
+        return text("", folder) + 'delivery = "bundled"\n'
+    if case == "forgotten":
+        return text("", folder).replace("ranks = 1", "ranks = 1\ncheckpoint_every = 4")
     if case == "merged":
         part = '{ from = "land.out", fields = ["x"] }'
         return TEXT.replace('from = "land.out"', f"merge = {{ a = {part}, b = {part} }}")
@@ -68,17 +77,26 @@ def store(case):
             os.environ["PYTHONPATH"] = scratch
         elif case == "lossy_map":
             write_lossy_map(Path(scratch))
-        run = Run(scratch, text(case, scratch)).up()
-        with run.join("land", grid=DOUBLE) as link:
+        run = Run(scratch, text(case, scratch).partition("delivery")[0]).up()
+        with run.join("land", grid=COAST if case == "coast" else DOUBLE) as link:
             for t in range(4):
                 x = np.ma.masked_equal([[0.0, 7 + t * (case == "merged")]], 0)
                 link.put("out", t, {"x": x, "q": np.ones((1, 2))})
         grid = DOUBLE if case in ("same_edges", "lossy_map") else SINGLE
         ends = (2, 0) if case == "half_planned" else (2, 1)
         read(run, grid, *ends, field="q" if case == "lossy_map" else "x")
-        run.down()
+        if case == "forgotten":  # The checkpoint syncs only the first rank's shard.
+            (link := run.join("land", grid=DOUBLE)).checkpoint(4)
+            wait_until(lambda: link.restart_time == 4)
+            cut_power(run, [link])
+        else:
+            run.down()
+        if case == "unplanned_edit":  # That job ends before the readers join.
+            edit(run, text(case, scratch)).up().join("land", grid=DOUBLE).close()
+            run.down()
         archive = stored.HERE / f"{case}_0.5.0.tar.gz"
-        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "maps.json", "../map.nc"))
+        files = *stored.RUN_FOLDER, "inheritance", "maps.json", "../map.nc"
+        stored.pack(run.dir, archive, files)
 
 
 @pytest.fixture
@@ -106,6 +124,12 @@ def test_a_merge_follows_its_parts_through_the_changeover(unpacked):
     assert read(unpacked("merged").up(), SINGLE, 4, 4) == [[9, 10], [8, -1, -1]]
 
 
+def test_a_rank_that_had_only_a_sliver_is_told_that_its_gets_no_longer_wait(unpacked):
+    with join(unpacked("coast").up(), "sea", 1, 1, grid=SINGLE, cells=np.array([0])) as link:
+        for t in range(1, 6):
+            assert link.get("in", t, timeout=60)["x"].count() == link.has_sources("in") == (t < 2)
+
+
 def test_a_run_whose_weights_are_unchanged_is_told_nothing(unpacked, caplog):
     run = unpacked("same_edges").up()
     assert read(run, DOUBLE, 4, 4) == [[7, 7], [-1] * 3]
@@ -121,13 +145,33 @@ def test_it_takes_an_edit_at_once_though_a_read_is_half_made(unpacked):
         edit(rounded, edited).up()
 
 
-def test_a_half_planned_input_is_left_to_that_release(unpacked):
-    run = unpacked("half_planned")
+@pytest.mark.parametrize("case", ["half_planned", "forgotten"])
+def test_a_half_planned_input_is_left_to_that_release(unpacked, case):
+    run = unpacked(case)
     manifest = run.folder.manifest_file.read_bytes()
     for command in "check", "up":
         done = cli(command, run.file, "--dir", run.dir)
         assert done.returncode and "planned sea.in for only some ranks" in done.stderr
     assert run.folder.manifest_file.read_bytes() == manifest
+
+
+def test_a_rewind_shuts_that_release_out_only_if_it_forgets_the_half_made_read(unpacked):
+    run = unpacked("forgotten")
+    assert "planned sea.in for only some ranks" in cli("rewind", "--dir", run.dir).stderr
+    assert run.folder.manifest().format == 3
+    assert cli("rewind", "--dir", run.dir, "--to", "0").returncode == 0
+    with run.up().join("land", grid=DOUBLE) as link:
+        link.put("out", 0, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
+    assert read(run, SINGLE, 1, 1) == [[7], [-1]]
+
+
+def test_brokers_that_refuse_it_leave_what_that_release_can_read(unpacked, apart):
+    with pytest.raises(ConfigError, match="would have both"):
+        read(run := unpacked("half_planned").up(), SINGLE, 0, 1)
+    run.down()
+    (left := StoredRun(run.folder)).open_states()
+    assert left.view.components["sea"].weights["in"].verdict == "open"
+    assert ["w2" in name.split("/") for name in left.states["b0"].schedules] == [True, True]
 
 
 def test_a_map_that_is_now_refused_ends_its_reads_and_then_awaits_an_edit(unpacked, tmp_path):

@@ -174,7 +174,7 @@ def _frames(
         due = {n: t - inputs[n].input.every if t > done[n] else t for n, t in unread.items()}
         interval, marked = link.spec.checkpoint_every, link.restart_time
         pacer = Pacer(handle)
-        first: dict[str, Frame] = {}
+        held: dict[str, Frame] = {}
 
         def turn(name: str) -> tuple[int, bool]:
             """The producers' order, so that a lagged input never waits behind a later put."""
@@ -189,13 +189,13 @@ def _frames(
             try:
                 if not inputs[name].exists(t):
                     raise EndOfStream("it is past run.end")
-                if link.has_sources(name) is None and name not in first:
+                if name not in held and not is_sourceless(link, name):
                     # Only a get tells. An input without sources then lets the others go first.
-                    first[name] = _get(link, name, t, patient)
+                    held[name] = _get(link, name, t, patient)
                     continue
                 if is_sourceless(link, name):
                     pacer.await_put(inputs[name], t)
-                frame = first.pop(name) if name in first else _get(link, name, t, patient)
+                frame = held.pop(name) if name in held else _get(link, name, t, patient)
                 yield name, t, frame, t < unread[name]
             except EndOfStream:
                 del due[name]

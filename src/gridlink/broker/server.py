@@ -87,6 +87,7 @@ def serve(
         started=time.time(),
         job=slurm_job(),
         identity=identity,
+        protocol=PROTOCOL,
     )
     if card.cores < 1:
         # With more brokers than cores, each had better wait its turn and then find several

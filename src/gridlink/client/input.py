@@ -291,7 +291,7 @@ class Input:
         if part.fault:
             log.warning("%s %s", self.coupling.key, part.fault)
         self._served = schedule.reads
-        self.has_sources = schedule.ever_has_sources or any(finish.size for finish in part.finishes)
+        self.has_sources = schedule.will_have_sources or any(each.size for each in part.finishes)
         self._finishes = part.finishes
         if part.lanes:
             self._source = self._direct = DirectSource(self._session, self.coupling, part.lanes)

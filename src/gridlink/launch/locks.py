@@ -23,6 +23,7 @@ from gridlink.errors import ConfigError
 from gridlink.util.file_errors import outwaiting
 from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, local_address
+from gridlink.wire.messages import PROTOCOL
 
 FORK_SERVER = "gridlink-nurse"
 """The process name of local brokers' parent."""
@@ -45,7 +46,19 @@ def turn(folder: RunFolder) -> Iterator[int]:
     folder.path.mkdir(parents=True, exist_ok=True)
     with outwaiting(open)(folder.path / "launch.lock", "ab", opener=_private) as file:
         outwaiting(_lock)(file, fcntl.F_OFD_SETLKW)
+        _refuse_other_release(folder)
         yield file.fileno()
+
+
+@outwaiting
+def _refuse_other_release(folder: RunFolder) -> None:
+    """Its brokers could be ended, but not told to save their steps."""
+    for card in folder.cards_on(socket.gethostname()):
+        if card.protocol != PROTOCOL and _listener(folder, card.name) == card.pid:
+            raise ConfigError(
+                f"The brokers that run in {folder.path} are of another release. Stop them with "
+                "that release's `gridlink down`, which saves their steps."
+            )
 
 
 @contextmanager

@@ -16,6 +16,7 @@ from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
 from gridlink.launch.redecompose.draft import prepare
 from gridlink.launch.redecompose.export import complete
+from gridlink.launch.redecompose.half_planned import refuse_half_planned
 from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire.folder import FORMAT, RunFolder
@@ -37,6 +38,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         cut = choose_cut(stored_run.view, wanted, stored_run.lacking_cuts())
         refuse_lost(stored_run.view, stored_run.lost_shards())
         if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
+            refuse_half_planned(manifest.run, folder, cut)
             folder.create(manifest)
         record = msgspec.msgpack.encode(stored_run.view.run.rewound(cut))
         with closing(SqliteStore(folder.store_file)) as store:

@@ -128,8 +128,8 @@ class RankSchedule(Struct, frozen=True, eq=False):
     reads: tuple[int, int] | None = None
     """If the input has several plans: the first time that this serves, and the first after that
     which it does not."""
-    ever_has_sources: bool = False
-    """Whether any of those plans gives the rank sources."""
+    will_have_sources: bool = False
+    """Whether a plan of later reads gives the rank sources."""
 
 
 class WorkerPlan(Struct, frozen=True, eq=False):

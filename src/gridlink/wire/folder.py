@@ -84,6 +84,8 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """The Slurm job that it runs in, if any."""
     identity: Identity = Identity()
     """As its disk was stamped when it started."""
+    protocol: int = 0
+    """That of its messages. Up to 0.5.0, it did not say."""
 
     @property
     def holder(self) -> Holder:

@@ -221,8 +221,8 @@ class Changeover(Struct, frozen=True, kw_only=True):
     """The fence of a job in which no read would do, and why its gets were refused."""
     whole_from: int = 0
     """Earlier reads may have cells that an edit filled in, without a note."""
-    verdict: str = ""
-    """Only `upgrade.weights` reads it."""
+    verdict: str = "open"
+    """Only `upgrade.weights` reads it, and 0.5.0 if that has to finish a read."""
 
     def impasse_in(self, fence: int) -> str:
         return self.impasse[1] if self.impasse and self.impasse[0] == fence else ""

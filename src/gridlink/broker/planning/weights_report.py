@@ -22,8 +22,9 @@ _GAINED = (
 )
 _UNPLANNED = (
     "was planned for only some ranks, and not for those on {shard}, with weights that this release "
-    "corrects. Its read at t={time} would have both. Nothing is lost. Run one more job with the "
-    "earlier release, in which every rank gets that input, or rename the input."
+    "corrects. Its read at t={time} would have both. Nothing is lost. Go back before that read "
+    "with `gridlink rewind`, or rename the input. Or, before any other input is read, run one more "
+    "job with the earlier release, in which every rank gets this one."
 )
 
 KeptReads = dict[int, tuple[int, int]]
