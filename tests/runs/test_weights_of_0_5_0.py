@@ -187,5 +187,12 @@ def test_a_map_that_is_now_refused_ends_its_reads_and_then_awaits_an_edit(unpack
     assert read(run, DOUBLE, 4, 4, field="q") == [[0.5] * 2, [1] * 2]
 
 
+def test_a_machines_folder_stays_open_to_that_release_while_a_map_is_refused(unpacked, apart):
+    with pytest.raises(ConfigError, match="names no method"):
+        read(run := unpacked("lossy_map").up(), DOUBLE, 3, 0, field="q")
+    run.down()
+    assert run.folder.manifest().format == 3
+
+
 if __name__ == "__main__":
     store(sys.argv[1])

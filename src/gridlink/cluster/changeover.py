@@ -27,9 +27,9 @@ def is_agreed(record: ComponentRecord, coupling: Coupling) -> bool:
 
 
 def are_all_agreed(view: ClusterMetadata) -> bool:
-    """False too until the coordinator's records have come."""
-    sealed = filter(view.sealed, view.couplings.values())
-    agreed = all(is_agreed(view.components[each.consumer], each) for each in sealed)
+    """False too while a map is refused, and until the coordinator's records have come."""
+    sealed = ((view.components[c.consumer], c) for c in view.couplings.values() if view.sealed(c))
+    agreed = all(is_agreed(r, each) and not r.weights_of(each.name).refusal for r, each in sealed)
     return agreed and bool(view.run.identity.run)
 
 
