@@ -67,7 +67,8 @@ kills, rewinds, branches, edits and separate folders on etcd.
 | `changeover/06`: gets asked for a job of 0.5.0, which could no longer open the folder | The launcher did not judge ranks that a power cut had taken, and `rewind` did not judge at all | Both refuse first, and assume the worst of such ranks |
 | The same with separate folders: 0.5.0's coordinator crashed | It could not decode an empty `verdict`. It would also take newer plans for 0.4.0's | Both are stored as it reads them. Other inputs may have changed over by then, so the refusal now advises a rewind first |
 | `changeover/04`: with no stored plan at all, a half-made read gets both weights | Nothing says whether they differ | Open |
-| `changeover/08`: without a shared folder, a refused map cannot be mended | That is an edit | Open |
+| `changeover/08`: without a shared folder, a refused map cannot be mended | That is an edit | Open. The folder keeps its format |
+| `changeover/09`: a merge's parts change over at different reads | Each is agreed by itself | Open |
 
 Neither fix for `changeover/04` was built. Refusing would also shut out every such run whose weights are unchanged. Making 0.5.0's plan again,
 with `rounding=0`, would end `changeover/06` too. But a shard with no plan cannot tell a run of 0.5.0 from one of 0.4.0, so the agreement would have to change.

@@ -1,6 +1,7 @@
 """What a gain in the run file, or an upgrade, still does to reads that had begun."""
 
 import netCDF4
+import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid, ReplayMismatch, StepReleased
@@ -130,3 +131,15 @@ def test_a_refused_map_can_be_mended_without_a_shared_folder(start_run, tmp_path
     with netCDF4.Dataset(tmp_path / "map.nc", "a") as file:
         file.map_method = "Conservative"
     promised(not isinstance(got := outcome(run.up), ConfigError), got)
+
+
+@open_bug("changeover/09")
+def test_a_merges_parts_change_over_at_one_read(start_run):
+    run = start_run(rounded.text("merged_with_a_lag", ""), up=False)
+    stored.unpack("merged_with_a_lag_0.5.0.tar.gz", run.dir)
+    with run.up().join("land", grid=rounded.DOUBLE) as link:
+        link.put("out", 4, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
+    with choice.join(run, "sea", 1, 1, grid=rounded.SINGLE, cells=np.array([0])) as link:
+        frames = [link.get("in", t, timeout=60) for t in range(1, 5)]
+    slivers = [[frame.fraction("x", part=part).any() for frame in frames] for part in "ab"]
+    promised(slivers[0] == slivers[1], slivers)

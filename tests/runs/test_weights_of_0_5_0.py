@@ -40,6 +40,8 @@ COAST = Grid.rectilinear(EDGES, [0, 1], mask=[[False, True]])
 
 
 def text(case, folder):
+    if case == "merged_with_a_lag":
+        return 'storage.durability = "disk"' + text("merged", "").replace("b = {", "b = { lag = 1,")
     if case == "unplanned_edit":
         return text("", folder) + 'delivery = "bundled"\n'
     if case == "forgotten":
@@ -89,6 +91,8 @@ def store(case):
             (link := run.join("land", grid=DOUBLE)).checkpoint(4)
             wait_until(lambda: link.restart_time == 4)
             cut_power(run, [link])
+        elif case == "merged_with_a_lag":
+            cut_power(run, [])
         else:
             run.down()
         if case == "unplanned_edit":  # That job ends before the readers join.
