@@ -21,8 +21,12 @@ Only the last was built.
 | `signal.signal`, from Python | It resets `SA_RESTART`, and overwrites a compiled model's handler that Python does not know of. The swap can itself be broken off |
 | **The same from C, around `sigaction`** | Chosen: about 240 lines |
 
-A signal that compiled code has taken over is left alone. To know Python's own C handler, the first swap of a process has to install it, and puts the old
-one back a microsecond later. If compiled code passes a signal on to Python, as `faulthandler.register(chain=True)` does, that handler is not held back.
+To know Python's own C handler, the first swap of a process has to install it, and puts the old one back a microsecond later.
+
+We first left a signal alone once compiled code had taken it over. That was wrong where the code passes it on to Python, as
+`faulthandler.register(chain=True)` does. The handler then struck at any line, and nothing undid that any more: in three trials of three, within
+205 interrupted steps, the link refused the next call as nested. 0.5.0 ran all 2,000. Swapping such a signal in each call would displace the
+compiled handler twice a call. So its Python handler is wrapped once, for good, and `signal.getsignal` shows the wrapper for that signal alone.
 
 Handlers are called directly. Sending the signal again would write twice to the wake-up descriptor, and asyncio would see two.
 

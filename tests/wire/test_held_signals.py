@@ -1,6 +1,7 @@
 """Handlers are held back in a call, and the process's signals are otherwise left as they were."""
 
 import ctypes
+import faulthandler
 import logging
 import os
 import signal
@@ -94,9 +95,30 @@ def test_flags_and_the_handlers_of_compiled_code_are_left_as_they_are():
     before = action_of(SIGUSR1), action_of(SIGUSR2)
     with signals.held:
         assert (action_of(SIGUSR1), action_of(SIGUSR2)) == before
-        assert signal.getsignal(SIGUSR2) is alarm
         raise_signal(SIGUSR2)
     assert (action_of(SIGUSR1), action_of(SIGUSR2)) == before
+    relay = signal.getsignal(SIGUSR2)
+    with signals.held:
+        assert signal.getsignal(SIGUSR2) is relay  # A swap would displace the compiled handler.
+    assert relay.__self__ is alarm
+
+
+def test_a_handler_that_compiled_code_passes_the_signal_on_to_is_held_back_too(request):
+    ran = []
+    signal.signal(SIGUSR1, lambda *_: ran.append(True))
+    faulthandler.register(SIGUSR1, 2, all_threads=False, chain=True)
+    request.addfinalizer(lambda: faulthandler.unregister(SIGUSR1))
+    for _ in range(3):
+        ran.clear()
+        with signals.held:
+            raise_signal(SIGUSR1)
+            assert not ran
+            signals.wait(time.sleep, 600)
+            raise_signal(SIGUSR1)
+            assert len(ran) == 1
+        assert len(ran) == 2
+        raise_signal(SIGUSR1)
+        assert len(ran) == 3
 
 
 def test_another_threads_call_holds_nothing_back():

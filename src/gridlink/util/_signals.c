@@ -65,18 +65,40 @@ static PyObject *install(int number, PyObject *handler, PyObject **error) {
     return old;
 }
 
+static PyObject *record(PyObject *module, PyObject *args);
+
+static PyObject *relay(PyObject *handler, PyObject *args) {
+    return is_holding() ? record(NULL, args) : PyObject_Call(handler, args, NULL);
+}
+
+static bool is_ours(PyObject *handler) {
+    return handler == recorder ||
+           (PyCFunction_Check(handler) && PyCFunction_GET_FUNCTION(handler) == relay);
+}
+
+/* Compiled code has taken this signal over, and may pass it on to Python. Each swap would displace
+ * that code's handler for a moment, so Python's is wrapped once and for good. */
+static void install_relay(int number, PyObject *handler, PyObject **error) {
+    static PyMethodDef method = {"relay", relay, METH_VARARGS, NULL};
+    PyObject *wrapped = PyCFunction_New(&method, handler);
+    if (!wrapped) return keep_error(error);
+    Py_XDECREF(install(number, wrapped, error));
+    Py_DECREF(wrapped);
+}
+
 static void swap_out(PyObject **error) {
     for (int number = 1; number < NSIG; number++) {
         PyObject *handler = PyObject_CallOneArg(get_handler, numbers[number]);
         if (!handler) return keep_error(error);
-        if (PyCallable_Check(handler) && handler != recorder) {
-            struct sigaction *action = &actions[number];
-            sigaction(number, NULL, action);
-            /* Compiled code may have taken the signal over, which Python does not know. */
-            bool reaches_python = action->sa_handler != SIG_DFL && action->sa_handler != SIG_IGN &&
-                                  (!pythons.sa_handler || action->sa_handler == pythons.sa_handler);
+        if (PyCallable_Check(handler) && !is_ours(handler)) {
+            sigaction(number, NULL, &actions[number]);
+            void (*in_force)(int) = actions[number].sa_handler;
+            bool is_caught = in_force != SIG_DFL && in_force != SIG_IGN;
             unsigned long before = swaps_back;
-            if (reaches_python) handlers[number] = install(number, recorder, error);
+            if (is_caught && pythons.sa_handler && in_force != pythons.sa_handler)
+                install_relay(number, handler, error);
+            else if (is_caught)
+                handlers[number] = install(number, recorder, error);
             if (swaps_back != before) number = 0; /* A handler has just made a call of its own. */
         }
         Py_DECREF(handler);
