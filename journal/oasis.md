@@ -85,6 +85,7 @@ About 100 generated namcouples and a dozen probes ran under both libraries. Our 
 - `CONSERV` also counts cells that are on no rank, in the target's grid, or under `dst` in the source's.
 - A put whose arrays do not match its map's sets ends the job. We had dropped arrays, or taken zeros.
 - A model may call `MPI_Finalize` without `oasis_terminate`. That hung, until an attribute of `MPI_COMM_SELF` made the call.
+- `oasis_terminate` is no barrier. So the job's end, which is one, waits for `MPI_Finalize`.
 - With areas in m², `TR` corrects nothing. We refuse that.
 - Two formulas for `LOCCGAUS` were 5 to 40% off, and its weights are no Gaussian of the distance. It is refused.
 

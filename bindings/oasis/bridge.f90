@@ -83,7 +83,7 @@ contains
   subroutine at_finalize(comm, key, attribute, state, error)
     integer :: comm, key, error
     integer(mpi_address_kind) :: attribute, state
-    call tell("terminate_if_forgotten")
+    call tell("finalize")
     error = mpi_success
   end subroutine
 

@@ -63,6 +63,21 @@ def test_mpi_finalize_ends_a_model_as_oasis_terminate_does(new_job, tmp_path):
     assert_array_equal(read_file(tmp_path / "restart.nc")["A"], VALUES[1])
 
 
+def test_a_model_with_its_own_mpi_may_still_talk_or_crash_after_oasis_terminate(new_job, tmp_path):
+    write_file(tmp_path / "restart.nc", A=VALUES[0])
+    job = new_job(10, entry("A B", lag=10))
+    one, two = job.model("one", 6, "A"), job.model("two", 6, "", "B")
+    one.scripts[0].write_text("start_mpi\n" + one.scripts[0].read_text())
+    one.put("A", 0, VALUES[1])
+    for verb in ("terminate", "barrier", "crash_once", "finalize"):
+        one.do(verb)
+    two.get("B", 0)
+    two.do("barrier")
+    job.fail()
+    assert (tmp_path / "crashed").exists()
+    assert_array_equal(read_file(tmp_path / "restart.nc")["A"], VALUES[0])
+
+
 def test_a_job_that_stops_half_way_leaves_no_window_behind(new_job, tmp_path):
     job = new_job(80, entry("A B", 20, LOCTRANS="AVERAGE"))
     one = job.model("one", 6, "A")

@@ -153,9 +153,9 @@ def terminate(_: str) -> None:
     _component().terminate()
 
 
-def terminate_if_forgotten(_: str) -> None:
-    if _me and not _me.has_ended:
-        _me.terminate()
+def finalize(_: str) -> None:
+    if _me:
+        _me.finalize()
 
 
 def at_exit() -> None:

@@ -98,7 +98,7 @@ class Component:
         self._receivers: list[Receiver] = []
         self._connection: Connection | None = None
         self._run: OwnRun | GivenRun | None = None
-        self._is_defined = self.has_ended = False
+        self._is_defined = self._has_ended = False
 
     def define_partition(self, name: str, share: Share) -> int:
         shares = self._open_definitions().shares
@@ -143,7 +143,7 @@ class Component:
         own.grid_parts.clear()
 
     def field(self, number: int) -> Field:
-        if not self._is_defined or self.has_ended:
+        if not self._is_defined or self._has_ended:
             raise UsageError("this call must come between oasis_enddef and oasis_terminate.")
         if not 0 < number <= len(self._fields):
             why = "is that of a field that the namcouple lacks" if number == UNCOUPLED else ""
@@ -151,19 +151,24 @@ class Component:
         return self._fields[number - 1]
 
     def terminate(self) -> None:
-        if self.has_ended:
-            raise UsageError("it has been called already.")
+        if self._has_ended:
+            return
         for sender in self._senders:
             sender.finish()
         if self._connection:
             self._connection.close(any(each.has_gets_left for each in self._receivers))
+        self._has_ended = True
+
+    def finalize(self) -> None:
+        """In MPI_Finalize. Only there may a model be made to wait for all the others."""
+        self.terminate()
         if self._run:
             self._run.end()
-        self.has_ended = True
+        self._run = None
 
     def at_exit(self) -> None:
-        if self._run and not self.has_ended and self.world.rank == 0:
-            say(f"{self.world.name} ends without oasis_terminate, so no restart file changes.")
+        if self._run and self.world.rank == 0:
+            say(f"{self.world.name} ends without MPI_Finalize, so no restart file changes.")
 
     def _take_up(self, role: Role, folder: Path) -> None:
         comm, store = self.world.component, Store(folder)
