@@ -6,7 +6,7 @@ from gridlink import ConfigError, Grid
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import curvilinear, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.plan.test_single_precision import KINDS, LON
+from tests.plan.test_single_precision import KINDS
 from tests.runs.test_halo_owners import RUN, edited, exchange
 from tests.runs.test_negative_weights import read_across_the_edit
 from tests.runs.test_single_precision_seam import GRIDS
@@ -66,16 +66,6 @@ def test_a_total_is_kept_across_a_seam_that_overlaps_by_rounding(start_run):
         a.put("out", 0, {"t": 1.0 * (grid.index == 0)})
         total = b.get("in", 0)["t"].sum()
     promised(abs(total - 1) < 1e-12, total)
-
-
-@open_bug("values15/08")
-def test_a_total_counts_once_where_polygons_overlap_at_their_seam(start_run):
-    run = run_of(start_run, "{ t.extensive = true }")
-    source, ring = (KINDS["polygons"](x, [0, 1], mask=None) for x in ([-1, 0], LON.astype("f4")))
-    with run.join("a", grid=source) as a, run.join("b", grid=ring) as b:
-        a.put("out", 0, {"t": [[1000.0]]})
-        total = b.get("in", 0)["t"].sum()
-    promised(abs(total - 1000) < 1e-9, total)
 
 
 @open_bug("values15/08")

@@ -148,7 +148,8 @@ class Exchange:
             for name, query in queries.items()
         }
         self.most_sources = max(self.most_sources, sum(len(e.cells) for e in source_cells.values()))
-        return planner.build(coupling, targets, source_cells)
+        fellows = [rank for ranks in self.b.shards.values() for rank in ranks.values()]
+        return planner.build(coupling, targets, source_cells, fellows=fellows)
 
     def piece(self, rank, fields):
         """`fields` cover the whole grid, flat."""

@@ -51,11 +51,20 @@ def test_a_copy_of_a_grid_gets_each_cells_own_value_or_none(kind, types, method,
 @pytest.mark.parametrize("stride", [1, 3])
 def test_a_total_is_kept(kind, types, stride):
     coupling = couple({"f": FieldSpec(extensive=True)})
-    values = VALUES.reshape(12, 150).copy()
-    if kind == "polygons" and stride > 1:
-        values[:, [0, -1]] = 0  # Between its corners, the target's own seam still overlaps.
-    found, _ = read(coupling, *grids(kind, types, stride=stride), values.ravel())
-    assert found.sum() == pytest.approx(values.sum(), 1e-13)
+    found, _ = read(coupling, *grids(kind, types, stride=stride))
+    assert found.sum() == pytest.approx(VALUES.sum(), 1e-13)
+
+
+@pytest.mark.parametrize("west", [-0.4, -0.7, 0.1, 73.3, -280.3])
+@pytest.mark.parametrize("strays", ["drop", "nearest"])
+def test_a_total_counts_once_across_the_targets_seam(kind, types, west, strays):
+    """Some of these rings overlap themselves, and some leave a gap."""
+    coupling = couple({"f": FieldSpec(extensive=True)}, strays=strays)
+    lon = np.linspace(west, west + 360, 151).astype(types[1])
+    ring = KINDS[kind](lon, [0, 2, 2.5 if strays == "nearest" else 4], mask=None)
+    for make in KINDS.values():
+        source = make((west + np.arange(-1.5, 2)).astype(types[0]), [1, 3], mask=None)
+        assert read(coupling, source, ring, np.ones(3))[0].sum() == pytest.approx(3, 1e-13)
 
 
 @pytest.mark.parametrize("normalize", ["covered", "cell"])

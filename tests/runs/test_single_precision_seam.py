@@ -1,9 +1,12 @@
 """A grid whose seam overlaps by the rounding of single precision still copies onto itself."""
 
+from contextlib import ExitStack
+
 import numpy as np
 import pytest
 
 from gridlink import Grid
+from tests.regrid.test_every_place_counts_once import octahedral
 
 RING = np.linspace(-0.4, 359.6, 451).astype("f4")
 CORNERS = [
@@ -65,3 +68,26 @@ def test_a_total_in_the_last_column_is_kept(start_run, keys):
 def test_a_last_column_that_the_producer_masks_is_missing(start_run, method):
     sea = np.arange(450) < 400
     assert read_of(start_run, sea, read=f'method = "{method}",').mask.tolist() == (~sea).tolist()
+
+
+@pytest.mark.parametrize("grid", [GRIDS["polygons"], octahedral(7, "f4")], ids=["ring", "reduced"])
+@pytest.mark.parametrize("knows_all", [True, False])
+def test_a_total_counts_once_though_the_seams_sides_are_in_two_shards(story, grid, knows_all):
+    run = story("""
+        components.a = { ranks = 1, outputs.out = { every = 1, fields.t.extensive = true } }
+        components.b = { ranks = 2, inputs.in = "a.out" }
+        components.c = { ranks = 1, inputs.in = "a.out" }
+    """)
+
+    def half(rank):
+        cells = np.flatnonzero((grid.lon[:, 0] > 180) == rank)
+        own = Grid.polygons(grid.lon[cells], grid.lat[cells], cells=cells, shape=grid.shape)
+        return run.link("b", rank, f"b{rank}", grid=grid if knows_all else own, cells=cells)
+
+    source = Grid.rectilinear(np.arange(-10, 11), [60.2, 61.8])
+    with run.link("a", grid=source) as a, run.link("c", grid=grid) as c, ExitStack() as stack:
+        halves = [stack.enter_context(half(rank)) for rank in (0, 1)]
+        a.put("out", 0, {"t": np.full((1, 20), 50.0)})
+        found = np.concatenate([link.get("in", 0)["t"].compressed() for link in halves])
+        assert found.sum() == pytest.approx(1000, abs=1e-10)
+        assert sorted(found) == sorted(c.get("in", 0)["t"].compressed())

@@ -6,6 +6,7 @@ import numpy as np
 
 from gridlink.config.coupling import Coupling
 from gridlink.plan.footprint import COARSE, Footprint, expand, reaches_anywhere
+from gridlink.plan.repeats import closes_seam
 
 
 class Neighbours:
@@ -26,7 +27,8 @@ class Neighbours:
             found += [(coupling.producer, [shard]), (coupling.consumer, readers)]
         if shard in consumers.footprints:
             senders = producers.names if anywhere else producers.under(consumers.cover(shard))
-            fellows = consumers.names if coupling.input.budget else []
+            beside = consumers.under(consumers.cover(shard)) if closes_seam(coupling) else []
+            fellows = consumers.names if coupling.input.budget else beside
             found += [(coupling.consumer, [shard, *fellows]), (coupling.producer, senders)]
         return found
 

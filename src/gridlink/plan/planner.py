@@ -1,6 +1,6 @@
 """Planning, as one task for each coupling and consumer shard: `query`, `answer`, then `build`."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -22,12 +22,14 @@ from gridlink.plan.cell_query import (
     target_shares,
 )
 from gridlink.plan.field_groups import FieldGroup, field_groups
-from gridlink.plan.registration import LocalCells, Registration
+from gridlink.plan.registration import LocalCells, Registration, as_owned
+from gridlink.plan.repeats import closes_seam
 from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
 from gridlink.plan.vectors_and_totals import refuse_doubts
 from gridlink.plan.weighting import Weighting, budget_areas, weighting
+from gridlink.regrid.alignment import closed
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.sparse_operator import SparseOperator
 
@@ -48,14 +50,16 @@ def build(
     source_cells: Mapping[str, SourceCells],
     cores: float = np.inf,
     excused: list[ConfigError] | None = None,
+    fellows: Iterable[Registration] = (),
 ) -> ShardSchedule:
+    """For a total, `fellows` must include the consumer's ranks whose cells touch these ranks'."""
     shares = target_shares(coupling, targets)
     target, places = target_cells(shares)
     if not source_cells:
         parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
         return ShardSchedule(False, {}, parts, int(target.mask.sum()))
     sources = Sources(coupling, source_cells)
-    demands = _demands(coupling, sources, target, shares, places, excused)
+    demands = _demands(coupling, sources, target, shares, places, excused, fellows)
 
     direct = path_choice.may_be_direct(coupling)
     direct = direct and path_choice.is_direct(coupling, _traffic(demands, sources), cores)
@@ -91,9 +95,13 @@ def _demands(
     shares: dict[int, LocalCells],
     cells: dict[int, Ints],
     excused: list[ConfigError] | None,
+    fellows: Iterable[Registration],
 ) -> list[_Demand]:
     known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
-    demands = []
+    demands, ring = [], target
+    if closes_seam(coupling) and not target.rectilinear:
+        others = (each.grids[coupling.input.grid] for each in fellows)
+        ring = closed(target, as_owned([*others, *shares.values()]))
     for field_group in field_groups(coupling):
         if field_group.budget:
             totals = _totals(coupling, field_group, sources, BUDGET_RANK in shares)
@@ -106,8 +114,9 @@ def _demands(
         kind = field_group.method, field_group.extensive, field_group.filled, by_map_and_cover
         try:
             if kind not in known:
+                goal = ring if field_group.extensive else target
                 known[kind] = weighting(
-                    coupling, field_group, sources.cells, target, shares[min(shares)], excused
+                    coupling, field_group, sources.cells, goal, shares[min(shares)], excused
                 )
             refuse_doubts(coupling, field_group.fields, known[kind].rows, sources.cells, target)
         except ConfigError as error:

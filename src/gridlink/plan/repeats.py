@@ -1,4 +1,4 @@
-"""Finds the repeated cells of a consumer whose ranks each know only their own, for its budget."""
+"""What a consumer has twice, perhaps in two shards: repeated cells, and the corners of its seam."""
 
 from collections.abc import Iterable, Mapping
 
@@ -10,15 +10,21 @@ from gridlink.plan.footprint import Footprint, expand
 from gridlink.plan.registration import Registration, as_owned
 
 
+def closes_seam(coupling: Coupling) -> bool:
+    """A total would count twice where the consumer's cells overlap by rounding."""
+    return not coupling.input.weights and any(each.extensive for each in coupling.fields.values())
+
+
 def may_hold_originals(
-    coupling: Coupling, shard: str, consumers: Mapping[str, Footprint]
+    coupling: Coupling, shard: str, consumers: Mapping[str, Footprint], rank: Registration
 ) -> list[str]:
     """The consumer's shards to ask for their cells, with this one. Most inputs need none."""
-    if not coupling.input.budget:
-        return []
     grid = coupling.input.grid
+    for_seam = closes_seam(coupling) and not rank.grids[grid].cells.rectilinear
+    if not (for_seam or coupling.input.budget):
+        return []
     patches = {name: each.grids[grid] for name, each in sorted(consumers.items()) if each.grids}
-    if not any(patch.partial for patch in patches.values()):
+    if not (for_seam or any(patch.partial for patch in patches.values())):
         return []
     own = expand(patches[shard].cover)
     return [name for name, patch in patches.items() if (expand(patch.cover) & own).any()]
@@ -27,7 +33,10 @@ def may_hold_originals(
 def with_repeats(
     grid: str, targets: Mapping[int, Registration], others: Iterable[Registration]
 ) -> dict[int, Registration]:
-    around = as_owned([each.grids[grid] for each in (*targets.values(), *others)])
+    shares = [each.grids[grid] for each in (*targets.values(), *others)]
+    if not any(share.partial for share in shares):
+        return dict(targets)
+    around = as_owned(shares)
     marked = {}
     for rank, each in targets.items():
         share = each.grids[grid]

@@ -15,6 +15,7 @@ from gridlink.grids.arrays import Bools, Floats, Ints, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.plan.field_groups import CONSERVING, FieldGroup
 from gridlink.plan.registration import LocalCells
+from gridlink.regrid.alignment import closed
 from gridlink.regrid.nearest import closest
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows
@@ -79,8 +80,9 @@ def weighting(
     moves_strays = method in CONSERVING and read.strays == "nearest"
     in_model_areas = method in CONSERVING and read.areas == "model" and not field_group.extensive
     if moves_strays:
-        within = read.strays_within or np.inf
-        rows = with_strays(rows, source.counted(), target, share.whole_grid(), within)
+        within, grid = read.strays_within or np.inf, share.whole_grid()
+        grid = closed(grid, grid) if field_group.extensive and not read.weights else grid
+        rows = with_strays(rows, source.counted(), target, grid, within)
     if in_model_areas:
         rows = _in_model_areas(rows, source, target)
     cover = rows.sums()

@@ -1,4 +1,4 @@
-"""Polygons' corners that lie on a box's meridian or circle of latitude, but for 32-bit rounding.
+"""Polygons' corners that lie on a box's side, or on their own ring's seam, but for rounding.
 
 Each corner is judged by itself, so all the cells that have it agree, and they still fit together.
 """
@@ -6,6 +6,7 @@ Each corner is judged by itself, so all the cells that have it agree, and they s
 from collections.abc import Callable
 
 import numpy as np
+from msgspec import structs
 
 from gridlink.grids import edges, polygons
 from gridlink.grids.arrays import Bools, Floats
@@ -57,3 +58,24 @@ def _is_copy(rounded: Floats, exact: Floats) -> Bools:
     turns = np.array([[-360], [0], [360]]) - edges.whole_turns(exact)
     is_same = (exact + turns).astype("f4") == rounded + turns
     return np.asarray(is_same.any(axis=0) & edges.is_rounded(rounded))
+
+
+def closed(cells: Cells, around: Cells) -> Cells:
+    """A target's cells, with each corner that is a turn east of another but for rounding just so.
+
+    `around` has at least those cells of the grid that touch these.
+    """
+    if cells.rectilinear:
+        return cells
+    last = cells.lon[cells.mask].max(initial=-np.inf)
+    again = around.mask[:, None] & (around.lon + 360 <= last + edges.LAST_BIT)
+    seam = np.unique(around.lat[again] + 1j * (around.lon[again] + 360))  # By latitude first.
+    if not len(seam):
+        return cells
+    at = np.nonzero(cells.mask[:, None] & (cells.lon >= seam.imag.min() - edges.LAST_BIT))
+    most = np.minimum(edges.LAST_BIT, np.diff(cells.boxes()[at[0], :2])[:, 0] / 100)
+    own, lon = cells.lat[at] + 1j * cells.lon[at], cells.lon.copy()
+    other = seam[np.searchsorted(seam[:-1], own - 1j * most)]
+    apart = np.abs(other - own)
+    lon[at] = np.where((apart > edges.ROUND_OFF) & (apart <= most), other.imag, own.imag)
+    return structs.replace(cells, lon=lon)

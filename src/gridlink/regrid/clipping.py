@@ -102,6 +102,9 @@ def _between_boxes(
     if source.rectilinear:
         column = source.rows_and_columns()[1]
         sources[:, :2] = np.stack(edges.source_columns(source.lon), axis=1)[column]
+    if target.rectilinear:
+        ring = edges.intervals(edges.closed(target.lon, rounding))
+        targets[:, :2] = np.stack(ring, axis=1)[target.rows_and_columns()[1]]
     index = boxes.Index(sources)
 
     def work(batch: slice) -> _Overlaps:

@@ -17,6 +17,7 @@ from gridlink.broker.planning.registry import Ranks, Registry, as_failure
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.plan import codec, offload, planner, repeats, tiles
+from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.splicing import splice
@@ -75,6 +76,7 @@ class PlanJob:
         if self._earlier or self._excuses_grids:
             self._excused = []
         self._tiles: list[tiles.Tile] = []
+        self._fellows: list[Registration] = []
         self._planned: list[ShardSchedule] = []
         self._schedule: Body | None = None
         self._sent: ShardEndpoint | None = None
@@ -92,7 +94,8 @@ class PlanJob:
         consumers = dict(epoch.view.footprints[coupling.consumer])
 
         def divide(targets: Ranks) -> Callable[[], None]:
-            if near := repeats.may_hold_originals(coupling, request.reader, consumers):
+            rank = targets[min(targets)]
+            if near := repeats.may_hold_originals(coupling, request.reader, consumers, rank):
                 return partial(self._ask_for_cells, targets, dict.fromkeys(near))
             if assignments := offload.assignments(coupling, targets, producers, ranks, workers):
                 return partial(self._offload, assignments)
@@ -118,11 +121,11 @@ class PlanJob:
                 )
 
     def _ask_for_cells(self, targets: Ranks, shards: dict[str, None]) -> None:
-        """An input with a budget is one tile, in which repeated cells must be known."""
+        """An input with a budget or a total is one tile, whose repeats and seam must be known."""
 
         def mark(answers: dict[str, Buffer]) -> list[tiles.Tile]:
-            others = (r for each in answers.values() for r in unpack_registrations(each).values())
-            return [repeats.with_repeats(self._coupling.input.grid, targets, others)]
+            self._fellows = [r for a in answers.values() for r in unpack_registrations(a).values()]
+            return [repeats.with_repeats(self._coupling.input.grid, targets, self._fellows)]
 
         def answered(answers: dict[str, Buffer]) -> None:
             self._work(partial(mark, answers), self._begin)
@@ -166,7 +169,9 @@ class PlanJob:
             source_cells = {
                 s: codec.decode(answer, planner.SourceCells) for s, answer in answers.items()
             }
-            return planner.build(self._coupling, tile, source_cells, cores, self._excused)
+            return planner.build(
+                self._coupling, tile, source_cells, cores, self._excused, self._fellows
+            )
 
         self._work(build, self._tile_built)
 

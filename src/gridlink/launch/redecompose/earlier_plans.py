@@ -25,6 +25,7 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import Registration
+from gridlink.plan.repeats import closes_seam
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, needs_in, reads_other_cells
 from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
@@ -193,12 +194,14 @@ def planned(
 ) -> Iterator[ShardSchedule]:
     """What an earlier release did not refuse is only added to `excused`."""
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
-    index = CellIndex(coupling.output.grid, sources)
+    index, shards = CellIndex(coupling.output.grid, sources), list(shards)
+    fellows = [rank for ranks in shards for rank in ranks.values()]
+    excused = [] if excused is None else excused
     for targets in shards:
         queries = planner.query(coupling, targets, producers)
         cells = {name: index.answer(query) for name, query in queries.items()}
         yield planner.build(
-            tiles.bundled(coupling), targets, cells, excused=[] if excused is None else excused
+            tiles.bundled(coupling), targets, cells, excused=excused, fellows=fellows
         )
 
 
@@ -221,7 +224,8 @@ def plan_like(
         sources = registrations(stored_run, states[name].members[coupling.producer])
         cells[name] = CellIndex(coupling.output.grid, sources).answer(query)
     coupling = coupling if old and old.direct else tiles.bundled(coupling)
-    return planner.build(coupling, targets, cells, excused=[])
+    fellows = last_ranks(stored_run, coupling.consumer) if closes_seam(coupling) else {}
+    return planner.build(coupling, targets, cells, excused=[], fellows=fellows.values())
 
 
 def changes_weights(stored_run: StoredRun, coupling: Coupling, map_file: str) -> bool:
