@@ -20,12 +20,11 @@ demo: .venv/installed
 	$(BIN)/gridlink demo $(ARGS)
 
 test: etcd lint
-	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra --ignore tests/known_issues $(ARGS)
-	$(MAKE) known-issues ARGS=
+	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra $(ARGS)
 
-# Each of these shows an open bug, and is expected to fail.
+# Those of these that are expected to fail show the open bugs.
 known-issues: etcd .venv/installed-for-tests
-	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 6 --timeout 60 -rxXs tests/known_issues $(ARGS)
+	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 6 -rxXs tests/known_issues $(ARGS)
 
 quick: .venv/installed-for-tests
 	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 --dist worksteal $(QUICK) $(ARGS)

@@ -42,3 +42,16 @@ that bypass the log were not written.
   but a rank does not have it when it joins. That was not built.
 - A rank can die between its get and its use of the frame. `closed_at` lets a consumer that writes files go back one read only after a crash,
   as the archiver now does (`parts9/06`).
+
+## Credit for a read in doubt
+
+A rank with no segment that is killed within a millisecond of its get has sent no receipt. Its successor takes the read back, and
+the producer then has one put less of room than under 0.5.0. A script that counted on that put waited for ever.
+
+| Option | Result |
+| --- | --- |
+| Keep the credit until the read is asked for again ([the patch](paths/credit-for-a-read-in-doubt.patch)) | The script held in 4 of 4 runs, and 250 simulator seeds passed. But `take_back.m` breaks `max_behind` in 14 moves, when the get had truly not returned. Rejected |
+| Wake the progress thread as the get ends, so that the receipt leaves at once | From 0 of 5 runs to 3 of 6, at a load of 66 on 32 cores. Kept, since it shortens the doubt |
+
+The same ranks could skip a read. After a get was broken off, the next attachment repeated its unanswered cursor behind the message that
+took the read back. That showed once in two runs of the suite. The cursor is now withdrawn.

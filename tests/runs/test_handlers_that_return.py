@@ -9,7 +9,7 @@ import pytest
 
 import gridlink
 from tests.runs.stories import GRID, check, exchange, model, pair, put, read, table, values
-from tests.runs.test_calls_that_are_broken_off import signalling
+from tests.runs.test_calls_that_are_broken_off import after_the_read_is_noted, signalling
 
 
 def struck(point, handler, call, *arguments):
@@ -48,6 +48,22 @@ def test_after_a_close_in_a_get_the_read_is_unread_unless_the_get_has_returned(s
             t += 10
     check(outcome, t)
     assert point > 20
+
+
+@pytest.mark.parametrize("broker", ["b1", "elsewhere"])
+def test_a_cursor_whose_answer_is_lost_does_not_follow_its_reads_taking_back(story, broker):
+    run = story(pair())
+    put(run.link("ocean"), 0, 10, 20)
+    read(air := run.link("air", broker=broker), 0, 10)
+
+    def close_unanswered():
+        air._session._holders[0].close()
+        air.close()
+
+    signalling(after_the_read_is_noted, close_unanswered)
+    with pytest.raises(gridlink.UsageError, match="this read is unread"):
+        air.get("ocean", 20)
+    assert run.link("air", broker=broker).next_time("ocean") == 20
 
 
 @pytest.mark.parametrize(("end", "wait"), [("close", True), ("close", False), ("abort", True)])
