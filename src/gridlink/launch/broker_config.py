@@ -2,8 +2,11 @@
 
 import logging
 import os
+import signal
 import socket
 import sys
+import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -41,6 +44,8 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
     etcd: Sequence[str] = ()
     """The user's etcd, if any."""
     share: str = ""
+    keeper: int = 0
+    """Its parent's pid, if that is to stop it when their standard input ends."""
 
     def serve(
         self,
@@ -219,10 +224,21 @@ def address_facing(host: str, port: int) -> str:
         return str(probe.getsockname()[0])
 
 
+def _end_if_forsaken(keeper: int) -> None:
+    """A job can do without a keeper that was killed, but then nobody stops its brokers."""
+    os.read(0, 1)
+    while os.getppid() == keeper:
+        time.sleep(1)
+    os.kill(os.getpid(), signal.SIGTERM)
+
+
 if __name__ == "__main__":
     log_as_broker()
+    own = msgspec.json.decode(sys.argv[2], type=BrokerConfig)
+    if own.keeper:
+        threading.Thread(target=_end_if_forsaken, args=[own.keeper], daemon=True).start()
     try:
-        msgspec.json.decode(sys.argv[2], type=BrokerConfig).serve(RunFolder(sys.argv[1]))
+        own.serve(RunFolder(sys.argv[1]))
     except (GridlinkError, OSError) as error:
         logging.shutdown()  # The launcher reads the last line.
         print(f"{type(error).__name__}: {error}", file=sys.stderr)

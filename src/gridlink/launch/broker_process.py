@@ -80,7 +80,7 @@ class BrokerProcess:
                     self._folder.path,
                     orders,
                 ],
-                stdin=subprocess.DEVNULL,
+                stdin=None if self._config.keeper else subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
                 env=os.environ | ONE_THREAD,

@@ -1,19 +1,21 @@
 """A rank's side of `gridlink run`, which has made the run already, or is about to."""
 
 import os
-import signal
+import time
 from pathlib import Path
 
 import xxhash
 from msgspec import Struct
 
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, RunStopped
+from gridlink.launch import locks
 from gridlink.oasis.definitions import Definitions
 from gridlink.oasis.entries import Namcouple
 from gridlink.oasis.mpi import Comm
 from gridlink.oasis.roles import Role, Store
 from gridlink.plan import codec
 from gridlink.util.durable import write_whole
+from gridlink.wire.folder import RunFolder
 
 REHEARSAL = "GRIDLINK_OASIS_REHEARSAL"
 """Names the file in which a command is to leave its `Statement`. It is then ended."""
@@ -64,8 +66,9 @@ class GivenRun:
     def _roles(self, statement: Statement) -> dict[str, Role]:
         if answer := os.environ.get(REHEARSAL):
             write_whole(Path(answer), codec.encode(statement))
-            while True:
-                signal.pause()
+            while locks.supervised(RunFolder(self.folder)):
+                time.sleep(1)
+            raise RunStopped("the `gridlink run` that started this model has ended.")
         name = os.environ["GRIDLINK_COMPONENT"]
         if not (path := casting_file(Store(self.folder), name)).exists():
             raise ConfigError(f"Add `oasis = true` to [components.{name}] in the run file.")

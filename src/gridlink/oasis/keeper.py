@@ -37,7 +37,7 @@ def keep(folder: RunFolder, orders: Orders) -> None:
     with ExitStack() as cleanup:
 
         def start(config: BrokerConfig) -> BrokerProcess:
-            broker = BrokerProcess(config, folder)
+            broker = BrokerProcess(msgspec.structs.replace(config, keeper=os.getpid()), folder)
             cleanup.callback(broker.stop)
             return broker
 

@@ -34,6 +34,7 @@ def publish(store: Store, home: Path, file_format: str) -> None:
     for staged in sorted(store.path.glob("*.restart")):
         name, variables = codec.decode(staged.read_bytes(), tuple[str, Variables])
         files.setdefault((home / name).resolve(), {}).update(variables)
+        _keep_copy(store, home, name)
     if not files:
         return
     for path, variables in files.items():
@@ -48,11 +49,8 @@ def publish(store: Store, home: Path, file_format: str) -> None:
         sync_folder(path.parent)
     (home / _UNDO).unlink()
     sync_folder(home)
-    # A model may yet crash after `oasis_terminate`, before it has written its own restart file.
     for path in files:
-        if (old := _beside(path, "old")).exists():
-            (kept := store.path.with_name("replaced")).mkdir(exist_ok=True)
-            shutil.move(old, kept / path.name)
+        _beside(path, "old").unlink(missing_ok=True)
 
 
 def undo_unfinished(home: Path) -> None:
@@ -75,6 +73,18 @@ def store_variables(file: netcdf.Dataset, variables: Mapping[str, NDArray[Any]])
     for name, values in variables.items():
         axes = ["ny", "nx"] if values.ndim == 2 else ["ncnt"]
         netcdf.store(file, name, values, [f"{name}_{axis}" for axis in axes])
+
+
+def _keep_copy(store: Store, home: Path, name: str) -> None:
+    """A model may yet crash after `oasis_terminate`, before it has written its own restart file."""
+    inside = os.path.relpath(home / name, home).replace("../", "parent/")
+    copy = store.path.with_name("replaced") / inside
+    if (home / name).exists() and not copy.exists():
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(home / name, copy)
+        with copy.open("rb") as written:
+            os.fsync(written.fileno())
+        sync_folder(copy.parent)
 
 
 def _listing(home: Path, files: Mapping[Path, object]) -> dict[str, bool]:

@@ -15,7 +15,7 @@ from gridlink.config.document import Document, Table
 from gridlink.config.runfile import MAX_COMPONENTS, from_table, read_text
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import tasks
+from gridlink.launch import locks, tasks
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.supervisor import TICK, on_stop_signals
@@ -102,7 +102,7 @@ class MixedRunFile:
         stage.create(RunManifest(run=RunSpec(components={name: spec})))
         answer, signals = stage.path / "statement", list[int]()
         variables = {**(spec.env or {}), REHEARSAL: str(answer)}
-        with on_stop_signals(signals.append):
+        with locks.sole_supervisor(stage), on_stop_signals(signals.append):
             task = tasks.launcher_task(name, spec.command)
             life = tasks.TaskProcess(task, stage, Path(spec.cwd or self._folder), variables)
             try:
