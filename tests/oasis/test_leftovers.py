@@ -23,7 +23,7 @@ def await_end(processes):
     try:
         wait_until(lambda: not any(map(lives, processes)))
     finally:
-        for process in processes:
+        for process in filter(lives, processes):
             with suppress(psutil.NoSuchProcess):
                 process.kill()
 
