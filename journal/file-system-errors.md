@@ -54,3 +54,9 @@ Nine chains of jobs, a rewind and an edit were run while libc's file calls faile
 failed and were repeated, and every archive came out right. The third fault took a directed trial.
 
 A machine that never comes to a new run is not replaced by a spare. 0.5.0 did not replace it either.
+
+**A failed write emptied the coordinator's records.** Under load, `failures/13` stalled in three of five runs, with every broker refused and
+the terms counted from 1 again. SQLite keeps the length of its log in a mapped `-shm` file that it never syncs. When a process opened that file
+while writes failed, FUSE dropped the dirty page, and SQLite believed the old one. `down` then gave 0, and no job could resume.
+The worker now syncs that file before it answers a commit, which is one more sync for each. A rollback journal has no such file, but
+needs more syncs still, and its readers block its writer.

@@ -22,7 +22,6 @@ from gridlink.errors import ConfigError
 
 TIMEOUT = 10.0
 """Seconds for one call: long enough for a sync on a disk that is busy with a checkpoint."""
-_IO_ERROR = "disk I/O error"
 
 
 class _Worker:
@@ -91,7 +90,7 @@ class SqliteStore:
                 raise StoreUnavailable(f"{self._path}: the store is closed")
             self._worker = self._worker or _Worker(os.path.abspath(self._locate()))
             error, result = self._worker.ask((name, arguments))
-            if error == _IO_ERROR:  # Its descriptors may stay stale, so the next call opens anew.
+            if error == sqlite_worker.IO_ERROR:  # Its descriptors may stay stale, so open anew.
                 raise OSError(error)
         except (OSError, EOFError) as failure:
             self._dismiss()

@@ -5,6 +5,9 @@ is therefore ever held while the worker waits for its broker.
 
 SQLite does not notice a changed byte in a row. So each swap keeps a checksum of all the rows in the
 file's header, and it is checked whenever the file is opened or read whole.
+
+Nor does it sync the mapped file that says how long its log is. A shared file system may drop a page
+that it has failed to write, which would undo commits. So that file is synced before an answer.
 """
 
 import marshal
@@ -16,6 +19,7 @@ from collections.abc import Iterable, Mapping
 from hashlib import blake2s
 
 LOCK_WAIT = 2.0
+IO_ERROR = "disk I/O error"
 DAMAGED = "the file is damaged. Restore it from a copy, or start the run in a new folder."
 
 
@@ -76,6 +80,12 @@ def settle(db: sqlite3.Connection) -> None:
     db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
+def _open_index(db: sqlite3.Connection) -> int:
+    """It is never closed, since that would drop SQLite's locks on it."""
+    path = db.execute("SELECT CAST(file AS BLOB) FROM pragma_database_list").fetchall()[0][0]
+    return os.open(path + b"-shm", os.O_RDONLY)
+
+
 def _stated_checksum(db: sqlite3.Connection) -> int:
     return int(db.execute("PRAGMA user_version").fetchone()[0])
 
@@ -93,13 +103,18 @@ def _checksum(rows: Iterable[tuple[str, bytes]]) -> int:
 def serve(path: str) -> None:
     """Answer each (name, arguments) on standard input with (error, result), until it closes."""
     os.umask(0o077)
-    db = None
+    db = index = None
     while True:
         name, arguments = marshal.load(sys.stdin.buffer)
         try:
             db = db or connect(path)
+            index = index or _open_index(db)
             call = {"get": get, "read_all": read_all, "swap": swap, "settle": settle}[name]
             reply = ("", call(db, *arguments))  # type: ignore[operator]
+            if call in (swap, settle):
+                os.fdatasync(index)
+        except OSError:
+            reply = (IO_ERROR, None)
         except sqlite3.OperationalError as error:
             reply = (str(error), None)
         except (sqlite3.Error, UnicodeDecodeError):
