@@ -103,3 +103,20 @@ The requeued case of `test_slurm_chain_script.py` had asserted the bug `edits10/
 | `test_keep_first_is_the_way_for_jobs_that_never_end_at_a_checkpoint` | Its replacement left out `keep-first`, which a refusal still advises. Restored |
 | `test_weights_kept_by_0_5_0.py`, `test_what_0_4_0_began_goes_on.py`, `test_excused_refusals.py` | As strict. Only the deleted warning is no longer demanded |
 | `test_a_stored_run_is_excused_a_second_order_map_only_where_a_new_one_is_refused` | As strict, for behaviour that changed on purpose |
+
+## Closes, copies and file system errors in 0.6.0
+
+Read by a model that wrote none of these changes.
+
+| Changed tests | Verdict |
+| --- | --- |
+| `test_waiting`, `test_next_job`, `test_closes_under_a_supervisor` | Stricter: they demand the hold, its cause and the kept reads |
+| `test_closes_before_a_power_cut` | As strict. A producer's close now shows that a close stands |
+| `test_restart`, the guest's mean | It had lost its lower bound, and would have passed if nothing was released. That is demanded again |
+| `test_restart`, the consumer under load; the simulator's `test_guests` | Stricter: every step |
+| `test_a_consumer_that_returns`, and the test that moved there | The same demands, on a folder that 0.5.0 stored |
+| `test_old_disk_beside_a_bad_one` | Adds the `DataLost`, and keeps the rest |
+| `test_closes_and_restarts`, `test_what_a_crash_is_blamed_on` | Stricter: no loss, where a loud one was enough |
+| `test_archive_uneven_ends` | The same days. The merge's test went with the wait that it tested |
+| The simulator's `test_rejoins` | Each message that remains is still lost, and the wait is bounded on both sides |
+| `test_machines`, another run file | As strict. It waits for brokers, since no rank starts so early now |
