@@ -35,10 +35,57 @@ A rectilinear ring's last edge is now its first against polygons too. A river on
 | Move each corner that is near a line | Not built. About one corner in 10,000 is, by chance, and its cells' fractions would no longer be exact |
 | Move the corners of an edge that follows a line | Not built. A third cell at that corner would not move with it, and the gap would lose part of a total |
 | Give such an edge a detour along the line, if it is within 3.1e-5° | Built. A 2.4° globe had the 22,350 links of double precision, not 42,537. But NEMO's corners scatter round whole degrees, and 327 of its cells got fractions of 1 ± 2e-5 from a 4° grid. `test_real_grids.py` demands 1e-12 |
-| The same, only if one number is the other in 32 bits | Chosen; it adds only `_is_copy` to the last. The same links, and NEMO is as it was. Against a 1° grid, ORCA2 loses 294 slivers and POP 7 |
+| The same, only if one number is the other in 32 bits | Chosen at first; it adds only `_is_copy` to the last. The same links, and NEMO is as it was. Against a 1° grid, ORCA2 loses 294 slivers and POP 7 |
 
 Quadrilaterals deliver each source to 1e-12. Where a slanting edge meets a detour, the square of the rounding is miscounted: for a lattice that is cut into triangles,
 at worst 1e-10 of a source at 2.4°, and 2e-8 at 0.1°. Specks of that size stay at their corners too. Weights for 270,000 polygons took about 0.16 s of processor
 time against 0.12 s, on a busy machine.
 
-**Left.** See bugs/values15-08-polygons-own-seam.md.
+### Corners after all
+
+A second tester (a model) replaced the detours. A slanting edge cannot know that the next edge follows a line, so only a rule about a corner alone keeps cells together.
+Now a corner moves if it or the line is the other's 32-bit copy, at any turn. Short numbers, such as 45.25, are nobody's copy, so exact grids never move.
+
+| | Detours | Corners |
+| --- | --- | --- |
+| Worst error in delivering a source, 0.1° lattice to its 32-bit triangles | 2e-8 | 4e-13 |
+| Links, where double precision has 10,740 | 16,188 | 10,740 |
+| Seconds for 28 grids, to and from a 1° lattice (0.5.0: 2.2) | 2.7 | 2.1 |
+| The same, 1.2° (1.8) | 2.6 | 1.9 |
+| The same in 32 bits (1.8) | 2.6 | 2.3 |
+| The same as a list of boxes (5.6) | 9.4 | 6.9 |
+| A cubed sphere, where the code is mostly the same for both (2.0) | 3.3 | 2.5 |
+
+These are processor times on a busy machine; the last row shows how rough they are. The 28 grids are 24 published ones and 4 exact ones. Of the 280 pairs, 264 have 0.5.0's
+bits, none delivers a source worse than it did, and two parts of each target had the bits of the whole.
+
+A first version let 69.375 be the copy of 69.375004. One face of a cube had that corner, and the next had it but for round-off, so only one moved, and 3e-7 of a source was lost.
+
+**Cost.** Chance now moves a few corners where a grid is rounded: 2 cells of NEMO from a 1.2° lattice, and 320 of 80,000 of a rotated grid from that lattice in 32 bits, have
+fractions of 1 ± 2e-6. ORCA2's 294 slivers against whole degrees, and POP's 7, are back as in 0.5.0, since their 64-bit corners only scatter there, as NEMO's do.
+
+## A consumer's own seam
+
+| Option | Result |
+| --- | --- |
+| Round every longitude as if it lay beyond 256° | Not built. It moves every cell to mend one column |
+| Close the ring in the client | Not built. A rank that knows only its own cells cannot, and stored registrations would no longer match |
+| Put the grid's westmost longitude in the footprints | Not built. Each row of a reduced grid has its own seam |
+| Ask the shards beside this one for their cells, as a budget does | Chosen. A corner moves onto one of the same latitude that is a turn to its west but for rounding |
+
+A total of 1000 had arrived as 1000.0003 on a ring, and 1000.0006 on a reduced grid; now both hold to 1e-13. Only extensive fields see the closed ring. The same test showed that a
+rectilinear ring was still open against a reduced grid's boxes, by up to 1.5e-5 of a source. `gridlink weights` leaves a ring of polygons as it is.
+
+## Polygons of two sizes
+
+Four rules were built, and none is in use: see paths/polygons-of-two-sizes.patch. From a 32-bit C24 to C48, and back, there are 22,656 links, where 13,824 are real.
+
+| Rule (`SLIVERS`) | Gain | Harm |
+| --- | --- | --- |
+| An edge does not cut a finer source that has a side on it (9) | Meant for finer quadrilaterals as sources only | 1.2e-5 of a source is lost where the target has a hanging corner |
+| Nor one that has a corner on it (1) | No slivers from finer sources, triangles too | The same; and fractions of 1 ± 3e-8 between exact grids |
+| As 9, and a quadrilateral's edge does not cut a coarser source whose side it follows (11) | Exact grids keep their fractions | 9e-6 is lost where quadrilaterals meet triangles. For all shapes (3), no quadrilateral has slivers, but triangles conserve to 7e-9 and keep specks |
+| As 1, and a target's corner moves onto a source's side (5) | No slivers in any nested pair, each conserved to 1e-13 | Chance. Between an exact C96 and an exact rotated 0.5° grid, 204 cells get fractions as far as 9e-5 from 1. Four cells of NEMO lose up to 4e-6; the cause was not found |
+
+All but the first fail `test_real_grids.py`. Rule 5 lacks only evidence that a corner belongs on a side. Against boxes, being a 32-bit copy is that evidence, and a slanting side has none.
+The next thing to try is to move a corner only if one of its edges follows the side, in any cell that has it. That needs the neighbouring shards' cells for every input.

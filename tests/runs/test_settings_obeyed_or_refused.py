@@ -59,6 +59,8 @@ TAKEN = [
     OUT + 'method = "conservative2"',
     OUT + 'fields.u.weight_by = "same"',
     OUT + 'initial = "plain.nc"',
+    OUT + 'initial = "plain.nc", reduce = "mean", every = 2',
+    'merge.p = "a.out", initial = "plain.nc"',
     CO2 + 'grid = "t"',
 ]
 

@@ -6,6 +6,11 @@ import numpy as np
 import pytest
 
 from gridlink import Grid
+from gridlink.cluster.neighbours import Neighbours
+from gridlink.config.spec import ComponentSpec, FieldSpec
+from gridlink.plan.footprint import footprint
+from gridlink.plan.registration import register
+from tests.plan.exchange import couple
 from tests.regrid.test_every_place_counts_once import octahedral
 
 RING = np.linspace(-0.4, 359.6, 451).astype("f4")
@@ -91,3 +96,14 @@ def test_a_total_counts_once_though_the_seams_sides_are_in_two_shards(story, gri
         found = np.concatenate([link.get("in", 0)["t"].compressed() for link in halves])
         assert found.sum() == pytest.approx(1000, abs=1e-10)
         assert sorted(found) == sorted(c.get("in", 0)["t"].compressed())
+
+
+def test_a_shard_of_a_large_cluster_is_told_of_the_one_across_the_seam():
+    coupling, grid = couple({"f": FieldSpec(extensive=True)}), GRIDS["polygons"]
+    spec = ComponentSpec(ranks=5, outputs={"out": coupling.output})
+    fifths = {
+        f"b{n}": footprint(spec, {n: register(spec, {"": grid}, {"": cells}, {})})
+        for n, cells in enumerate(np.hsplit(grid.index, 5))
+    }
+    neighbours = Neighbours(coupling, {coupling.producer: {}, coupling.consumer: fifths})
+    assert set(dict(neighbours.of("b0"))[coupling.consumer]) == {"b4", "b0", "b1"}

@@ -126,7 +126,8 @@ def _against_boxes(
     cells: Cells, boxed: Cells, is_target: bool, moments: bool, rounding: float
 ) -> Callable[[slice], _Overlaps]:
     # An edge whose ends have moved onto a box's circle of latitude may bulge into the box.
-    sides, bounds = boxed.boxes(), cells.boxes() + np.array([0, 0, -rounding, rounding])
+    bulge = 0 if is_target else rounding
+    sides, bounds = boxed.boxes(), cells.boxes() + np.array([0, 0, -bulge, bulge])
     index, count = boxes.Index(sides), max(len(boxed), 1)
 
     def work(batch: slice) -> _Overlaps:
