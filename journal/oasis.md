@@ -86,6 +86,8 @@ About 100 generated namcouples and a dozen probes ran under both libraries. Our 
 - A put whose arrays do not match its map's sets ends the job. We had dropped arrays, or taken zeros.
 - A model may call `MPI_Finalize` without `oasis_terminate`. That hung, until an attribute of `MPI_COMM_SELF` made the call.
 - `oasis_terminate` is no barrier. So the job's end, which is one, waits for `MPI_Finalize`.
+- A model that gives up before its last lagged put leaves OASIS's files half new. We did the same, and now change none.
+  The job still ends with 0, since a `$RUNTIME` that is too long is no mistake in OASIS.
 - With areas in m², `TR` corrects nothing. We refuse that.
 - Two formulas for `LOCCGAUS` were 5 to 40% off, and its weights are no Gaussian of the distance. It is refused.
 
@@ -123,5 +125,6 @@ By a profile of a rank, this library is 15% of a step's processor time at 1 rank
    Several machines have one broker each, however many ranks they run.
 5. `gridlink run` cannot resume an OASIS job, and `up` and `plan` do not take `oasis = true`. `status` numbers only the ranks that have cells,
    and under Slurm only those are given room.
-6. Brokers outlive the job if their keeper is killed first.
+6. A model that maps a grid onto itself, between two partitions of which one lacks cells, gets other values than under OASIS.
+   OASIS gave 0 there in cells with good links, so the fault may be its own. Nobody has traced it.
 7. A guest with no `--from` also takes the `-raw` and `-sums` outputs.

@@ -78,6 +78,21 @@ def test_a_model_with_its_own_mpi_may_still_talk_or_crash_after_oasis_terminate(
     assert_array_equal(read_file(tmp_path / "restart.nc")["A"], VALUES[0])
 
 
+def test_no_file_changes_if_one_model_gives_up_before_its_last_put(new_job, tmp_path):
+    write_file(restart := tmp_path / "restart.nc", A=VALUES[0], C=VALUES[1])
+    before = restart.read_bytes()
+    job = new_job(20, entry("A B", lag=10), entry("C D", lag=10))
+    one, two = job.model("one", 6, "A", "D"), job.model("two", 6, "C", "B")
+    two.put("C", 0, VALUES[2])
+    for time in (0, 10):
+        one.get("D", time)
+        one.put("A", time, VALUES[3])
+        two.get("B", time)
+    output = job.run()
+    assert restart.read_bytes() == before
+    assert "C to D: no put reached $RUNTIME, so no restart file changes" in output
+
+
 def test_a_job_that_stops_half_way_leaves_no_window_behind(new_job, tmp_path):
     job = new_job(80, entry("A B", 20, LOCTRANS="AVERAGE"))
     one = job.model("one", 6, "A")

@@ -20,6 +20,7 @@ from gridlink.util.durable import sync_folder, write_whole
 
 Variables = dict[str, NDArray[Any]]
 
+_UNFINISHED = "unfinished"
 _UNDO = ".gridlink-restarts"
 """Exists while files are being replaced. It lists them, and whether each was there before."""
 
@@ -29,7 +30,14 @@ def stage(store: Store, key: str, file_name: str, variables: Variables) -> None:
     write_whole(store.path / f"{key}.restart", codec.encode((file_name, variables)))
 
 
+def withhold(store: Store) -> None:
+    """A model has ended too soon for any job to go on from this one, so it must be run again."""
+    write_whole(store.path / _UNFINISHED, b"")
+
+
 def publish(store: Store, home: Path, file_format: str) -> None:
+    if (store.path / _UNFINISHED).exists():
+        return
     files: dict[Path, Variables] = {}
     for staged in sorted(store.path.glob("*.restart")):
         name, variables = codec.decode(staged.read_bytes(), tuple[str, Variables])
@@ -76,7 +84,7 @@ def store_variables(file: netcdf.Dataset, variables: Mapping[str, NDArray[Any]])
 
 
 def _keep_copy(store: Store, home: Path, name: str) -> None:
-    """A model may yet crash after `oasis_terminate`, before it has written its own restart file."""
+    """A model may yet crash after `MPI_Finalize`, before it has written its own restart file."""
     inside = os.path.relpath(home / name, home).replace("../", "parent/")
     copy = store.path.with_name("replaced") / inside
     if (home / name).exists() and not copy.exists():

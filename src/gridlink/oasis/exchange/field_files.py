@@ -77,6 +77,9 @@ class FieldFiles:
             key = f"{self._port.entry.number:06d}-{self._site.component.encode().hex()}"
             restarts.stage(self._site.store, key, self._port.entry.file, variables)
 
+    def withhold_restarts(self) -> None:
+        restarts.withhold(self._site.store)
+
     def write_restart_now(self, prefix: str, variables: restarts.Variables) -> None:
         """Under a name of its own, which other entries and components may be writing too."""
         if self._team.is_root:

@@ -76,7 +76,11 @@ class Sender:
             variables |= self._open_windows()
         self._files.stage_restart(variables)
         if self.entry.lag > 0 and not self._for_next_job and self._team.is_root:
-            say(f"{self.entry}: no put reached $RUNTIME, so {self.entry.file} keeps the old field.")
+            outcome = f"{self.entry.file} keeps the old field"
+            if self._runtime % self.entry.period == 0:  # One was due.
+                self._files.withhold_restarts()
+                outcome = "no restart file changes"
+            say(f"{self.entry}: no put reached $RUNTIME, so {outcome}.")
 
     def _send(self, time: int, fields: Fields) -> Info:
         entry = self.entry
