@@ -120,3 +120,10 @@ Read by a model that wrote none of these changes.
 | `test_archive_uneven_ends` | The same days. The merge's test went with the wait that it tested |
 | The simulator's `test_rejoins` | Each message that remains is still lost, and the wait is bounded on both sides |
 | `test_machines`, another run file | As strict. It waits for brokers, since no rank starts so early now |
+
+## Settings that are taken again
+
+| Test in `test_settings_obeyed_or_refused.py` | Verdict |
+| --- | --- |
+| `test_the_settings_of_a_command_need_one`, now `test_a_command_may_be_commented_out_while_its_settings_stay` | Changed on purpose, back to what 0.5.0 took. It covers the same three settings |
+| The refused cases of `initial`, and of `grid` for scalars | Likewise. But `initial` for a merge, and for a mean, were in neither list. Both are now in `TAKEN` |
