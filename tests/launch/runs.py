@@ -15,13 +15,20 @@ HOSTS = [f"127.0.0.{n}" for n in range(1, 65)]
 
 
 def free_seeds():
-    """Each seed needs its port and the next, below those that the kernel gives to connections."""
+    """Each seed needs its port and the next, below those that the kernel gives to connections.
+
+    The ports are unbound while a seed starts or is dead. So a socket's name keeps other tests from
+    drawing them, until this process ends.
+    """
     while True:
         with suppress(OSError), ExitStack() as held:
-            port = random.SystemRandom().randrange(10000, 20000)
+            port = random.SystemRandom().randrange(10000, 20000, 2)
             for host in HOSTS[:3]:
                 for number in (port, port + 1):
                     held.enter_context(socket.create_server((host, number)))
+            claim = held.enter_context(socket.socket(socket.AF_UNIX))
+            claim.bind(f"\0gridlink-test-seeds-{port}")
+            claim.detach()
             return ",".join(f"{host}:{port}" for host in HOSTS[:3])
 
 
