@@ -110,6 +110,13 @@ def test_work_that_coupled_steps_leave_behind_is_theirs_and_drift_cancels(tmp_pa
     assert Overhead.of(SCENARIO, records, range(2, 11)).steps == 4
 
 
+def test_processor_time_counts_each_rank_and_each_broker_once(tmp_path):
+    records = {name: Ledger(tmp_path).gather(SCENARIO, name) for name in MODELS}
+    for name, some in records.items():
+        some["home"], some["coupled"]["cpu"] = name.encode(), (0.001, 0.01, 0)
+    assert ProcessorTime.of(SCENARIO, records, range(1, 49))[:2] == pytest.approx((6, 30))
+
+
 def test_every_arm_comes_at_every_place_in_a_round():
     assert len({tuple(rounds.order(number)) for number in range(200)}) == 24
 
