@@ -26,6 +26,14 @@ locks. They have been tried on local file systems only.
 Comparing that pid with the one in the status was a wrong way to tell that a new life serves: the two
 differ across pid namespaces, and `run` under `salloc` waited until its timeout. It compares cards now.
 
+We trusted `psutil.Process` never to signal a reused pid. Then a fuzz test hung on a busy machine. The first guess was
+its made-up broker, but the store's log and two lock files that were not emptied showed that two brokers had been
+killed. One had the pid of a dead rank of another run, whose fault script cleaned up within 10 ms of the deaths. Once
+psutil 7.2 has seen a process gone, it checks no more, and signals whichever has the pid. `down` had the same slip: it
+watches its brokers end, for as long as the slowest takes, and then kills them all. `strays.send` now asks `is_running`
+first. A pidfd would close the last microseconds too, but needs Linux 5.3. `process_iter` also remembers a pid's earlier
+owner, so a supervisor could miss a stray; its cache is cleared. The tests choose pids in a namespace of their own.
+
 ## Slurm has one seed
 
 Three etcd members would protect against the loss of a machine that ends the

@@ -22,6 +22,7 @@ from gridlink.cluster.store.etcd_http import Gateway
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.config.runfile import load
 from gridlink.launch.local import ONE_THREAD, broker_names, is_alive, local_manifest
+from gridlink.launch.strays import send
 from gridlink.util.durable import write_whole
 from gridlink.util.orphans import die_with
 from gridlink.wire.folder import RunFolder
@@ -281,9 +282,3 @@ class Cluster:
                 start_new_session=True,
                 preexec_fn=partial(die_with, os.getpid()),
             )
-
-
-def send(processes, number):
-    for process in processes:
-        with suppress(psutil.NoSuchProcess):
-            process.send_signal(number)

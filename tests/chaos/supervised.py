@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from gridlink.launch.local import is_alive
+from gridlink.launch.strays import is_alive, send
 from gridlink.wire.folder import RunFolder
 from tests.harness import gridlink_command
 from tests.launch import runs
@@ -49,7 +49,7 @@ class Job:
     def family(self):
         """The brokers of `gridlink run` are not its children."""
         found = self.brokers()
-        for root in self.roots:
+        for root in filter(is_alive, self.roots):
             with suppress(psutil.Error):
                 found += root.children(recursive=True)
         return found
@@ -90,9 +90,7 @@ def _words(process):
 
 
 def _kill(processes):
-    for process in processes:
-        with suppress(psutil.Error):
-            process.kill()
+    send(processes, signal.SIGKILL)
 
 
 def _outliving(processes):

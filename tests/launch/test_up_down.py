@@ -1,5 +1,6 @@
 import shutil
 import stat
+import subprocess
 import sys
 
 import numpy as np
@@ -103,6 +104,66 @@ def test_down_spares_a_stranger_whose_pid_is_on_a_card(start_run):
     assert run.folder.card("b2").pid == stranger.pid
     run.down()
     assert stranger.alive
+
+
+REUSES_A_PID = """
+import os, shutil, subprocess, sys
+from pathlib import Path
+from gridlink.launch import local, strays
+from gridlink.launch.launcher import LocalLauncher
+from tests.harness import Run, wait_until
+
+def echo_with_pid(pid):
+    Path("/proc/sys/kernel/ns_last_pid").write_text(str(pid - 1))
+    echo = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0)
+    assert echo.pid == pid
+    return echo
+"""
+STOPS_BESIDE_A_STRANGER = """
+def await_a_slow_writer(folder, running, real=local.await_writers):
+    global stranger
+    real(folder, running)
+    wait_until(lambda: not first.is_running() and not running())
+    stranger = echo_with_pid(first.pid)
+    if sys.argv[1] == "removed":
+        shutil.rmtree(run.dir)
+
+run = Run(os.getcwd(), Path("run.toml").read_text())
+(launcher := LocalLauncher(run.spec, run.folder)).start()
+run.folder.hold()
+first, local.await_writers = launcher._brokers["b0"], await_a_slow_writer
+try:
+    launcher.stop(failed=False)
+except local.NotSaved:
+    assert run.folder.removed
+assert stranger.communicate(b"alive")[0]
+"""
+ENDS_TWO_STRAYS = """
+import time
+os.setpgid(0, 0)
+for life in range(2):
+    stray = echo_with_pid(500)
+    strays.Strays({os.getpid(): False}).kill()
+    assert not stray.communicate(b"alive")[0], life
+    time.sleep(0.02)  # Start times are in hundredths of a second.
+"""
+
+
+def with_pids_of_its_own(run, script, *arguments):
+    apart = "unshare", "--pid", "--kill-child", "--mount-proc"
+    probe = *apart, "sh", "-c", "echo 9 > /proc/sys/kernel/ns_last_pid"
+    if not shutil.which("unshare") or subprocess.run(probe).returncode:
+        pytest.skip("needs the right to make namespaces")
+    run.start([*apart, sys.executable, "-c", REUSES_A_PID + script, *arguments]).result()
+
+
+@pytest.mark.parametrize("folder", ["kept", "removed"])
+def test_a_stop_spares_a_stranger_that_gets_the_pid_of_a_broker_meanwhile(start_run, folder):
+    with_pids_of_its_own(start_run(RUN, up=False), STOPS_BESIDE_A_STRANGER, folder)
+
+
+def test_a_stray_is_ended_though_an_earlier_process_had_its_pid(start_run):
+    with_pids_of_its_own(start_run(RUN, up=False), ENDS_TWO_STRAYS)
 
 
 def test_a_resumed_run_may_not_change_its_couplings_or_lose_brokers(start_run):

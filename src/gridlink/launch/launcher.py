@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+import signal
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable
@@ -17,7 +18,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import local, locks
 from gridlink.launch.crash_report import Crash, RunFailed, failure
-from gridlink.launch.strays import is_alive
+from gridlink.launch.strays import is_alive, send
 from gridlink.launch.tasks import Task, tasks_of
 from gridlink.util.logs import tail
 from gridlink.wire import messages as m
@@ -214,10 +215,9 @@ class LocalLauncher(Launcher):
             local.down_own_job(self.folder)
         finally:
             if self.folder.removed:  # They have nowhere to write, and no lock to be found by.
-                for broker in self._brokers.values():
-                    with suppress(psutil.NoSuchProcess):
-                        broker.kill()
-                psutil.wait_procs(list(self._brokers.values()), local.STOP_TIMEOUT)
+                left = list(filter(is_alive, self._brokers.values()))
+                send(left, signal.SIGKILL)
+                psutil.wait_procs(left, local.STOP_TIMEOUT)
 
 
 class RestartLimiter:

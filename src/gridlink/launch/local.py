@@ -22,7 +22,7 @@ from gridlink.launch import locks, saved_copies, stop_note
 from gridlink.launch.broker_config import split_address
 from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
-from gridlink.launch.strays import is_alive
+from gridlink.launch.strays import all_processes, is_alive, send
 from gridlink.util.durable import sync_folder
 from gridlink.util.logs import tail
 from gridlink.util.threads import ONE_THREAD
@@ -124,7 +124,7 @@ def _abandon_start(folder: RunFolder, sound: bool) -> None:
 def _down(folder: RunFolder) -> None:
     manifest, processes = folder.manifest(), locks.processes(folder)
     relatives = _relatives(processes.values())
-    _signal(processes.values(), signal.SIGCONT)
+    send(processes.values(), signal.SIGCONT)
     apart = bool(manifest.seeds and not manifest.outer_seed)
     if manifest.seeds:  # Apart, a `stopped` file tells only of this machine's last job.
         may_lead = apart or bool(locks.running(folder))
@@ -300,7 +300,7 @@ def _fork(folder: RunFolder, names: list[str], turn: int) -> None:
 def _relatives(brokers: Collection[psutil.Process]) -> list[psutil.Process]:
     """Their fork servers, and their children, which look after the store."""
     pids = {broker.pid for broker in brokers}
-    everyone = list(psutil.process_iter(["ppid", "name"]))
+    everyone = all_processes(["ppid", "name"])
     parents = {process.info["ppid"] for process in everyone if process.pid in pids}
     return [
         process
@@ -335,20 +335,14 @@ def _stored_bytes(folder: RunFolder) -> int:
 def _end(
     folder: RunFolder, brokers: Collection[psutil.Process], relatives: list[psutil.Process]
 ) -> None:
-    _signal(brokers, signal.SIGTERM)
+    send(brokers, signal.SIGTERM)
     await_writers(folder, lambda: any(map(is_alive, brokers)))
     for broker in filter(is_alive, brokers):
         log.warning("Killing process %d, which wrote nothing for %.0f s.", broker.pid, STOP_TIMEOUT)
-    _signal(brokers, signal.SIGKILL)
-    _signal(_outliving(relatives, 5), signal.SIGKILL)
+    send(brokers, signal.SIGKILL)
+    send(_outliving(relatives, 5), signal.SIGKILL)
     if stuck := _outliving([*brokers, *relatives], STOP_TIMEOUT):
         raise GridlinkError(f"Process {stuck[0].pid} survives SIGKILL. Is its disk hanging?")
-
-
-def _signal(processes: Collection[psutil.Process], number: int) -> None:
-    for process in processes:
-        with suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
 
 
 def _outliving(processes: Collection[psutil.Process], timeout: float) -> list[psutil.Process]:

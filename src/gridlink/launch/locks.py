@@ -146,7 +146,7 @@ def running(folder: RunFolder) -> list[str]:
 
 
 def processes(folder: RunFolder) -> dict[str, psutil.Process]:
-    """The brokers on this machine. A `psutil.Process` refuses to signal a reused pid."""
+    """The brokers on this machine."""
     found = {}
     for name in running(folder):
         if pid := holder(folder, name):

@@ -3,7 +3,7 @@
 import os
 import signal
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -31,7 +31,7 @@ class Strays:
         """
         children: dict[int, list[psutil.Process]] = defaultdict(list)
         homes: dict[int, int] = {}
-        for process in psutil.process_iter() if groups else ():
+        for process in all_processes() if groups else ():
             with suppress(psutil.Error, OSError):
                 homes[process.pid] = os.getpgid(process.pid)
                 children[process.ppid()].append(process)
@@ -63,15 +63,28 @@ class Strays:
 def kill_orphans(starts: Collection[str]) -> None:
     """What these starts have left in our session. A daemon that they began has its own."""
     session = os.getsid(0)
-    for process in psutil.process_iter() if starts else ():
+    for process in all_processes() if starts else ():
         with suppress(psutil.Error, OSError):
             if os.getsid(process.pid) == session and process.environ().get(START) in starts:
                 process.kill()
 
 
+def all_processes(attributes: list[str] | None = None) -> list[psutil.Process]:
+    psutil.process_iter.cache_clear()  # Or it would give a pid's earlier owner.
+    return list(psutil.process_iter(attributes))
+
+
 def _signal(process: psutil.Process, number: int) -> None:
-    with suppress(psutil.NoSuchProcess, psutil.AccessDenied):
-        process.send_signal(number)
+    with suppress(psutil.AccessDenied):
+        send([process], number)
+
+
+def send(processes: Iterable[psutil.Process], number: int) -> None:
+    """Once psutil has seen a process gone, it would signal whichever has that pid now."""
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            if process.is_running():
+                process.send_signal(number)
 
 
 def is_alive(process: psutil.Process) -> bool:
