@@ -68,3 +68,10 @@ A crash after every rank has closed still fails the job, with `StepReleased`.
 with that status, and had no reads in the next job. A link on which a call has failed now detaches nothing by its close.
 
 Edits, new decompositions and rewinds after one rank's detach lost nothing, in ten cases.
+
+**That fix had two faults under `recover = "together"`.** There a close gives only `max_behind` reads of room, so a pair deadlocked when one
+of them detached between checkpoints. And a crash restarts every model, so one that had detached and closed lacked its reads in every later job.
+
+More room would keep the steps that this setting exists to drop. So producers release as if the rank had read everything, and a rewind takes the
+request back. A model with outputs is detached only by a cut. The first version left the request standing until the rank had joined again, and a
+producer that came first released its lagged steps. The second still held producers for an overdue checkpoint, which a closed rank never takes.

@@ -47,7 +47,10 @@ CASES = [
     Case("take_back", "take_back", "LIVES=3 INTERRUPTS=2"),
     Case("together", "together", "FAULTS=2"),
     Case("together", "together_short_lag", "FAULTS=2 PERIOD=2 LAG=1"),
+    Case("together", "together_detach", "FAULTS=1 STEPS=5 PERIOD=2 LAG=1 DETACH=true"),
     # Recovering together
+    flaw("together", "detach_outlasts_rewind", LOST, "DETACH=true"),
+    flaw("together", "detached_before_the_cut", LOST, "DETACH=true"),
     flaw("together", "no_copy", LOST),
     flaw("together", "release_before_copy", LOST),
     flaw("together", "checkpoint_in_memory", LOST),

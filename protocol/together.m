@@ -3,10 +3,11 @@
 -- The reader's read at t holds the put at t - LAG. The archiver reads each put, and keeps its files.
 
 type Flaw: enum { none, no_copy, release_before_copy, checkpoint_in_memory, sync_only_the_cut,
-                  join_past_the_cut, join_after_rollback, own_checkpoint, stale_cut };
+                  join_past_the_cut, join_after_rollback, own_checkpoint, stale_cut,
+                  detach_outlasts_rewind, detached_before_the_cut };
 
 const
-  FLAW: none; STEPS: 7; PERIOD: 3; LAG: 3;
+  FLAW: none; STEPS: 7; PERIOD: 3; LAG: 3; DETACH: false;
   FAULTS: 2;   -- crashes of a model, and power cuts
 
 type
@@ -34,6 +35,8 @@ var
   archived: Time;
   chosen: -1..STEPS;               -- the cut of a rewind that is on its way
   faults: 0..FAULTS;
+  detaching: Time;                 -- the time at which the reader has asked to detach, or 0
+  detached, reading: boolean;
   done: boolean;
 
 function least(a, b: -STEPS..2 * STEPS): -STEPS..2 * STEPS; begin return a < b ? a : b; end;
@@ -56,7 +59,7 @@ end;
 startstate begin
   clear memory; clear disk; clear complete; clear clock; clear told; clear seen;
   rolled_back := false; alive[0] := true; alive[1] := true; life := 1; archived := 0;
-  chosen := -1; faults := 0; done := false;
+  chosen := -1; faults := 0; detaching := 0; detached := false; reading := true; done := false;
 end;
 
 ---------------------------------------------------------------------------------- A step
@@ -74,9 +77,13 @@ end;
 rule "the reader gets"
   alive[1] & clock[1] < STEPS & !owes_checkpoint(1) & clock[1] < memory.next[0] + LAG ==>
 begin
-  if clock[1] >= LAG then see(clock[1] - LAG, memory.lagged[clock[1] - LAG]); end;
-  clock[1] := clock[1] + 1; memory.next[1] := clock[1];
+  if reading & clock[1] >= LAG then see(clock[1] - LAG, memory.lagged[clock[1] - LAG]); end;
+  clock[1] := clock[1] + 1;
+  if reading then memory.next[1] := clock[1]; end;
 end;
+
+rule "it detaches" DETACH & alive[1] & reading & clock[1] > cut() ==>
+begin reading := false; detaching := clock[1]; detached := FLAW = detached_before_the_cut; end;
 
 rule "the archiver writes a step" archived < memory.next[0] ==> begin
   see(archived, memory.unarchived[archived]);
@@ -86,7 +93,7 @@ end;
 rule "the holders release what has been read" begin
   for s: Step do
     if s < archived then memory.unarchived[s] := 0; end;
-    if s + LAG < memory.next[1]
+    if (s + LAG < memory.next[1] | detaching > 0)
       & (s + LAG < memory.next[0] - memory.next[0] % PERIOD + PERIOD | FLAW = release_before_copy)
     then memory.lagged[s] := 0; end;
   end;
@@ -108,7 +115,10 @@ ruleset m: Model do
   end;
 
   rule "the coordinator records it" alive[m] & owes_checkpoint(m) & memory.taken[m] = clock[m] ==>
-  begin complete[m] := clock[m]; told[m] := restart_time(m); end;
+  begin
+    complete[m] := clock[m]; told[m] := restart_time(m);
+    if detaching > 0 & detaching <= cut() then detached := true; end;
+  end;
 
 ------------------------------------------------------------------------------- Recovery
 
@@ -117,7 +127,7 @@ ruleset m: Model do
   rule "a model joins" !alive[m] & !is_refused(m) ==> begin
     assert restart_time(m) >= told[m] "no model goes back to a restart file that it has removed";
     alive[m] := true; clock[m] := restart_time(m); told[m] := clock[m];
-    if m = 0 then life := faults + 1; end;
+    if m = 0 then life := faults + 1; else reading := !detached | clock[1] < detaching; end;
   end;
 end;
 
@@ -137,6 +147,7 @@ rule "the coordinator rewinds" chosen >= 0 ==> begin
       complete[m] := chosen; alive[m] := false; clock[m] := 0;
     end;
     archived := least(archived, chosen); rolled_back := false; disk := memory;
+    if !detached & FLAW != detach_outlasts_rewind then detaching := 0; end;
   end;
   chosen := -1;
 end;

@@ -8,7 +8,7 @@ from gridlink.config.runfile import load, parse
 from gridlink.plan.file_check import check_files
 from gridlink.wire.messages import Inspect
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
-from tests.runs.stories import GRID, check, model, put, values
+from tests.runs.stories import GRID, Pending, check, model, put, values
 
 TOGETHER = 'storage.recover = "together"\n'
 ARCHIVE = "gridlink archive"
@@ -264,3 +264,29 @@ def test_a_viewer_whose_shard_never_reached_a_disk_joins_again_after_a_power_cut
     rewind(run.up())
     with run.join("ocean", grid=GRID):
         view()
+
+
+def test_a_detach_holds_nobody_before_the_next_cut_and_a_rewind_takes_it_back(start_run):
+    ocean, air = join(run := start_run(TOGETHER + models()))
+    steps(ocean, air, 0, 130), air.detach()
+    Pending(put, ocean, *range(130, 600, 10)).result()
+    ocean.abort(), air.abort(), rewind(run)
+    with run.join("ocean", grid=GRID) as ocean:
+        put(ocean, 100, 110)
+        with run.join("air", grid=GRID) as air:
+            check(air.get("ocean", 100), 80), check(air.get("ocean", 110), 90)
+            steps(ocean, air, 120, 200)
+
+
+def test_a_model_that_has_detached_and_closed_reads_again_until_the_next_cut(start_run):
+    air = model("air", puts=True, reads=READS, checkpoint_every=100, detach_on_close=True)
+    run = start_run(TOGETHER + model("ocean", puts=True, checkpoint_every=100) + air)
+    for crashes in True, False:
+        ocean, air = join(run)
+        steps(ocean, air, 0, 90), put(ocean, 90), put(air, *range(0, 100, 10))
+        check(air.get("ocean", 90), 70), check(air.get("mean", 90), 80)
+        air.checkpoint(100), air.close()
+        if crashes:
+            ocean.abort(), rewind(run)
+    ocean.checkpoint(100), ocean.close()
+    assert [each.name for each in run.status().components if each.detached] == ["air"]

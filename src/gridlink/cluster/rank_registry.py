@@ -292,11 +292,13 @@ class RankRegistry:
             for rank, each in (record.detaching | new).items()
             if each.life == lives[rank] and not self.is_replaced(component, rank, each.life)
         }
-        is_over = all(
+        spec = view.specs[component]
+        # Where all recover together, another's crash restarts even a producer that has closed.
+        is_over = not (spec.restarts_at_cut and spec.outputs) and all(
             asked[rank].closed if rank in asked else rank in record.detached_ranks
             for rank in range(len(lives))
         )
-        repeats = view.specs[component].checkpoint_every and not is_over
+        repeats = spec.checkpoint_every and not is_over
         gone = record.detached_ranks.union(
             rank for rank, each in asked.items() if not repeats or each.last_read < restart
         )

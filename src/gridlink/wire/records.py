@@ -299,6 +299,7 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
             inherited=min(self.inherited, cut),
             whole_from={name: min(read, cut) for name, read in self.whole_from.items()},
             detached=self.detached or self.guest is not None,
+            detaching={},
             history=len(rewinds),
         )
 

@@ -227,7 +227,8 @@ class CursorReporter:
         kept = {rank: member.cursors[name].kept for rank, member in members.items()}
         closed = {rank: member.closed for rank, member in members.items()}
         if done := self.done:
-            beyond = dict.fromkeys(self.detached, m.ANY)
+            # Where all recover together, a rewind has the steps put again.
+            beyond = dict.fromkeys(done if self._coupling.together else self.detached, m.ANY)
             unread, kept = {**unread, **beyond}, kept | beyond
             closed |= dict.fromkeys(done.difference(beyond), True)
         self._reports += 1
