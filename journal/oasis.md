@@ -88,6 +88,8 @@ About 100 generated namcouples and a dozen probes ran under both libraries. Our 
 - `oasis_terminate` is no barrier. So the job's end, which is one, waits for `MPI_Finalize`.
 - A model that gives up before its last lagged put leaves OASIS's files half new. We did the same, and now change none.
   The job still ends with 0, since a `$RUNTIME` that is too long is no mistake in OASIS.
+  At first that also held back every file if one field was never put, or if the model was restarted and then finished.
+  A model that gives up before its first put now looks like one that never puts that field.
 - With areas in m², `TR` corrects nothing. We refuse that.
 - Two formulas for `LOCCGAUS` were 5 to 40% off, and its weights are no Gaussian of the distance. It is refused.
 

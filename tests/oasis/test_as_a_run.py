@@ -178,3 +178,21 @@ def test_what_a_native_component_cannot_be_given_is_refused(new_job, stages, gri
     process = run_file(job, job.model("ocean", 12, "SST", "PR", grid=grid), rest=rest)
     assert process.wait() == 1
     assert words in process.output and "Traceback" not in process.output
+
+
+def test_restart_files_change_if_a_model_gave_up_once_and_then_finished(new_job):
+    job = new_job(20, entry("A B", lag=10))
+    write_file(restart := job.folder / "restart.nc", A=[-1.0])
+    one, two = job.model("one", 1, "A"), job.model("two", 1, "", "B")
+    two.get("B", 0), two.get("B", 10), one.put("A", 0, [1])
+    half = (script := one.scripts[0]).read_text()
+    one.put("A", 10, [2])
+    (job.folder / "whole").write_text(f"start_mpi\n{script.read_text()}terminate\nfinalize\n")
+    script.write_text(f"start_mpi\n{half}terminate\nawait\ngo\ncrash_once\nfinalize\n")
+    process = run_file(job, one, two)
+    wait_until(lambda: [*job.folder.glob("run/oasis/*unfinished")] or not process.alive)
+    (job.folder / "whole").replace(script)
+    (job.folder / "go").touch()
+    process.result()
+    assert (job.folder / "crashed").exists()
+    assert read_file(restart)["A"].tolist() == [2]

@@ -145,3 +145,15 @@ def test_a_crash_while_the_files_are_replaced_is_undone(tmp_path, monkeypatch, r
     restarts.undo_unfinished(tmp_path)
     left = {path.name: read_file(path)["A"].tolist() for path in tmp_path.glob("?.nc")}
     assert left == {"a.nc": [5, 6], "c.nc": [5, 6]}
+
+
+def test_a_lagged_field_that_is_never_put_holds_back_no_other(new_job, tmp_path):
+    write_file(restart := tmp_path / "restart.nc", A=VALUES[0], C=VALUES[1])
+    job = new_job(20, entry("A B", lag=10), entry("C D", lag=10))
+    one, two = job.model("one", 6, "A C"), job.model("two", 6, "", "B D")
+    two.get("D", 0)
+    for time in (0, 10):
+        one.put("A", time, VALUES[3])
+        two.get("B", time)
+    assert "C to D: no put reached $RUNTIME, so restart.nc keeps the old field" in job.run()
+    assert_array_equal([read_file(restart)[name] for name in "AC"], VALUES[[3, 1]])

@@ -20,7 +20,6 @@ from gridlink.util.durable import sync_folder, write_whole
 
 Variables = dict[str, NDArray[Any]]
 
-_UNFINISHED = "unfinished"
 _UNDO = ".gridlink-restarts"
 """Exists while files are being replaced. It lists them, and whether each was there before."""
 
@@ -30,13 +29,17 @@ def stage(store: Store, key: str, file_name: str, variables: Variables) -> None:
     write_whole(store.path / f"{key}.restart", codec.encode((file_name, variables)))
 
 
-def withhold(store: Store) -> None:
-    """A model has ended too soon for any job to go on from this one, so it must be run again."""
-    write_whole(store.path / _UNFINISHED, b"")
+def withhold(store: Store, key: str, gave_up: bool) -> None:
+    """Whether a model has ended too soon for any job to go on from this one. It may restart."""
+    mark = store.path / f"{key}.unfinished"
+    if gave_up:
+        write_whole(mark, b"")
+    else:
+        mark.unlink(missing_ok=True)
 
 
 def publish(store: Store, home: Path, file_format: str) -> None:
-    if (store.path / _UNFINISHED).exists():
+    if any(store.path.glob("*.unfinished")):
         return
     files: dict[Path, Variables] = {}
     for staged in sorted(store.path.glob("*.restart")):

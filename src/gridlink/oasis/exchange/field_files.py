@@ -74,11 +74,13 @@ class FieldFiles:
 
     def stage_restart(self, variables: restarts.Variables) -> None:
         if self._team.is_root and variables:
-            key = f"{self._port.entry.number:06d}-{self._site.component.encode().hex()}"
-            restarts.stage(self._site.store, key, self._port.entry.file, variables)
+            restarts.stage(self._site.store, self._key(), self._port.entry.file, variables)
 
-    def withhold_restarts(self) -> None:
-        restarts.withhold(self._site.store)
+    def withhold_restarts(self, gave_up: bool) -> None:
+        restarts.withhold(self._site.store, self._key(), gave_up)
+
+    def _key(self) -> str:
+        return f"{self._port.entry.number:06d}-{self._site.component.encode().hex()}"
 
     def write_restart_now(self, prefix: str, variables: restarts.Variables) -> None:
         """Under a name of its own, which other entries and components may be writing too."""

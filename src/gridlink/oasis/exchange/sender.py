@@ -75,12 +75,13 @@ class Sender:
         if self._reduces and any(time + self.entry.period >= self._runtime for time in times):
             variables |= self._open_windows()
         self._files.stage_restart(variables)
-        if self.entry.lag > 0 and not self._for_next_job and self._team.is_root:
-            outcome = f"{self.entry.file} keeps the old field"
-            if self._runtime % self.entry.period == 0:  # One was due.
-                self._files.withhold_restarts()
-                outcome = "no restart file changes"
-            say(f"{self.entry}: no put reached $RUNTIME, so {outcome}.")
+        if self.entry.lag > 0 and self._team.is_root:
+            was_due = bool(times) and self._runtime % self.entry.period == 0
+            self._files.withhold_restarts(was_due and not self._for_next_job)
+            if not self._for_next_job:
+                kept = f"{self.entry.file} keeps the old field"
+                outcome = "no restart file changes" if was_due else kept
+                say(f"{self.entry}: no put reached $RUNTIME, so {outcome}.")
 
     def _send(self, time: int, fields: Fields) -> Info:
         entry = self.entry
