@@ -127,3 +127,16 @@ Read by a model that wrote none of these changes.
 | --- | --- |
 | `test_the_settings_of_a_command_need_one`, now `test_a_command_may_be_commented_out_while_its_settings_stay` | Changed on purpose, back to what 0.5.0 took. It covers the same three settings |
 | The refused cases of `initial`, and of `grid` for scalars | Likewise. But `initial` for a merge, and for a mean, were in neither list. Both are now in `TAKEN` |
+
+## Repeated reads and held handlers in 0.6.0
+
+| Test | Verdict |
+| --- | --- |
+| `test_interrupts`, and the tests of `test_calls_that_are_broken_off`, `test_handlers_that_return`, `test_interrupts_on_rare_ways`, `test_interrupted_then_closed`, `test_errors_that_an_interrupt_hides` and `test_where_an_input_begins` that now send real signals | As strict for handlers that are held back, and a swallowed interrupt now fails. They stopped covering a handler that compiled code chains to, and that broke. It is now held back too, with a test |
+| The simulator's `handlers.py` | It imitates the rule, so only the real signals test the C |
+| Deleted tests of calls from handlers, `core14/08`, the codec's watchdog and the interrupted dial | Sound: no handler runs there, and six kinds of call are tested to be refused |
+| `test_signals_in_warnings` | Its case is in `test_held_signals` |
+| The expected failures of `clients1/13`, `values7/01` and `core8/04`, deleted | Not fixed: it is numpy's behaviour, and the manual says so |
+| "Has not touched its arrays", in Python and C; two tests of views in `test_arrays_as_meant` | Weaker on purpose. An interrupt at a get's end may leave `out` filled, and an array with an earlier view needs `[...]`. Both are upgrade steps |
+| `test_next_time_does_not_spoil_a_merge_s_replay_whose_first_get_has_begun` | As strict in `next_time` and the values |
+| `test_traffic`, `a_successor_joins`, the referee | Receipts are counted and bounded; a zombie's read must be marked; no skipped read is excused |

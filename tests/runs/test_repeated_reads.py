@@ -8,7 +8,10 @@ import psutil
 import pytest
 
 import gridlink
+from gridlink.apps.archive.archiver import archive
+from gridlink.apps.consumer import Consumer
 from gridlink.apps.embedding.joined import Joined
+from tests.apps import test_archive_histories as days
 from tests.harness import wait_until
 from tests.runs.stories import GRID, check, pair, put, read
 from tests.runs.test_where_an_input_begins import early  # noqa: F401
@@ -121,3 +124,32 @@ def test_the_last_read_from_an_initial_file_is_marked(early):  # noqa: F811
     air = run.link("air")
     assert air.next_time("ocean") == 0
     assert [air.get("ocean", t).repeated for t in (0, 10)] == [True, False]
+
+
+def test_closed_at_passes_no_unread_read_of_an_initial_file(early):  # noqa: F811
+    run, air = early
+    for t, closed_at in (0, 0), (10, 0), (20, 30):
+        air.get("ocean", t), air.close()
+        air = run.link("air")
+        assert (air.next_time("ocean"), air.closed_at("ocean")) == (t + 10, closed_at)
+
+
+def test_a_copy_goes_on_with_the_archive_whose_last_read_is_in_doubt(start_run, tmp_path):
+    text = days.DAILY.format(ranks=1, archiver=days.SEA)
+    run, out = start_run(text), tmp_path / "out"
+
+    def on_frame(read):
+        if read.time == 2 * days.DAY:
+            read.link._lock.acquire()  # Or the progress thread might send the receipt.
+            read.link.get = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+
+    def archiver():
+        archive(Consumer(gridlink.RunHandle(run.dir), "archiver", 0), out, on_frame=on_frame)
+
+    rank = run.spawn(archiver, broker="elsewhere")
+    with run.join("ocean", grid=days.NORTHERN) as ocean:
+        days.put_daily(ocean, range(3))
+    rank.wait(), run.down()
+    assert days.means(out) == [0, 1, 2]
+    days.daily_job(days.copy_of(start_run, run, text), range(3, 6), "--out", out).result()
+    assert days.means(out) == [0, 1, 2, 3, 4, 5]

@@ -305,9 +305,10 @@ class InputWriter:
         """With `only_drafts` it begins no file: one that has no draft was finished, and moved."""
         begin, end = self.bounds(read.time)
         name, previous = self._step_name(begin), self._step_name(begin - self._coupling.input.every)
+        may_be_written = read.repeated or read.frame.repeated
         if self.sourceless:
             self._writers.enter_blank(read.time)
-        elif not self._writers.enter(read.link.run_id, read.time, read.repeated):
+        elif not self._writers.enter(read.link.run_id, read.time, may_be_written):
             raise self._another_runs()
         if self._latest and not self.sourceless and order(self._latest) < order(previous):
             log.warning(
