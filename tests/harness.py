@@ -25,6 +25,7 @@ import time
 import traceback
 from contextlib import suppress
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 import cloudpickle
 import psutil
@@ -37,6 +38,9 @@ PATIENCE = 120
 """Seconds before a wait is called a hang. It is no speed limit."""
 
 REPOSITORY = Path(__file__).parents[1]
+
+_LINKS = WeakKeyDictionary()
+"""The run of each link in this process. It is kept here, since a `Run` may be pickled."""
 
 
 def wait_until(condition, timeout=PATIENCE):
@@ -170,7 +174,9 @@ class Run:
 
     def join(self, component, rank=0, **options):
         """A link in the test's own process."""
-        return gridlink.join(component, rank=rank, run=self.dir, **options)
+        link = gridlink.join(component, rank=rank, run=self.dir, **options)
+        _LINKS[link] = self.path
+        return link
 
     def start(self, command, rank=None, broker=None, env=None):
         """Any program, with the run, and the rank and broker if given, in its environment."""
@@ -236,6 +242,8 @@ class Run:
         while names := list(self.broker_processes()):
             with suppress(KeyError):
                 self.kill_broker(*names)
+        for link in [link for link, path in _LINKS.items() if path == self.path]:
+            link.abort()  # Or its thread would open files and sockets in the midst of later tests.
         for log in sorted([*self.path.glob("*.log"), *self.dir.glob("logs/*.log")]):
             if text := log.read_text(errors="replace"):
                 print(f"--- {log}\n{text[-4000:]}")

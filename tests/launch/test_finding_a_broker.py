@@ -28,11 +28,11 @@ def test_of_a_thousand_cards_a_rank_opens_a_few(start_run, monkeypatch):
             BrokerInfo(name=f"b{n}", life=n, address=f"{host}:1", machine=host, host=host)
         )
     opened, card = [], RunFolder.card
-    monkeypatch.setattr(RunFolder, "card", lambda *both: opened.append(both[1]) or card(*both))
+    monkeypatch.setattr(RunFolder, "card", lambda *both: opened.append(both[0]) or card(*both))
     locator = RunLocator(run.folder, RunManifest(run=None, seeds=["host0:1"]))
     assert locator.address(0) == f"{socket.gethostname()}:1" and locator.home == "b617"
     assert len({locator.address(attempt) for attempt in (1, 2, 3)}) == 3
-    assert len(opened) < 12
+    assert 0 < sum(folder.path == run.folder.path for folder in opened) < 12
 
 
 def test_a_rank_on_another_node_than_local_brokers_is_told_what_to_run(start_run):
