@@ -140,3 +140,13 @@ Read by a model that wrote none of these changes.
 | "Has not touched its arrays", in Python and C; two tests of views in `test_arrays_as_meant` | Weaker on purpose. An interrupt at a get's end may leave `out` filled, and an array with an earlier view needs `[...]`. Both are upgrade steps |
 | `test_next_time_does_not_spoil_a_merge_s_replay_whose_first_get_has_begun` | As strict in `next_time` and the values |
 | `test_traffic`, `a_successor_joins`, the referee | Receipts are counted and bounded; a zombie's read must be marked; no skipped read is excused |
+
+## Mended set-ups, and the demo's overhead
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_folder_whose_files_are_all_finished_is_left_untouched` | As strict. It still demands a `.compared` file first |
+| `test_a_rank_that_dies_before_any_system_call_can_write_the_read_again` | As strict: the writer has no other thread, and over 20 calls must be fatal |
+| `test_locks_that_other_nodes_cannot_see_are_refused` | As strict |
+| `test_a_sum_waits_for_its_last_member_and_gives_all_the_same` | As strict. It checks each model's sum and the global one |
+| `test_work_that_coupled_steps_leave_behind_is_theirs_and_drift_cancels` | Stricter on overhead. Weaker on processor time, since only one rank has any. Restored, as a test of its own |
