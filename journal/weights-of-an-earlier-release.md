@@ -66,12 +66,24 @@ kills, rewinds, branches, edits and separate folders on etcd.
 | `changeover/01`: `up` on a live run of 0.5.0 raised its format and hung. Then only the new `down` opened it, which ended it unsaved | Nothing compared protocols | A broker's card has its protocol. Both refuse |
 | `changeover/06`: gets asked for a job of 0.5.0, which could no longer open the folder | The launcher did not judge ranks that a power cut had taken, and `rewind` did not judge at all | Both refuse first, and assume the worst of such ranks |
 | The same with separate folders: 0.5.0's coordinator crashed | It could not decode an empty `verdict`. It would also take newer plans for 0.4.0's | Both are stored as it reads them. Other inputs may have changed over by then, so the refusal now advises a rewind first |
-| `changeover/04`: with no stored plan at all, a half-made read gets both weights | Nothing says whether they differ | Open |
+| `changeover/04`: with no stored plan at all, a half-made read gets both weights | Nothing says whether they differ | Refused where edges are rounded. Otherwise open |
 | `changeover/08`: without a shared folder, a refused map cannot be mended | That is an edit | Open. The folder keeps its format |
-| `changeover/09`: a merge's parts change over at different reads | Each is agreed by itself | Open |
+| `changeover/09`: a merge's parts change over at different reads | Each is agreed by itself | They are agreed together |
 
-Neither fix for `changeover/04` was built. Refusing would also shut out every such run whose weights are unchanged. Making 0.5.0's plan again,
-with `rounding=0`, would end `changeover/06` too. But a shard with no plan cannot tell a run of 0.5.0 from one of 0.4.0, so the agreement would have to change.
+*No stored plan.* The launcher refuses if a read is half made or must be replayed exactly, and the weights of the ranks' last cells differ
+from those with `rounding=0`. So a run whose weights are unchanged goes on. The advice, one more job of 0.5.0, was followed with that release
+for a plain input, a budget and a merge, and no read had both weights.
+
+- Serving the old reads by a plan with `rounding=0` would need no refusal. But a shard with no plan cannot tell a run of 0.5.0 from one
+  of 0.4.0, and the plan would have to match to the bit, where a refusal needs only a difference.
+- The comparison cannot see a map's corrections, nor those that 0.5.0 made of 0.4.0. That would take a copy of each release's planner.
+  Refusing unseen would shut out the runs whose weights are unchanged. After a power cut that took the reader's cells, there is nothing to compare.
+- A wrong guess: that a carryover says which reads are finished. One of 0.5.0 does not, so a run whose ranks had all closed at one read was refused.
+  It now goes by `has_closed`, as the check of 0.4.0's carryovers does.
+
+*Merges.* Letting the first part that is agreed set the read for the others would make no part wait. But a rank with sources only in another part
+may be further on, and another part's cells may be kept only from later. So all parts report first. To the model a part is one more reporter,
+and the fault was its flaw `choose_alone`. A shard that lacks one part's plan has finished no get, so its reads of the others do not count.
 
 **Grids.** The run's pieces and the model's restart files belong to the old grid. So the run or recording keeps it and warns
 at each join, as one of 0.3.0 does. A grid that the model's own code makes needs `parallels=True` instead, if 0.4.0 guessed that.

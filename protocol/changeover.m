@@ -1,5 +1,6 @@
 -- An input whose stored weights are not today's. Two consumer shards, of one rank each, agree on the
 -- first read that today's serve. Those need a producer rank that the stored ones do not.
+-- Each part of a merge reports by itself, so the two may also be two parts at one shard.
 
 type Flaw: enum {
   none, choose_alone, first_report, by_cursor, cells_unheeded, subscribe_late, choose_each_job,

@@ -1,7 +1,6 @@
 """What a gain in the run file, or an upgrade, still does to reads that had begun."""
 
 import netCDF4
-import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid, ReplayMismatch, StepReleased
@@ -18,8 +17,9 @@ from tests.runs import test_replay_across_the_upgrade as upgrade
 from tests.runs import test_weights_of_0_5_0 as rounded
 from tests.runs.stories import NORTH, SOUTH, globe, model, pair, put, read
 from tests.runs.test_edits import edit
-from tests.runs.test_half_planned_by_0_4_0 import unpacked
+from tests.runs.test_half_planned_by_0_4_0 import EDITED, unpacked
 from tests.runs.test_redecompose import resume
+from tests.runs.test_stored_weights import OVERRUN
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
 
@@ -110,16 +110,15 @@ def test_an_edit_after_half_the_replay_of_a_power_cut_of_0_4_0_changes_no_read(s
 
 
 @open_bug("changeover/04")
-def test_a_half_made_read_keeps_its_weights_though_no_shard_has_a_plan(start_run):
-    run = start_run(rounded.text("unplanned_edit", ""), up=False)
-    stored.unpack("unplanned_edit_0.5.0.tar.gz", run.dir)
+def test_a_half_made_read_keeps_the_weights_of_0_4_0_though_no_shard_has_a_plan(start_run):
+    run = edit(unpacked(start_run, "unplanned_edit"), EDITED)
 
     def second_ranks_read():
-        run.up().join("land", grid=rounded.DOUBLE).close()
-        return rounded.read(run, rounded.SINGLE, 2, 2)
+        run.up().join("land", grid=OVERRUN).close()
+        return choice.read(run, "sea", 1, 1)
 
     got = outcome(second_ranks_read)
-    promised("would have both" in str(got) or got == [[], [7]], got)
+    promised("would have both" in str(got) or got == [[], [25.71]], got)
 
 
 @open_bug("changeover/08")
@@ -131,15 +130,3 @@ def test_a_refused_map_can_be_mended_without_a_shared_folder(start_run, tmp_path
     with netCDF4.Dataset(tmp_path / "map.nc", "a") as file:
         file.map_method = "Conservative"
     promised(not isinstance(got := outcome(run.up), ConfigError), got)
-
-
-@open_bug("changeover/09")
-def test_a_merges_parts_change_over_at_one_read(start_run):
-    run = start_run(rounded.text("merged_with_a_lag", ""), up=False)
-    stored.unpack("merged_with_a_lag_0.5.0.tar.gz", run.dir)
-    with run.up().join("land", grid=rounded.DOUBLE) as link:
-        link.put("out", 4, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
-    with choice.join(run, "sea", 1, 1, grid=rounded.SINGLE, cells=np.array([0])) as link:
-        frames = [link.get("in", t, timeout=60) for t in range(1, 5)]
-    slivers = [[frame.fraction("x", part=part).any() for frame in frames] for part in "ab"]
-    promised(slivers[0] == slivers[1], slivers)

@@ -19,9 +19,11 @@ from tests.harness import Run, cli
 from tests.runs import stored
 from tests.runs import test_choice_of_weights as choice
 from tests.runs.stories import globe
+from tests.runs.test_edits import edit
 from tests.runs.test_stored_weights import OVERRUN
 
 TEXT = choice.TEXT.partition("[components.ocean]")[0]
+EDITED = TEXT.replace("max_behind = 8", 'max_behind = 8, delivery = "bundled"')
 STILL_PLANNING = """
 from gridlink.broker.planning.plan_job import PlanJob
 
@@ -46,6 +48,18 @@ def store(archive, grid):
             first.get("in", 0)
         run.down()
         stored.pack(run.dir, archive)
+
+
+def store_edited(archive):
+    """The first rank has made a read. The job of an edit ends before the readers join."""
+    with tempfile.TemporaryDirectory() as scratch:
+        with (run := Run(scratch, TEXT).up()).join("land", grid=OVERRUN) as link:
+            link.put("out", 0, {"x": np.ones(OVERRUN.shape)})
+        assert choice.read(run, "sea", 1, 0) == [[25.71], []]
+        run.down()
+        edit(run, EDITED).up().join("land", grid=OVERRUN).close()
+        run.down()
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "inheritance"))
 
 
 def unpacked(start_run, name="half_planned"):
@@ -93,4 +107,7 @@ def test_brokers_raise_the_format_once_they_have_agreed(start_run, apart):
 
 
 if __name__ == "__main__":
-    store(sys.argv[1], globe(6, 4) if "well" in sys.argv[1] else OVERRUN)
+    if "edit" in sys.argv[1]:
+        store_edited(sys.argv[1])
+    else:
+        store(sys.argv[1], globe(6, 4) if "well" in sys.argv[1] else OVERRUN)

@@ -34,15 +34,31 @@ ranks = 2
 from = "land.out"
 max_behind = 8
 """
+UNPLANNABLE = """
+import os
+from gridlink import ConfigError
+from gridlink.broker.planning.plan_loader import PlanLoader
+
+def plan(loader, request, plan=PlanLoader._plan):
+    if (request.coupling.name, request.reader) == ("in.b", "b1") and os.path.exists("{}"):
+        raise ConfigError("b cannot be planned")
+    plan(loader, request)
+
+PlanLoader._plan = plan
+"""
 EDGES = np.array([0, 0.8, 2])
 DOUBLE, SINGLE = (Grid.rectilinear(EDGES.astype(kind), [0, 1]) for kind in ("f8", "f4"))
 COAST = Grid.rectilinear(EDGES, [0, 1], mask=[[False, True]])
+ENDS = {"half_planned": (2, 0), "unplanned_level": (2, 2), "unplanned_replay": (2, 2)}
 
 
 def text(case, folder):
     if case == "merged_with_a_lag":
         return 'storage.durability = "disk"' + text("merged", "").replace("b = {", "b = { lag = 1,")
-    if case == "unplanned_edit":
+    if case == "unplanned_replay":
+        replays = 'ranks = 2\ncheckpoint_every = 4\noutputs.back = { every = 1, fields = ["x"] }'
+        return text("unplanned_edit", folder).replace("ranks = 2", replays)
+    if case.startswith("unplanned"):
         return text("", folder) + 'delivery = "bundled"\n'
     if case == "forgotten":
         return text("", folder).replace("ranks = 1", "ranks = 1\ncheckpoint_every = 4")
@@ -84,8 +100,8 @@ def store(case):
             for t in range(4):
                 x = np.ma.masked_equal([[0.0, 7 + t * (case == "merged")]], 0)
                 link.put("out", t, {"x": x, "q": np.ones((1, 2))})
-        grid = DOUBLE if case in ("same_edges", "lossy_map") else SINGLE
-        ends = (2, 0) if case == "half_planned" else (2, 1)
+        grid = DOUBLE if case in ("same_edges", "lossy_map", "unplanned_same") else SINGLE
+        ends = ENDS.get(case, (2, 1))
         read(run, grid, *ends, field="q" if case == "lossy_map" else "x")
         if case == "forgotten":  # The checkpoint syncs only the first rank's shard.
             (link := run.join("land", grid=DOUBLE)).checkpoint(4)
@@ -95,7 +111,7 @@ def store(case):
             cut_power(run, [])
         else:
             run.down()
-        if case == "unplanned_edit":  # That job ends before the readers join.
+        if case.startswith("unplanned"):  # That job ends before the readers join.
             edit(run, text(case, scratch)).up().join("land", grid=DOUBLE).close()
             run.down()
         archive = stored.HERE / f"{case}_0.5.0.tar.gz"
@@ -128,6 +144,36 @@ def test_a_merge_follows_its_parts_through_the_changeover(unpacked):
     assert read(unpacked("merged").up(), SINGLE, 4, 4) == [[9, 10], [8, -1, -1]]
 
 
+def put_what_was_lost(run):
+    with run.up().join("land", grid=DOUBLE) as link:
+        link.put("out", 4, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
+    return join(run, "sea", 1, 1, grid=SINGLE, cells=np.array([0]))
+
+
+def slivers_by_part(link):
+    frames = [link.get("in", t, timeout=60) for t in range(1, 5)]
+    return [[frame.fraction("x", part=part).any() for frame in frames] for part in "ab"]
+
+
+def test_a_merges_parts_change_over_at_one_read(unpacked):
+    with put_what_was_lost(run := unpacked("merged_with_a_lag")) as link:
+        assert slivers_by_part(link) == [[True] * 4] * 2
+        with run.join("land", grid=DOUBLE) as land:
+            land.put("out", 5, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
+        assert not link.get("in", 5, timeout=60)["x"].count()
+
+
+def test_a_part_that_cannot_be_planned_fails_the_get_until_it_can(unpacked, tmp_path, monkeypatch):
+    (cause := tmp_path / "cause").touch()
+    (tmp_path / "sitecustomize.py").write_text(UNPLANNABLE.format(cause))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with put_what_was_lost(unpacked("merged_with_a_lag")) as link:
+        with pytest.raises(ConfigError, match="b cannot be planned"):
+            link.get("in", 1, timeout=60)
+        cause.unlink()
+        assert slivers_by_part(link) == [[True] * 4] * 2
+
+
 def test_a_rank_that_had_only_a_sliver_is_told_that_its_gets_no_longer_wait(unpacked):
     with join(unpacked("coast").up(), "sea", 1, 1, grid=SINGLE, cells=np.array([0])) as link:
         for t in range(1, 6):
@@ -157,6 +203,32 @@ def test_a_half_planned_input_is_left_to_that_release(unpacked, case):
         done = cli(command, run.file, "--dir", run.dir)
         assert done.returncode and "planned sea.in for only some ranks" in done.stderr
     assert run.folder.manifest_file.read_bytes() == manifest
+
+
+@pytest.mark.parametrize("case", ["unplanned_edit", "unplanned_replay"])
+def test_so_is_a_half_made_read_or_a_replay_of_which_no_shard_has_a_plan(unpacked, case):
+    run = unpacked(case)
+    manifest = run.folder.manifest_file.read_bytes()
+    for command in "check", "up":
+        done = cli(command, run.file, "--dir", run.dir)
+        assert done.returncode and "planned sea.in for no rank" in done.stderr
+    assert run.folder.manifest_file.read_bytes() == manifest
+    assert cli("rewind", "--dir", run.dir, "--to", "0").returncode == 0
+    with run.up().join("land", grid=DOUBLE) as link:
+        link.put("out", 0, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
+    assert read(run, SINGLE, 1, 1) == [[7], [-1]]
+
+
+@pytest.mark.parametrize(
+    ("case", "grid", "reads"), [("unplanned_same", DOUBLE, 3), ("unplanned_level", SINGLE, 2)]
+)
+def test_it_needs_no_plan_if_its_weights_are_unchanged_or_its_reads_finished(
+    unpacked, case, grid, reads
+):
+    run = unpacked(case)
+    assert run.folder.manifest().format == 3
+    run.up().join("land", grid=DOUBLE).close()
+    assert read(run, grid, 4, 4) == [[7, 7], [-1] * reads]
 
 
 def test_a_rewind_shuts_that_release_out_only_if_it_forgets_the_half_made_read(unpacked):

@@ -1,7 +1,8 @@
 """Agrees on the read from which an input goes by today's weights, if it began with others.
 
-Shards that chose alone would give one read both. Each reports before it serves a read, and again to
-each new coordinator, so only the outcome is stored. protocol/changeover.m is the model.
+Shards, or parts of a merge, that chose alone would give one read both. Each reports before it
+serves a read, and again to each new coordinator, so only the outcome is stored.
+protocol/changeover.m is the model.
 """
 
 import logging
@@ -31,6 +32,15 @@ def are_all_agreed(view: ClusterMetadata) -> bool:
     sealed = ((view.components[c.consumer], c) for c in view.couplings.values() if view.sealed(c))
     agreed = all(is_agreed(r, each) and not r.weights_of(each.name).refusal for r, each in sealed)
     return agreed and bool(view.run.identity.run)
+
+
+def agreeing_with(view: ClusterMetadata, key: str) -> list[Coupling]:
+    """The couplings that await one changeover: this one, and any other parts of its merge."""
+    coupling, whole = view.couplings.get(key), key.split(".")[:2]
+    if not coupling or is_agreed(record := view.components[coupling.consumer], coupling):
+        return []
+    parts = (each for each in view.couplings.values() if each.key.split(".")[:2] == whole)
+    return [each for each in parts if not is_agreed(record, each)]
 
 
 def reads_by_revision(
@@ -68,52 +78,61 @@ class Changeovers:
             self._consider(key, fence)
 
     def _consider(self, key: str, fence: int) -> None:
-        view, reports = self._view, self._reports.pop((key, fence))
-        if (coupling := view.couplings.get(key)) is None or fence != view.run.fence:
+        view, heard = self._view, self._reports
+        if fence != view.run.fence or not (parts := agreeing_with(view, key)):
+            heard.pop((key, fence), None)
             return
-        record = view.components[coupling.consumer]
-        last = record.weights_of(coupling.name)
-        if is_agreed(record, coupling) or last.impasse_in(fence):
-            return
-        if not all(shard in reports or view.placements[shard].lost for shard in record.shards):
-            self._reports[key, fence] = reports
-            return
-        weights = record.weights | {coupling.name: self._decide(coupling, last, reports.values())}
-        self._publish(f"component/{coupling.consumer}", replace(record, weights=weights))
+        record = view.components[consumer := parts[0].consumer]
+        if all(
+            shard in heard.get((part.key, fence), ()) or view.placements[shard].lost
+            for part in parts
+            for shard in record.shards
+        ) and all((part.key, fence) in heard for part in parts):
+            said = [each for part in parts for each in heard.pop((part.key, fence)).values()]
+            if not record.weights_of(parts[0].name).impasse_in(fence):
+                weights = record.weights | self._decide(record, parts, said)
+                self._publish(f"component/{consumer}", replace(record, weights=weights))
 
     def _decide(
-        self, coupling: Coupling, last: Changeover, said: Collection[m.ReportWeights]
-    ) -> Changeover:
-        run, today = self._view.run, todays_revision()
-        starts = _starts(last, coupling, run.rewinds)
-        agreed_before = starts.pop(today, m.ANY)
-        start = min(agreed_before, max([_first_new_read(coupling, said), *starts.values()]))
+        self, record: ComponentRecord, parts: list[Coupling], said: list[m.ReportWeights]
+    ) -> dict[str, Changeover]:
+        run, today, found = self._view.run, todays_revision(), {}
+        lasts = {part.name: record.weights_of(part.name) for part in parts}
+        starts = {part.name: _starts(lasts[part.name], part, run.rewinds) for part in parts}
+        agreed_before = min([each.pop(today, m.ANY) for each in starts.values()])
+        earlier = (start for each in starts.values() for start in each.values())
+        start = min(agreed_before, max([_first_new_read(parts[0], said), *earlier]))
         refusal = max(each.refusal for each in said)
         for each in said:
             if each.unserved and (refusal or each.wanted < start):
-                return replace(last, impasse=(run.fence, refusal or each.unserved))
-        if any(each.differs for each in said) and not refusal:
-            log.warning(
-                "%s is planned again, and has corrected weights from its read at t=%d on.",
-                coupling.key,
-                max(start, coupling.first),
+                impasse = run.fence, refusal or each.unserved
+                return {name: replace(last, impasse=impasse) for name, last in lasts.items()}
+        for part in parts:
+            last, own = lasts[part.name], [each for each in said if each.coupling == part.key]
+            if any(each.differs for each in own) and not refusal:
+                log.warning(
+                    "%s is planned again, and has corrected weights from its read at t=%d on.",
+                    part.key,
+                    max(start, part.first),
+                )
+            found[part.name] = Changeover(
+                plan=plan_name(part),
+                starts=starts[part.name] | {today: start},
+                history=run.history,
+                refusal=max(each.refusal for each in own),
+                whole_from=max(last.whole_from, *(each.whole_from for each in own)),
+                verdict=last.verdict,
             )
-        return Changeover(
-            plan=plan_name(coupling),
-            starts=starts | {today: start},
-            history=run.history,
-            refusal=refusal,
-            whole_from=max(last.whole_from, *(each.whole_from for each in said)),
-            verdict=last.verdict,
-        )
+        return found
 
 
 def _first_new_read(coupling: Coupling, said: Collection[m.ReportWeights]) -> int:
     """The first that no rank has made with other weights, and whose cells were kept."""
-    if not any(each.differs for each in said):
+    unserved = {each.shard for each in said if each.unserved}  # A get needs all parts' plans.
+    if not (differing := [each for each in said if each.differs and each.shard not in unserved]):
         made = 0
-    elif not any(each.unserved for each in said):
+    elif not unserved:
         made = max(each.perhaps_made for each in said)
     else:  # All ranks go back to a checkpoint, if there is one, and can then agree on today's.
-        made = 0 if coupling.checkpoint_every else max(e.made for e in said if e.differs)
+        made = 0 if coupling.checkpoint_every else max(each.made for each in differing)
     return max(made, *(each.kept_from for each in said))

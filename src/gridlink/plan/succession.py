@@ -5,9 +5,14 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 from msgspec.structs import replace
 
+from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Ints, distinct, starts_of
+from gridlink.grids.cells import Cells
 from gridlink.plan import codec
+from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Change, SendTable, ShardSchedule
+from gridlink.regrid.alignment import closed
+from gridlink.regrid.weights import weights
 
 Needs = dict[int, set[int]]
 """For each consumer rank that needs anything, the producer ranks."""
@@ -21,6 +26,17 @@ def change(old: ShardSchedule, new: ShardSchedule) -> Change:
 
 def _without_notes(schedule: ShardSchedule) -> bytes:
     return codec.encode(replace(schedule.with_fault(""), change=Change.NONE, refusal=""))
+
+
+def moves_edges(coupling: Coupling, source: Cells, target: Cells) -> bool:
+    """Whether today's weights differ from those of the edges as given, which 0.5.0 went by."""
+    for group in () if coupling.input.weights else field_groups(coupling):
+        ring = closed(target, target) if group.extensive else target
+        given = weights(group.method, source, target, not group.extensive, rounding=0)
+        moved = weights(group.method, source, ring, not group.extensive)
+        if codec.encode(given) != codec.encode(moved):
+            return True
+    return False
 
 
 def reads_other_cells(olds: Iterable[ShardSchedule], news: Iterable[ShardSchedule]) -> bool:

@@ -105,6 +105,7 @@ def _wait(
         return wait
     if (reader := role.readers.get(f"{session.component}.{waiting.name}")) is None:
         return None
+    reader = reader.slowest_part()
     wait.shards, planned = reader.awaited(session, waiting.time)
     wait.only_asks = waiting.only_asks
     if not planned:

@@ -82,6 +82,11 @@ class PlanLoader:
         return sorted(fellows.keys() - {self._epoch.shard}) if self._reporting else []
 
     @property
+    def has_reported(self) -> bool:
+        asking = self._registry.queries.get(self._topic)
+        return self._reporting and asking is not None and not asking.unanswered
+
+    @property
     def _topic(self) -> str:
         return f"{self._request.topic}/kept"
 

@@ -1,20 +1,23 @@
-"""An input that an earlier release had planned for only some of its consumer's shards.
+"""An input that an earlier release had planned for only some of its consumer's shards, or none.
 
-The others can have only today's weights. So if the planned ones have made a read with other
-weights, or must keep those, only that release can finish what it began.
+The others can have only today's weights. So if ranks have made a read with other weights, or must
+keep those, only that release can finish what it began.
 """
 
+from collections.abc import Iterator
 from contextlib import suppress
 
+from gridlink.broker.planning.weights_report import first_wanted
 from gridlink.broker.state.rank_state import Cursor
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
-from gridlink.launch.redecompose.earlier_plans import lack_producers, plan_like
+from gridlink.launch.redecompose.earlier_plans import lack_producers, last_ranks, plan_like
 from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.plan.registration import as_owned
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.succession import change, needs_in
+from gridlink.plan.succession import change, moves_edges, needs_in
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import ANY
 from gridlink.wire.records import NEVER
@@ -24,22 +27,60 @@ def refuse_half_planned(run: RunSpec, folder: RunFolder, cut: int | None = None)
     """For the first start, or a rewind to `cut`, while that release can still open the folder."""
     if locks.running(folder):
         return
-    stored_run, mixed = StoredRun(folder), []
-    view = stored_run.view
-    for key in sorted(stored_run.half_planned() & couplings(run.components).keys()):
-        with suppress(ConfigError):  # The brokers say what is damaged, or cannot be planned.
-            if not stored_run.states:
-                stored_run.open_states(after_a_crash=True)
-                if cut is not None:
-                    stored_run.rewind(cut)
-            unmade = ANY if cut is None else view.couplings[key].first_after(cut)
-            mixed += [key] * _would_mix(stored_run, view.couplings[key], unmade)
+    stored_run, mixed = StoredRun(folder), ""
+    with suppress(ConfigError, OSError):  # What is wrong with a disk, its broker says.
+        mixed = next(_mixed(stored_run, run, cut), "")
     if mixed:
         raise ConfigError(
-            f"The last job in {folder.path} had planned {mixed[0]} for only some ranks, with "
+            f"The last job in {folder.path} had planned {mixed} "
             "weights that this release corrects, so a read would have both. Run one more job with "
             "the earlier release, in which every rank gets that input, or rename the input."
         )
+
+
+def _mixed(stored_run: StoredRun, run: RunSpec, cut: int | None) -> Iterator[str]:
+    view, planners = stored_run.view, stored_run.planners()
+    for key in sorted(view.couplings.keys() & couplings(run.components).keys()):
+        shards = view.components[view.couplings[key].consumer].shards.keys()
+        if key in planners and not (view.sealed(view.couplings[key]) and shards - planners[key]):
+            continue
+        if not stored_run.states:
+            stored_run.open_states(after_a_crash=True)
+            if cut is not None:
+                stored_run.rewind(cut)
+        coupling = view.couplings[key]
+        unmade = ANY if cut is None else coupling.first_after(cut)
+        with suppress(ConfigError):  # The brokers say what cannot be planned.
+            if key not in planners:
+                if _repeats_a_read(stored_run, coupling) and _is_corrected(stored_run, coupling):
+                    yield f"{key} for no rank, and some have made reads with"
+            elif _would_mix(stored_run, coupling, unmade):
+                yield f"{key} for only some ranks, with"
+
+
+def _repeats_a_read(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """Whether a rank has yet to make one that another has made, or must replay one exactly."""
+    view, consumer = stored_run.view, coupling.consumer
+    spec, checkpoint = view.specs[consumer], view.components[consumer].checkpoint
+    if coupling.checkpoint_every and not (spec.outputs and spec.replay == "exact"):
+        return False
+    cursors = [
+        c for rank in stored_run.ranks_of(consumer) if (c := rank.cursors.get(coupling.name))
+    ]
+    made = max((max(each.reached, each.unread) for each in cursors), default=0)
+    carried = stored_run.carryover(consumer)
+    if not coupling.checkpoint_every and carried and carried.standing.has_closed:
+        return any(each.unread < made for each in cursors)  # It has no note of finished reads.
+    return any(first_wanted(coupling, checkpoint, each) < made for each in cursors)
+
+
+def _is_corrected(stored_run: StoredRun, coupling: Coupling) -> bool:
+    ends = (coupling.producer, coupling.output.grid), (coupling.consumer, coupling.input.grid)
+    sources, targets = (
+        [rank.grids[grid] for rank in last_ranks(stored_run, name).values() if grid in rank.grids]
+        for name, grid in ends
+    )
+    return bool(sources and targets) and moves_edges(coupling, as_owned(sources), as_owned(targets))
 
 
 def _would_mix(stored_run: StoredRun, coupling: Coupling, unmade: int) -> bool:

@@ -85,19 +85,13 @@ class StoredRun:
     def lost_shards(self) -> list[str]:
         return [shard for shard, log in self._newest_logs().items() if not log]
 
-    def half_planned(self) -> set[str]:
-        """The inputs that only some of their consumer's shards have planned. It reads no steps."""
-        view, planned = self.view, dict[str, set[str]]()
-        with suppress(ConfigError, OSError):  # What is wrong with a disk, its broker says.
-            for shard, log in self._newest_logs().items():
-                for name in self._replayed(log).schedules if log else ():
-                    planned.setdefault(name.partition("/")[0], set()).add(shard)
-        return {
-            key
-            for key, coupling in view.couplings.items()
-            if key in planned and view.sealed(coupling)
-            if view.components[coupling.consumer].shards.keys() - planned[key]
-        }
+    def planners(self) -> dict[str, set[str]]:
+        """By input, the shards that have planned it. It reads no steps."""
+        planned = dict[str, set[str]]()
+        for shard, log in self._newest_logs().items():
+            for name in self._replayed(log).schedules if log else ():
+                planned.setdefault(name.partition("/")[0], set()).add(shard)
+        return planned
 
     def _newest_logs(self) -> dict[str, list[Record]]:
         """It is empty for a shard that needs one, and has none that will do."""
