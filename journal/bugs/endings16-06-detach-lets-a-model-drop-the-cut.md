@@ -1,0 +1,11 @@
+# A detach lets a model drop the last cut
+
+`endings16/06`
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Under `recover = "together"`, the only model that read the ocean detached. The ocean ran 45 cuts ahead, and dropped its copies of an archiver's part-filled mean. A rewind to the last cut was refused.
+
+**Open.** `cuts_apart` is worked out from the run file, which does not say who will detach.
+
+**Test.** `tests/known_issues/test_detaches_and_exits.py`.

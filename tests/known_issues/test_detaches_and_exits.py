@@ -1,0 +1,88 @@
+"""Jobs that fail around a component that has ended early."""
+
+import os
+import signal
+from itertools import product
+
+import pytest
+
+from gridlink import GridlinkError, UsageError
+from gridlink.client import admin
+from tests.harness import PATIENCE, cli, gridlink_command, wait_until
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.runs.stories import GRID, check, exchange, model, pair, put, read
+from tests.runs.test_detaching import detached
+from tests.runs.test_recovering_together import ARCHIVE, TOGETHER
+
+_CHECKPOINTS_AND_WAITS = """
+import gridlink, pathlib, sys, time
+with gridlink.join(name := sys.argv[1], grid=gridlink.Grid.rectilinear([0, 1], [0, 1])) as link:
+    if not link.restart_time:
+        link.put("out", 0, {"x": [[1.0]]})
+        link.checkpoint(10)
+    while pathlib.Path(f"hold-{name}").exists():
+        time.sleep(0.1)
+    if name == "ocean":
+        link.put("out", 10, {"x": [[2.0]]})
+"""
+
+
+@open_bug("endings16/02")
+def test_a_close_detaches_a_rank_that_has_gone_on_after_a_failed_call(start_run):
+    run = start_run(pair(air={"detach_on_close": True}))
+    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
+        with pytest.raises(UsageError):
+            air.next_time("ice")
+        exchange(ocean, air, 0, 10)
+    promised(detached(run) == ["air"], "its steps are still kept")
+
+
+@open_bug("endings16/03")
+def test_a_job_outlives_all_its_brokers_though_one_component_had_finished(start_run):
+    keys = {"puts": True, "checkpoint_every": 10}
+    text = "".join(model(n, command=f"python model.py {n}", **keys) for n in ("land", "ocean"))
+    run = start_run(text, up=False)
+    (run.path / "model.py").write_text(_CHECKPOINTS_AND_WAITS)
+    (hold := run.path / "hold-ocean").touch()
+    job = run.start(gridlink_command("run", run.file, "--dir", run.dir, "--simulate-machines"))
+
+    def only_the_ocean_is_left():
+        land, ocean = map(admin.browse(run.folder, PATIENCE).components.get, ("land", "ocean"))
+        return bool(ocean.checkpoint and land.supervision.exited)
+
+    wait_until(lambda: outcome(only_the_ocean_is_left) is True)
+    for blow, broker in product((signal.SIGSTOP, signal.SIGKILL), run.status().brokers):
+        os.kill(broker.pid, blow)
+    hold.unlink()
+    assert job.wait() == 0 or "Restarting it" in job.output, job.output
+    promised(job.wait() == 0, job.output)
+
+
+@open_bug("endings16/05")
+def test_a_model_that_crashes_after_its_detaching_close_can_restart(start_run):
+    run = start_run(pair(air={"puts": True, "checkpoint_every": 40, "detach_on_close": True}))
+    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
+        exchange(ocean, air, 0, 10)
+    with run.join("air", grid=GRID) as air:
+        promised(not isinstance(got := outcome(read, air, 0), GridlinkError), got)
+
+
+@open_bug("endings16/06")
+def test_the_last_cut_is_kept_by_a_model_that_a_detach_lets_run_ahead(start_run):
+    every = {"checkpoint_every": 10}
+    archiver = model("archiver", reads={"ocean": {"every": 30, "reduce": "mean"}}, command=ARCHIVE)
+    run = start_run(TOGETHER + pair(every, every | {"puts": True}) + archiver)
+    ocean, air, archiver = links = [run.join(name, grid=GRID) for name in run.spec.components]
+    air.detach()
+    for t in range(0, 500, 10):
+        put(ocean, t), ocean.checkpoint(t + 10)
+        if archiver.due("ocean", t):
+            archiver.get("ocean", t)
+    put(air, 0, 10, 20, 30, 40), air.checkpoint(50)
+    for link in links:
+        link.close()
+    done = cli("rewind", "--dir", run.dir)
+    promised("cannot go back to t=50" not in done.stderr, done.stderr)
+    with run.join("ocean", grid=GRID) as ocean, run.join("archiver", grid=GRID) as archiver:
+        put(ocean, 50, 60)
+        check(archiver.get("ocean", 60), 50)
