@@ -150,3 +150,14 @@ Read by a model that wrote none of these changes.
 | `test_locks_that_other_nodes_cannot_see_are_refused` | As strict |
 | `test_a_sum_waits_for_its_last_member_and_gives_all_the_same` | As strict. It checks each model's sum and the global one |
 | `test_work_that_coupled_steps_leave_behind_is_theirs_and_drift_cancels` | Stricter on overhead. Weaker on processor time, since only one rank has any. Restored, as a test of its own |
+
+## The testers' own fixes
+
+| Changed test | Verdict |
+| --- | --- |
+| `test_a_rank_that_detaches_holds_nobody_and_goes_on_putting` | Changed on purpose. Both cases still demand 28 puts that nobody holds |
+| `test_where_all_recover_together_they_are_kept_until_the_next_cut` | Sound, but it made no put after the detach, and so missed a deadlock. `test_recovering_together.py` now does |
+| `test_no_machine_exits_with_0_if_the_last_steps_cannot_be_saved` | As strict: its set-up became a fixture |
+| `test_restart`, the guest's mean; `test_choice_of_weights`, the changeover; `test_a_half_planned_input_is_left_to_that_release` | Stricter, by a bound or a second case |
+| `tests/chaos/supervised.py --together` | The same demands. Its viewer now takes checkpoints, so it no longer has a reader that restarts alone |
+| `tests/simulator/together.py` | It allows one more error, that the rank is being restarted, and only after a rewind. The checks of reads are unchanged |
