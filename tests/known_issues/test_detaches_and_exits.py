@@ -67,7 +67,6 @@ def test_a_model_that_crashes_after_its_detaching_close_can_restart(start_run):
         promised(not isinstance(got := outcome(read, air, 0), GridlinkError), got)
 
 
-@open_bug("endings16/06")
 def test_the_last_cut_is_kept_by_a_model_that_a_detach_lets_run_ahead(start_run):
     every = {"checkpoint_every": 10}
     archiver = model("archiver", reads={"ocean": {"every": 30, "reduce": "mean"}}, command=ARCHIVE)

@@ -21,7 +21,7 @@ from gridlink.cluster.room import Room, worst_by_shard
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.cuts import cut_period, cuts_apart
+from gridlink.config.cuts import CANDIDATES, cut_period, cuts_apart
 from gridlink.config.spec import ComponentSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, is_sound
@@ -45,7 +45,6 @@ log = logging.getLogger(__name__)
 
 _SHARD_NAME = re.compile(r"[\w][\w.-]{0,199}", re.ASCII)
 _TAKEN_OVER = "has taken over this machine's ranks."
-_AHEAD = 64
 _SUPERVISORS = 4096
 _REMEMBERED = 8
 """So many of the guests that have left keep their records, which a shard may still be using."""
@@ -177,7 +176,7 @@ class RankRegistry:
         cuts, period = self._view.cuts(), cut_period(self._view.spec)
         times = (*self._view.components[component].cuts, time)
         later = [t for t in times if t > max(cuts, default=0) and period and not t % period]
-        return *cuts, *later[-_AHEAD - cuts_apart(self._view.spec) :]
+        return *cuts, *later[-CANDIDATES - cuts_apart(self._view.spec) :]
 
     def unmarked(self, component: str, reports: Mapping[tuple[str, int], RankReport]) -> list[int]:
         """The ranks that the next checkpoint waits for. A shard tells of its ranks only at once."""

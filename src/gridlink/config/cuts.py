@@ -14,6 +14,8 @@ from gridlink.config.spec import ComponentSpec, RunSpec
 
 PENDING = 6
 """The times that a producer keeps ready at least, past the latest cut, in case they become cuts."""
+CANDIDATES = 64
+"""The latest checkpoints of a component that may yet become cuts, beside `cuts_apart`."""
 _LEAD = 4
 """The checkpoints by which a producer may be ahead of a consumer's."""
 

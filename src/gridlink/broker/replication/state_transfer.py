@@ -18,7 +18,7 @@ from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze, thaw
 from gridlink.broker.storage.digest_log import Digests
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
-from gridlink.config.cuts import cut_period, cuts_apart
+from gridlink.config.cuts import CANDIDATES, cut_period, cuts_apart
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
@@ -56,6 +56,8 @@ def begin_epoch(
         state.checkpoints_at_loss = {name: records[name].checkpoint for name in names}
     state.cut_period = cut_period(context.view.spec)
     state.cuts_apart = cuts_apart(context.view.spec)
+    if context.view.spec.recovers_together:  # After a detach, no input may bound a model's lead.
+        state.cuts_apart += CANDIDATES
     state.keep_only(context.view.cuts())
     state.stored |= from_disk or placement.durable
     # After an edit the shard begins anew. A disk from before that must not pass for a copy of it.
