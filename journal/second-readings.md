@@ -19,7 +19,7 @@ the bugs' own files. Only the one that says so was tried with its rule taken out
 | Second-order maps | Stricter for totals. The case of `normalize = "cell"` and the expected failure became refusals |
 | `tools6/07 --ahead` | The script is right: reads are promised back to `restart_time`. It is an open bug, though a loud one |
 
-## The last session
+## Old forms run on the new source
 
 Another developer (a model) read these, and had written none of them either. Where a test of `c43abd6` was changed or deleted, its old
 form was also run on the new source. "Old form passes" says that the change was not needed to get it through.
@@ -161,3 +161,17 @@ Read by a model that wrote none of these changes.
 | `test_restart`, the guest's mean; `test_choice_of_weights`, the changeover; `test_a_half_planned_input_is_left_to_that_release` | Stricter, by a bound or a second case |
 | `tests/chaos/supervised.py --together` | The same demands. Its viewer now takes checkpoints, so it no longer has a reader that restarts alone |
 | `tests/simulator/together.py` | It allows one more error, that the rank is being restarted, and only after a rewind. The checks of reads are unchanged |
+
+## Detaches, seams, old weights and signals
+
+A developer (a model) who had written none of these read each beside its old form, and ran none.
+
+| Changed test | Verdict |
+| --- | --- |
+| `test_a_rank_that_detaches_holds_nobody_and_goes_on_putting` | Weaker, on purpose. A rank with checkpoints now takes one before the 28 puts, where the detach alone had to make room. The new case without checkpoints keeps the old demand. `test_the_reads_that_a_restart_repeats_are_kept_until_the_next_checkpoint` demands eight puts before the checkpoint, and the replay that the old rule lost |
+| `test_a_total_counts_once_though_the_seams_sides_are_in_two_shards` | Stricter than the expected failure that it replaced: 1e-10 for 1e-9, two grids, two shards, and the same values as on one rank. Its source is rectilinear, where the old one was a polygon. `test_a_total_counts_once_across_the_targets_seam` has that source, without brokers |
+| `test_a_total_is_kept`, in `test_single_precision.py` | Stricter: the same tolerance, and the columns at the seam are no longer set to zero |
+| `test_a_merges_parts_change_over_at_one_read` | Stricter. The parts had only to agree. Now both must have the old weights for four reads, and the fifth must have no sliver |
+| `test_so_is_a_half_made_read_or_a_replay_of_which_no_shard_has_a_plan` | Stricter. The expected failure took a refusal or the old value. On the same fixture and one more, this demands a refusal by `check` and `up`, an unchanged manifest, and right reads after a rewind. The fault stays open for 0.4.0's folders, with its own expected failure |
+| `test_of_a_thousand_cards_a_rank_opens_a_few` | Stricter: still under 12 cards, and now at least one. It leaves out only other runs' cards |
+| `test_flags_and_the_handlers_of_compiled_code_are_left_as_they_are` | As strict on the kernel's handlers and flags. Weaker on `signal.getsignal`, on purpose: it gave the user's handler, and now gives a wrapper, even after the call. That must wrap the same handler, and not be swapped again |
