@@ -64,3 +64,9 @@ host with a load of 40. So they are rough.
 So `out=` adds 390 to a get where it added 600, and with masks 640 for 1,310. The plain put and get are 8% dearer. The signals explain a quarter of
 that. The rest was not timed apart: it includes the `Turn` and `Handover` objects, and all other changes since 0.5.0.
 What `out=` still adds is probably the check for shared memory, and a masked view for each field. A plan that is kept for a model's arrays would need each only once.
+
+## A get that is interrupted again and again
+
+A check of clients' records under faults found a rank that stayed in one get for 75 s, with 12 interrupts a second. Its producer had
+been replaced, so no packet came. A get turns to the holders after 0.5 s, but each new call began that wait anew. It now counts from
+the first get of that read.

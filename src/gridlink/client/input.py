@@ -78,6 +78,8 @@ class Input:
         """An attachment, and the frame of a get that timed out on it for want of only that."""
         self._vouching: RankSegment | None = None
         """The only segment in which the read that was fetched may be noted."""
+        self._awaited = -1, 0.0
+        """A read, and when its first get began. An interrupt must not renew the source's time."""
         self.waited = 0.0
         self.has_sources: bool | None = None
         self._finishes: list[AssemblyPlan] = []
@@ -132,7 +134,11 @@ class Input:
             (attachment, built), self._unconfirmed = self._unconfirmed, None
             frame = built if (attachment, built.time) == (session.attachment, time) else None
         if frame is None and source is not None and session.fatal is None:
-            until = began + min(source.trust, inf if timeout is None else timeout / 2)
+            if self._awaited[0] != time:
+                self._awaited = time, began
+            until = self._awaited[1] + source.trust
+            if timeout is not None and timeout / 2 < source.trust:
+                until = began + timeout / 2
             frame = self._from_source(source, time, until, deadline)
         if frame is None:
             frame = self._from_holders(time, deadline)
