@@ -2,12 +2,15 @@
 
 import subprocess
 from contextlib import closing
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
 import gridlink
 from gridlink.client import admin
 from gridlink.cluster.agreement import Agreement
+from gridlink.cluster.coordinator import Coordinator
 from gridlink.cluster.store.embedded_etcd.process import EtcdProcess
 from gridlink.cluster.store.etcd_tenancy import Tenancy
 from gridlink.cluster.store.interface import StoreUnavailable
@@ -80,6 +83,20 @@ def test_an_elected_seed_gives_way_only_to_two_that_agree():
     assert after() == after("x") == after("x", "y") == (False, False)
     assert after("own") == after("x", "own") == (True, False)
     assert after("x", "x") == (False, True)
+
+
+def test_an_outvoted_seed_stays_until_the_others_have_a_quorum_without_it():
+    cards = [BrokerInfo(name=n, life=ord(n), address="", machine=n, seed=True) for n in "abc"]
+    agreement = Agreement(cards[0], "odd", {}, sure=False)
+    elected, peers = Mock(_held=[], _card=cards[0], _agreement=agreement), []
+    elected._leave_if_outvoted = partial(Coordinator._leave_if_outvoted, elected)
+    for card, run in zip(cards, ("odd", "run", "run"), strict=True):
+        peers.append(Mock(closed=False))
+        health = Health(votes=card.name != "c")
+        Coordinator.receive(elected, peers[-1], m.RegisterBroker(card, {}, health, run, {}))
+    peers[0].send.assert_not_called()
+    Coordinator.receive(elected, peers[2], m.Heartbeat(Health(votes=True), False))
+    assert "run file differs" in peers[0].send.call_args.args[0].refusal
 
 
 def test_one_seed_on_the_folder_of_a_copy_that_has_gone_on_harms_neither_run(start_run):

@@ -138,7 +138,7 @@ class Coordinator:
                 self._agreement.hear(message)
                 if not self._agreement.why_refused(message):
                     self._settle_identity(message.card)
-                self._leave_if_outvoted()
+            self._leave_if_outvoted()
             return
         if self._namesakes.holds(peer, message):
             return
@@ -233,8 +233,16 @@ class Coordinator:
             self.receive(peer, message)
 
     def _leave_if_outvoted(self) -> None:
+        """Not while another seed is a learner, which would leave those two with no quorum."""
         if refusal := self._agreement.why_outvoted():
             self._identity_alarm.cancel()
+            votes = {
+                peer: message.health.votes
+                for peer, message in self._held or ()
+                if isinstance(message, m.RegisterBroker | m.Heartbeat) and not peer.closed
+            }
+            if False in votes.values():
+                return
             for peer, message in self._held or ():
                 if isinstance(message, m.RegisterBroker) and message.card.life == self._card.life:
                     peer.send(m.Shutdown(refusal=refusal))
