@@ -8,7 +8,8 @@ from pathlib import Path
 from typing import Any
 
 from gridlink.client import admin
-from gridlink.client.earlier_grids import (
+from gridlink.client.join import as_archiver
+from gridlink.client.joining.earlier_grids import (
     CarriedSteps,
     carried_spec,
     carried_steps,
@@ -17,8 +18,7 @@ from gridlink.client.earlier_grids import (
     stored_cells,
     stored_grids,
 )
-from gridlink.client.join import as_archiver
-from gridlink.client.mask_gate import note_masks
+from gridlink.client.joining.mask_gate import note_masks
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec

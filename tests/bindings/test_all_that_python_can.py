@@ -194,7 +194,7 @@ def test_a_get_that_cannot_commit_has_not_touched_the_values_that_it_converts(
         assert values == 2
         raise PeerLost("the read could not be noted.")
 
-    monkeypatch.setattr("gridlink.client.input.Input.commit", commit)
+    monkeypatch.setattr("gridlink.client.getting.input.Input.commit", commit)
     with run.join("a", grid=grid) as a, run.join("b", grid=grid) as b:
         a.put("out", 0, {"x": [[1.0]]})
         with pytest.raises(PeerLost):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from gridlink import Timeout
-from gridlink.client.mask_gate import set_gates
+from gridlink.client.joining.mask_gate import set_gates
 from gridlink.client.net.discovery import STARTED_BY
 from gridlink.launch.rewind import branch
 from gridlink.wire.folder import RunFolder

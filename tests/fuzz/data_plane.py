@@ -11,8 +11,8 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from gridlink.client.assembler import FrameAssembler
 from gridlink.client.direct import Sender
+from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.config.spec import ComponentSpec, FieldSpec, ReadField
 from gridlink.plan import offload, planner, tiles
 from gridlink.plan.broker_sums import summed_early

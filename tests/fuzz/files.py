@@ -16,10 +16,10 @@ from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_file import read_log
 from gridlink.broker.storage.shard_store import ShardStore, Unreadable
-from gridlink.client.carryover import inherit
 from gridlink.client.frame import Budget, Frame
+from gridlink.client.joining.carryover import inherit
 from gridlink.client.offline.recording import write_label
-from gridlink.client.offline.reels import Sent, Track
+from gridlink.client.offline.recording_file import Sent, Track
 from gridlink.client.offline.replay import ReplayLink
 from gridlink.cluster.store import sqlite_worker
 from gridlink.config.coupling import couplings

@@ -6,7 +6,7 @@ A refusal must leave the folder as it was. Otherwise the result must be that of 
 import logging
 import shutil
 
-from gridlink.client.offline.reels import take_back
+from gridlink.client.offline.recording_file import take_back
 from gridlink.client.offline.replay import ReplayLink
 from gridlink.config.coupling import inputs_of
 from gridlink.config.runfile import parse

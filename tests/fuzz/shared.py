@@ -18,7 +18,7 @@ from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.state.blob import MemoryBudget
 from gridlink.broker.state.rank_state import Cursor, OutputState, RankState, Retention
 from gridlink.broker.state.shard_state import ShardState
-from gridlink.client.bundled import BoardSource
+from gridlink.client.getting.bundled import BoardSource
 from gridlink.wire import messages as m
 from gridlink.wire import segment as layout
 from gridlink.wire.inbox import ASK, READY, Board, Inbox, board_words

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 import gridlink
-from gridlink.client.offline import reels
+from gridlink.client.offline import recording_file
 from gridlink.wire.folder import RunFolder
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
@@ -114,7 +114,8 @@ def test_a_replay_of_0_4_0_counts_a_cell_once_that_another_rank_repeats(story, t
     put(run.link("ocean"), 0)
     halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
     live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
-    monkeypatch.setattr(reels, "_geometry", lambda _: None)  # That release recorded no corners.
+    # That release recorded no corners.
+    monkeypatch.setattr(recording_file, "_geometry", lambda _: None)
     again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
     for right, frame in zip(live, again, strict=True):
         assert frame["x"].tolist() == right["x"].tolist()

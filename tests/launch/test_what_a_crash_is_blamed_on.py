@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import gridlink
-from gridlink.client.calls.parting import parting
+from gridlink.client.calls.exit_cause import exit_cause
 from gridlink.config.runfile import load
 from gridlink.launch.crash_report import Crash, diagnosed
 from gridlink.launch.false_ends import FalseEnds
@@ -34,7 +34,7 @@ def wrapped(kind):
 
 @pytest.mark.parametrize("kind", [SystemExit, RuntimeError])
 def test_a_rank_tells_of_a_mismatch_that_it_has_wrapped(kind):
-    assert parting(wrapped(kind)).kind == "ReplayMismatch"
+    assert exit_cause(wrapped(kind)).kind == "ReplayMismatch"
 
 
 def test_a_mismatch_is_found_in_a_chained_traceback(spec):

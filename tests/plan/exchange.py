@@ -5,7 +5,7 @@ from unittest.mock import patch
 import numpy as np
 import xxhash
 
-from gridlink.client.assembler import FrameAssembler
+from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
 from gridlink.grids.grid import Grid

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
-from gridlink.client.assembler import FrameAssembler
+from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.packing import Packer, Unpacker, rank_schedule

@@ -4,7 +4,7 @@ import os
 import signal
 
 import gridlink
-from gridlink.client.read_cursor import ReadCursor
+from gridlink.client.getting.read_cursor import ReadCursor
 from tests.harness import wait_until
 from tests.runs.stories import GRID, pair, put, read
 

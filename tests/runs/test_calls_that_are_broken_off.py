@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 import gridlink
-from gridlink.client.read_cursor import ReadCursor
+from gridlink.client.getting.read_cursor import ReadCursor
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gridlink.client import ahead
+from gridlink.client.getting import ahead
 from tests.harness import wait_until
 from tests.runs.stories import check, globe, model, put, read
 

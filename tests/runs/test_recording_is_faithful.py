@@ -13,7 +13,7 @@ import xarray
 
 import gridlink
 from gridlink import ConfigError, DataLost, EndOfStream, Grid
-from gridlink.client.offline import reels
+from gridlink.client.offline import recording_file
 from gridlink.launch.redecompose.export import carry_over
 from gridlink.wire import widening
 from tests.harness import PATIENCE
@@ -47,7 +47,7 @@ def tape(tmp_path, monkeypatch):
 
 @contextmanager
 def failing_store(monkeypatch, *errors):
-    store, errors = reels.Reel.store, list(errors)
+    store, errors = recording_file.RecordingFile.store, list(errors)
 
     def failing(*arguments):
         if errors:
@@ -55,7 +55,7 @@ def failing_store(monkeypatch, *errors):
         store(*arguments)
 
     with monkeypatch.context() as patch:
-        patch.setattr(reels.Reel, "store", failing)
+        patch.setattr(recording_file.RecordingFile, "store", failing)
         yield
     assert not errors
 
@@ -184,7 +184,7 @@ def test_a_run_that_begins_late_has_a_short_recording(story, tape):
 
 
 def test_frames_go_on_in_further_files_and_are_cut_off_there_too(story, tape, monkeypatch):
-    monkeypatch.setattr(reels, "_FILE_BYTES", 1000)
+    monkeypatch.setattr(recording_file, "_FILE_BYTES", 1000)
     run, times = story(pair(max_behind=9)), range(0, 50, 10)
     put(run.link("ocean"), *times)
     read(air := tape.record(run), *times)
@@ -192,7 +192,7 @@ def test_frames_go_on_in_further_files_and_are_cut_off_there_too(story, tape, mo
     read(replay := tape.replay(), *times)
     with pytest.raises(EndOfStream):
         replay.get("ocean", 50)
-    reels.take_back(tape.path, air.couplings.values(), [10])
+    recording_file.take_back(tape.path, air.couplings.values(), [10])
     read(replay := tape.replay(), 0)
     with pytest.raises(EndOfStream):
         replay.get("ocean", 10)
@@ -395,7 +395,7 @@ def test_an_initial_read_whose_frame_was_not_written_is_unread(story, tape, tmp_
 def test_a_signal_handler_that_closes_during_the_write_leaves_the_read(story, tape, monkeypatch):
     run, air = after_one_read(story, tape)
     with monkeypatch.context() as patch, pytest.raises(SystemExit):
-        patch.setattr(reels.Reel, "store", lambda *_: (air.close(), sys.exit(0)))
+        patch.setattr(recording_file.RecordingFile, "store", lambda *_: (air.close(), sys.exit(0)))
         air.get("ocean", 10)
     assert tape.record(run).next_time("ocean") == 10
 

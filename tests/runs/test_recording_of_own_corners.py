@@ -7,7 +7,7 @@ import pytest
 import xarray
 
 from gridlink import ConfigError, DataLost, Grid
-from gridlink.client.offline import reels
+from gridlink.client.offline import recording_file
 from tests.harness import PATIENCE
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, put
 from tests.runs.test_recording_is_faithful import tape
@@ -61,7 +61,7 @@ def test_without_recorded_corners_only_a_lone_rank_has_a_budget(story, tape, mon
     put(run.link("ocean"), 0)
     halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
     live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
-    monkeypatch.setattr(reels, "_geometry", lambda _: None)
+    monkeypatch.setattr(recording_file, "_geometry", lambda _: None)
     half, whole = first_frames(tape.replay(**c) for c in (halves[1], columns(0, 14, width=14)))
     assert half["x"].tolist() == live[1]["x"].tolist()
     with pytest.raises(DataLost, match="replay on one rank"):

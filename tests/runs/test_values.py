@@ -129,7 +129,7 @@ def test_global_integrals_are_conserved(start_run):
 
 
 def test_direct_packets_and_the_holders_bundles_give_the_same_bits(story, monkeypatch):
-    from gridlink.client.assembler import FrameAssembler
+    from gridlink.client.getting.assembler import FrameAssembler
 
     from_packets, real_frame = [], FrameAssembler.frame
 

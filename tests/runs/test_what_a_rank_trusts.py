@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import gridlink
-from gridlink.client import ahead
+from gridlink.client.getting import ahead
 from gridlink.wire import messages as m
 from gridlink.wire.segment import RankSegment
 from gridlink.wire.shared_memory import SharedMemory

@@ -7,7 +7,7 @@ import pytest
 
 import gridlink
 from gridlink.apps.embedding import joined
-from gridlink.client.offline import reels
+from gridlink.client.offline import recording_file
 from tests.runs.stories import GRID, pair, put
 
 
@@ -19,7 +19,7 @@ def dies_in_the_recordings_sync(tape):
     os.environ["GRIDLINK_RECORD"] = str(tape)
     link = gridlink.join("air", rank=0, grid=GRID)
     link.get("ocean", 0)
-    reels.os.fsync = die
+    recording_file.os.fsync = die
     link.get("ocean", 10)
 
 

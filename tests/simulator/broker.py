@@ -9,7 +9,8 @@ from gridlink.broker.exchange import read_server
 from gridlink.broker.node import Node
 from gridlink.broker.replication import state_transfer
 from gridlink.broker.storage.shard_store import Unreadable
-from gridlink.client import ahead, direct
+from gridlink.client import direct
+from gridlink.client.getting import ahead
 from gridlink.cluster import membership
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import GridlinkError

@@ -10,7 +10,7 @@ from pathlib import Path
 from greenlet import getcurrent
 
 import gridlink
-from gridlink.client.input import Input
+from gridlink.client.getting.input import Input
 from gridlink.client.link import Link
 from gridlink.client.net.session import Session
 from tests.simulator import handlers, memory

@@ -10,12 +10,12 @@ from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Joiner
 from gridlink.broker.state.rank_state import Cursor
 from gridlink.broker.state.shard_state import ShardState
-from gridlink.client.bundled import BoardSource
-from gridlink.client.confirmation import Confirmation
-from gridlink.client.input import Input
+from gridlink.client.getting.bundled import BoardSource
+from gridlink.client.getting.confirmation import Confirmation
+from gridlink.client.getting.input import Input
+from gridlink.client.getting.read_cursor import ReadCursor
 from gridlink.client.net.session import Session
-from gridlink.client.output import Output
-from gridlink.client.read_cursor import ReadCursor
+from gridlink.client.putting.output import Output
 from gridlink.wire import messages as m
 from gridlink.wire.segment import RankSegment, Segment
 from tests.simulator.mutations import around

@@ -4,7 +4,7 @@ from itertools import count
 
 import pytest
 
-from gridlink.client import ahead
+from gridlink.client.getting import ahead
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without

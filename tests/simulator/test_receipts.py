@@ -3,7 +3,7 @@
 import pytest
 
 from gridlink.broker.exchange.cursors import CursorReporter
-from gridlink.client.read_cursor import ReadCursor
+from gridlink.client.getting.read_cursor import ReadCursor
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import INPUT

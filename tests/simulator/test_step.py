@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.client import admin
-from gridlink.client.input import Input
+from gridlink.client.getting.input import Input
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without

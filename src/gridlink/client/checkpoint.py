@@ -2,10 +2,10 @@
 
 from collections.abc import Mapping
 
-from gridlink.client.input import Input
-from gridlink.client.merged_input import MergedInput
+from gridlink.client.getting.input import Input
+from gridlink.client.getting.merged_input import MergedInput
 from gridlink.client.net.session import Session
-from gridlink.client.output import Output
+from gridlink.client.putting.output import Output
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import UsageError
 from gridlink.wire import messages as m

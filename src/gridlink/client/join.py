@@ -12,15 +12,14 @@ from typing import Any, TypeVar
 
 from numpy.typing import ArrayLike
 
-from gridlink.client.carryover import inherit
 from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame
-from gridlink.client.initial_budgets import AllCells, cells_of_all_ranks
-from gridlink.client.input import Input
+from gridlink.client.getting.input import Input
+from gridlink.client.getting.merged_input import MergedInput, PartInput
+from gridlink.client.joining.carryover import inherit
+from gridlink.client.joining.mask_gate import open_own_gate
+from gridlink.client.joining.mpi_world import check_world
 from gridlink.client.link import Link
-from gridlink.client.mask_gate import open_own_gate
-from gridlink.client.merged_input import MergedInput, PartInput
-from gridlink.client.mpi_world import check_world
 from gridlink.client.net.discovery import (
     RECORD,
     REPLAY,
@@ -31,7 +30,8 @@ from gridlink.client.net.discovery import (
 )
 from gridlink.client.net.poller import Poller
 from gridlink.client.net.session import Session
-from gridlink.client.output import Output
+from gridlink.client.offline.initial_budgets import AllCells, cells_of_all_ranks
+from gridlink.client.putting.output import Output
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.earlier_fields import for_a_model
 from gridlink.config.history import in_history
@@ -137,7 +137,11 @@ def join(
     try:
         return live(grid)
     except ConfigError:
-        from gridlink.client.earlier_grids import changed_since_0_4, has_joined, stored_digests
+        from gridlink.client.joining.earlier_grids import (
+            changed_since_0_4,
+            has_joined,
+            stored_digests,
+        )
 
         with refusals_deferred():
             grids = _grids(spec, _grid_names(spec), grid)
@@ -160,7 +164,7 @@ def _on_its_grids(
     release: str,
 ) -> Link:
     """For a rank that was just refused: what that release made of its input may be stored."""
-    from gridlink.client.earlier_grids import as_begun, tell
+    from gridlink.client.joining.earlier_grids import as_begun, tell
 
     with refusals_deferred():
         grids = _grids(spec, _grid_names(spec), given)
@@ -183,7 +187,7 @@ def attach(
 
     `inputs` has the keys of the run file's inputs. Reading begins at `link.next_time(input)`.
     """
-    from gridlink.client.eastward_fields import refuse_eastward_vectors
+    from gridlink.client.joining.eastward_fields import refuse_eastward_vectors
     from gridlink.config.runfile import guest
     from gridlink.plan.vectors_and_totals import why_no_shares
 

@@ -4,10 +4,10 @@ from collections import deque
 from collections.abc import Sequence
 from math import inf
 
-from gridlink.client.input import Input
-from gridlink.client.merged_input import MergedInput
+from gridlink.client.getting.input import Input
+from gridlink.client.getting.merged_input import MergedInput
 from gridlink.client.net.session import Session
-from gridlink.client.output import Output
+from gridlink.client.putting.output import Output
 from gridlink.wire import messages as m
 from gridlink.wire.status import Timing
 

@@ -6,7 +6,7 @@ import re
 
 from msgspec.structs import replace
 
-from gridlink.client.mask_gate import is_left_by_0_4, note_unknown
+from gridlink.client.joining.mask_gate import is_left_by_0_4, note_unknown
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.inputs import refuse_unheeded

@@ -12,7 +12,7 @@ from threading import current_thread, main_thread
 from typing import TypeVar
 
 from gridlink.client import admin
-from gridlink.client.mask_gate import awaited_unknowns, know, open_gate, set_gates
+from gridlink.client.joining.mask_gate import awaited_unknowns, know, open_gate, set_gates
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program

@@ -8,7 +8,7 @@ from threading import get_ident
 from typing import Protocol
 
 from gridlink.client.frame import Frame
-from gridlink.client.read_cursor import ReadReceipt
+from gridlink.client.getting.read_cursor import ReadReceipt
 from gridlink.errors import UsageError
 
 

@@ -6,7 +6,7 @@ from math import inf
 from typing import Any, Self
 
 from gridlink.client.calls.handover import Handover
-from gridlink.client.input import LEAST_TIMEOUT
+from gridlink.client.getting.input import LEAST_TIMEOUT
 from gridlink.client.net.session import Session
 from gridlink.errors import GridlinkError, Timeout, UsageError
 from gridlink.util import signals

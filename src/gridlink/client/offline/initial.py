@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from gridlink.client.budgets import budgeted, from_storage
 from gridlink.client.frame import Budget, Frame, copy_of
-from gridlink.client.initial_budgets import AllCells, LateBudgets, with_repeats
+from gridlink.client.getting.budgets import budgeted, from_storage
+from gridlink.client.offline.initial_budgets import AllCells, LateBudgets, with_repeats
 from gridlink.client.offline.initial_fill import filled
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError

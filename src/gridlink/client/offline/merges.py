@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gridlink.client.frame import Frame
 from gridlink.client.offline.playback import Playback
 from gridlink.client.offline.recording import read_label
-from gridlink.client.offline.reels import Track
+from gridlink.client.offline.recording_file import Track
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan.coverage import plain

@@ -8,10 +8,10 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.client.budgets import budgeted, from_storage
 from gridlink.client.frame import Budget, Field, Frame, copy_of
+from gridlink.client.getting.budgets import budgeted, from_storage
 from gridlink.client.offline.recording import read_label
-from gridlink.client.offline.reels import (
+from gridlink.client.offline.recording_file import (
     PARTS,
     Sent,
     Track,

@@ -9,7 +9,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from gridlink.client.budgets import budgeted
+from gridlink.client.getting.budgets import budgeted
 from gridlink.config.coupling import couplings, inputs_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
@@ -18,7 +18,7 @@ from gridlink.util.lives import begin_life, may_have_gone_on
 from gridlink.wire.folder import RunFolder
 
 FORMAT = 2
-"""Format 1 has all of a reel in one file, from time 0 on, and its checksums know only the time."""
+"""Format 1 has a rank's frames in one file, from time 0 on. Its checksums know only the time."""
 BY_UMASK = 0o666
 """A recording holds no secret, and somebody else may be the one to replay it."""
 

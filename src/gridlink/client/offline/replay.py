@@ -14,7 +14,6 @@ from typing import Any
 import numpy as np
 
 from gridlink.client.frame import Frame, Out
-from gridlink.client.labels import Labels
 from gridlink.client.link import Deliver, Keep, Link, Receipt, unchanged
 from gridlink.client.model_time import model_time
 from gridlink.client.net.discovery import REPLAY_FROM, find_rank
@@ -26,8 +25,9 @@ from gridlink.client.offline.merges import (
 )
 from gridlink.client.offline.playback import Playback
 from gridlink.client.offline.recording import adopt, read_label, sign, write_label
-from gridlink.client.offline.reels import CountedTrack, Sent, Track, of_counted, take_back
+from gridlink.client.offline.recording_file import CountedTrack, Sent, Track, of_counted, take_back
 from gridlink.client.out.arrays import OutArrays, forms_of
+from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
@@ -65,7 +65,7 @@ class RecordingLink(Link):
     def __init__(self, root: Path, who: str, own: Registration, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._root, self._who, self._shares = root, who, own.grids
-        self._reels: dict[str, list[Track | Sent]] = {}
+        self._files: dict[str, list[Track | Sent]] = {}
         self._tracks: dict[str, Track] = {}
         self._noted: set[str] = set()
         """The inputs of which this life has recorded which cells have sources."""
@@ -85,15 +85,15 @@ class RecordingLink(Link):
             take_back(root, inputs.values(), self.rewinds)
         for name, coupling in inputs.items():
             share = self._shares[coupling.input.grid]
-            reels: list[Track | Sent] = []
+            files: list[Track | Sent] = []
             if coupling.input.budget and self.rank == BUDGET_RANK:
-                reels.append(Sent(root, coupling))
+                files.append(Sent(root, coupling))
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
-                reels.append(PartTrack.create(root, part, share))
+                files.append(PartTrack.create(root, part, share))
             if counted := of_counted(coupling):
-                reels.append(CountedTrack.create(root, counted, share))
+                files.append(CountedTrack.create(root, counted, share))
             self._tracks[name] = track = Track.create(root, coupling, share)
-            self._reels[name] = [*reels, track]  # The last vouches for the others.
+            self._files[name] = [*files, track]  # The last vouches for the others.
 
     def _refuse_renamed_components(self, inputs: Mapping[str, Coupling]) -> None:
         """A replay names all its frames' components by the last run file."""
@@ -128,8 +128,8 @@ class RecordingLink(Link):
                 reached = self._inputs[input].reached()
                 self._write(partial(self._tracks[input].note_sources, reached), deadline)
                 self._noted.add(input)
-            for reel in self._reels[input]:
-                self._write(partial(reel.write, frame), deadline)
+            for file in self._files[input]:
+                self._write(partial(file.write, frame), deadline)
             return keep(frame)
 
         return super().get(input, t, timeout, out, keep=record, deliver=deliver)

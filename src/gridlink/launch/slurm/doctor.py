@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from gridlink.client.mpi_world import NAME_A_PLUGIN
+from gridlink.client.joining.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import locks

@@ -3,7 +3,7 @@
 import os
 import re
 
-from gridlink.client.mpi_world import NAME_A_PLUGIN
+from gridlink.client.joining.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.commands import starts

@@ -7,18 +7,18 @@ from math import inf
 
 import numpy as np
 
-from gridlink.client import ahead
-from gridlink.client.assembler import FrameAssembler, Layout
-from gridlink.client.bundled import BoardSource
-from gridlink.client.confirmation import Confirmation
 from gridlink.client.direct import DirectSource
 from gridlink.client.frame import Frame
+from gridlink.client.getting import ahead
+from gridlink.client.getting.assembler import FrameAssembler, Layout
+from gridlink.client.getting.bundled import BoardSource
+from gridlink.client.getting.confirmation import Confirmation
+from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
+from gridlink.client.getting.source import Source
+from gridlink.client.getting.unit_conversion import assembler_for
+from gridlink.client.getting.versions import of_its_time
 from gridlink.client.net.poll import Delivered, Poll
 from gridlink.client.net.session import Session
-from gridlink.client.read_cursor import ReadCursor, ReadReceipt
-from gridlink.client.source import Source
-from gridlink.client.unit_conversion import assembler_for
-from gridlink.client.versions import of_its_time
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError, StepReleased, UsageError
 from gridlink.grids.arrays import Bools

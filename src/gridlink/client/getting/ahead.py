@@ -6,9 +6,9 @@ It pays only where that thread may run on another core. journal/the-step.md has 
 import os
 from contextlib import suppress
 
-from gridlink.client.assembler import FrameAssembler, Layout
 from gridlink.client.frame import Frame
-from gridlink.client.source import Source
+from gridlink.client.getting.assembler import FrameAssembler, Layout
+from gridlink.client.getting.source import Source
 from gridlink.errors import ConfigError
 
 LEAST_BYTES = 2 << 20

@@ -24,7 +24,7 @@ def _chain(error: BaseException | None) -> Iterator[BaseException]:
             error = error.__cause__ or error.__context__
 
 
-def parting(error: BaseException) -> Failure:
+def exit_cause(error: BaseException) -> Failure:
     """Only an error whose root cause lies with another rank is passed on as it is."""
     error = next((each for each in _chain(error) if isinstance(each, _INCURABLE)), error)
     kind, text = type(error).__name__, str(error)[:2000]

@@ -25,8 +25,8 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from gridlink.client.budgets import budgeted
 from gridlink.client.frame import Frame
+from gridlink.client.getting.budgets import budgeted
 from gridlink.client.offline.recording import BY_UMASK, damaged, read_label
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.errors import ConfigError
@@ -99,18 +99,18 @@ def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) ->
             return
         unheeded = rewinds[int(heeded) :]  # None, if the run has been restored from a backup.
         for coupling in inputs if unheeded else ():
-            reels: list[Reel] = [Sent(root, coupling)] if coupling.input.budget else []
-            reels += Track.every(root, coupling)
+            files: list[RecordingFile] = [Sent(root, coupling)] if coupling.input.budget else []
+            files += Track.every(root, coupling)
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
-                reels += Track.every(root, part)
+                files += Track.every(root, part)
             if counted := of_counted(coupling):
-                reels += Track.every(root, counted)
-            for reel in reels:
-                reel.cut_off(coupling.first_abandoned(min(unheeded)))
+                files += Track.every(root, counted)
+            for file in files:
+                file.cut_off(coupling.first_abandoned(min(unheeded)))
         write_whole(note, b"%d" % len(rewinds), BY_UMASK)
 
 
-class Reel:
+class RecordingFile:
     """Files with a record of one layout for each read."""
 
     def __init__(self, path: Path, coupling: Coupling, layout: np.dtype[np.void]) -> None:
@@ -128,8 +128,8 @@ class Reel:
         if self._abandoned(t, record):
             # The run has gone back with no rewind, as to a backup. What follows is not its future.
             with exclusively(self._root / ".lock"):
-                for reel in self._abandoned(t, record):
-                    reel.cut_off(t)
+                for abandoned in self._abandoned(t, record):
+                    abandoned.cut_off(t)
         number, offset = self._place(t)
         with open(os.open(self._file(number), os.O_WRONLY | os.O_CREAT, BY_UMASK), "wb") as file:
             if not file.seek(0, os.SEEK_END):  # It may be new.
@@ -172,7 +172,7 @@ class Reel:
                     file.truncate(offset)
                     os.fsync(file.fileno())
 
-    def _abandoned(self, t: int, record: NDArray[np.void]) -> list["Reel"]:
+    def _abandoned(self, t: int, record: NDArray[np.void]) -> list["RecordingFile"]:
         """Those that have another history than this record's, from `t` on."""
         found = self.read(t)
         return [self] if found is not None and found.tobytes() != record.tobytes() else []
@@ -195,7 +195,7 @@ class Reel:
         return {number: self._file(number).stat().st_size for number in numbers}
 
 
-class Track(Reel):
+class Track(RecordingFile):
     """The frames of one input on one set of cells."""
 
     def __init__(self, path: Path, coupling: Coupling, index: NDArray[np.int64]) -> None:
@@ -294,7 +294,7 @@ class Track(Reel):
                 stored[name][into] = part.reshape(stored[name][into].shape)
         self.store(frame.time, stored)
 
-    def _abandoned(self, t: int, record: NDArray[np.void]) -> list[Reel]:
+    def _abandoned(self, t: int, record: NDArray[np.void]) -> list[RecordingFile]:
         """The other history may have had other ranks, or gained them after `t`."""
         contradicted, later = super()._abandoned(t, record), []
         for track, ours, theirs in self._overlaps:
@@ -344,7 +344,7 @@ def _values(record: NDArray[np.void], places: Ints) -> list[bytes]:
     return found
 
 
-class Sent(Reel):
+class Sent(RecordingFile):
     """One input's integrals sent. The others follow from the frames, on any decomposition."""
 
     def __init__(self, root: Path, coupling: Coupling) -> None:

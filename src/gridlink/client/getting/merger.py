@@ -13,10 +13,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.client.assembler import FieldGroupAssembler, Masks
 from gridlink.client.frame import Frame
 from gridlink.client.frame_pool import FrameBuffer, FramePool
-from gridlink.client.unit_conversion import ConvertingAssembler
+from gridlink.client.getting.assembler import FieldGroupAssembler, Masks
+from gridlink.client.getting.unit_conversion import ConvertingAssembler
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.grids.arrays import Bools, Floats, starts_of
 from gridlink.plan.field_groups import width_of

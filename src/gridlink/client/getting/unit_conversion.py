@@ -4,8 +4,8 @@ from typing import Any
 
 import numpy as np
 
-from gridlink.client.assembler import FieldGroupAssembler, FrameAssembler, Layout
 from gridlink.client.frame import Budget, Frame
+from gridlink.client.getting.assembler import FieldGroupAssembler, FrameAssembler, Layout
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
 from gridlink.plan.registration import Registration

@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.client.direct import Packets, Sender
-from gridlink.client.mismatch import DIFFERS, MISMATCHES, REPLACES, explain
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
+from gridlink.client.putting.mismatch import DIFFERS, MISMATCHES, REPLACES, explain
 from gridlink.config.spec import ComponentSpec
 from gridlink.errors import DataLost, GridlinkError, NotSaved, ReplayMismatch, UsageError
 from gridlink.plan import codec

@@ -3,12 +3,12 @@
 from collections.abc import Callable
 from math import inf
 
-from gridlink.client.confirmation import Confirmation
 from gridlink.client.frame import Frame
-from gridlink.client.input import LEAST_TIMEOUT, Input
-from gridlink.client.merged_input import MergedInput
+from gridlink.client.getting.confirmation import Confirmation
+from gridlink.client.getting.input import LEAST_TIMEOUT, Input
+from gridlink.client.getting.merged_input import MergedInput
+from gridlink.client.getting.read_cursor import ReadReceipt
 from gridlink.client.net.session import Session
-from gridlink.client.read_cursor import ReadReceipt
 from gridlink.errors import StepReleased, UsageError
 
 

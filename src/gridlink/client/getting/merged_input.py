@@ -10,10 +10,10 @@ from math import inf
 import numpy as np
 
 from gridlink.client.frame import Frame
-from gridlink.client.input import LEAST_TIMEOUT, Input
-from gridlink.client.merger import Merger, PartAssembler
-from gridlink.client.read_cursor import ReadReceipt
-from gridlink.client.versions import of_its_time
+from gridlink.client.getting.input import LEAST_TIMEOUT, Input
+from gridlink.client.getting.merger import Merger, PartAssembler
+from gridlink.client.getting.read_cursor import ReadReceipt
+from gridlink.client.getting.versions import of_its_time
 from gridlink.config.coupling import MergedCoupling
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Bools

@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.client.frame import Frame
-from gridlink.client.gathering import gathered, is_sequence
 from gridlink.client.level_check import REORDERED, is_reordered, other_levels, own_coordinate
-from gridlink.client.stamps import Stamps
+from gridlink.client.putting.gathering import gathered, is_sequence
+from gridlink.client.putting.stamps import Stamps
 from gridlink.config.coupling import Coupling
 from gridlink.config.directions import on_earth, on_grid
 from gridlink.config.meaning import component_of, disagreement, put_vectors

@@ -7,9 +7,9 @@ from typing import Any, Literal
 
 import numpy as np
 
-from gridlink.client.budgets import budget, integrals
 from gridlink.client.frame import Frame
 from gridlink.client.frame_pool import Field, FramePool
+from gridlink.client.getting.budgets import budget, integrals
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan.field_groups import FieldGroup, field_groups, planes_of

@@ -1,0 +1,1 @@
+"""A get: from a read's rows to the model's frame."""

@@ -1,0 +1,1 @@
+"""What `join` checks and prepares before a rank's first step."""

@@ -1,0 +1,1 @@
+"""A put: from the model's arrays to a saved piece."""
