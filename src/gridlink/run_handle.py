@@ -26,7 +26,7 @@ from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.grids.earlier_release import as_in_0_4, refusals_deferred
 from gridlink.grids.grid import Grid
-from gridlink.launch import staying
+from gridlink.launch.supervision import staying
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder

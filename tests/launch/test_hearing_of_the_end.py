@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from gridlink.client import admin
-from gridlink.launch.end_watch import EndWatch
+from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, results, wait_until

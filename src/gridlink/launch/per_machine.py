@@ -19,9 +19,9 @@ from gridlink.launch import stop_note
 from gridlink.launch.broker_config import BrokerConfig, split_address
 from gridlink.launch.broker_process import BrokerProcess
 from gridlink.launch.crash_report import RunFailed
-from gridlink.launch.end_watch import EndWatch
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
+from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.records import REWINDS

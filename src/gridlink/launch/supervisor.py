@@ -17,13 +17,14 @@ from gridlink.cluster.rewinding import time_text
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
-from gridlink.launch import locks, staying
-from gridlink.launch.asking import ask
+from gridlink.launch import locks
 from gridlink.launch.crash_report import Crash, RunFailed, diagnosed, failure, root_cause
-from gridlink.launch.false_ends import FalseEnds
 from gridlink.launch.launcher import Launcher
-from gridlink.launch.restart_policy import RestartPolicy
 from gridlink.launch.strays import kill_orphans
+from gridlink.launch.supervision import staying
+from gridlink.launch.supervision.asking import ask
+from gridlink.launch.supervision.false_ends import FalseEnds
+from gridlink.launch.supervision.restart_policy import RestartPolicy
 from gridlink.launch.tasks import Task, TaskProcess, end
 from gridlink.util.file_errors import is_outage
 from gridlink.wire import widening
