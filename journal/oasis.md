@@ -67,6 +67,36 @@ is unchanged, and a restarted model needs to meet nobody.
 New variables wait in the run's folder until all components have finished. Several files cannot be renamed at once, so a note
 lists them meanwhile. The next job undoes, and does not finish, such a change: the job failed, so its user will run it again.
 
+### A failure after `MPI_Finalize`
+
+Under a plain `mpirun` no rank learns how the others exit, so such a job left new files, and its rerun was silently wrong.
+But each rank learns its own status, from `on_exit`. All ranks, uncoupled ones too, now leave a mark before the files change,
+and remove it if they exit with 0. The one whose `rmdir` succeeds knows that all did. We weighed three uses of that, and built the last.
+
+| Option | |
+| --- | --- |
+| The last rank publishes | A rerun is right with no step. But jobs that end well would go silently wrong: a wrapper that takes the files when its own model exits gets the old ones, and so does everyone if a rank leaves by `_exit(0)`. So does a user who goes on after a harmless crash at exit |
+| Publish as before, and let the next job undo | A model that has passed `MPI_Finalize` has usually written its own restart files, so its user may well go on. Time begins at 0 in every job, so we cannot tell that from a rerun |
+| **Publish as before, and let the next job refuse** | Nothing changes for a job that ends well. Otherwise the user says which is meant, by `gridlink oasis undo` or `confirm` |
+
+Many scripts copy the inputs in before each attempt. So the note holds digests, and only a file that is still as the failed job
+changed it is in doubt. The note and the old files lie beside the new ones, so clearing `gridlink-runs` loses neither.
+
+The price: after `_exit(0)`, the next job is refused needlessly. We see no failure that comes after our exit handler, as in a
+wrapper. And a file that is carried alone to another folder counts as confirmed, since that is how scripts go on.
+
+## A grid mapped onto itself
+
+A tester saw other values than OASIS's where one partition lacked cells. We ran one map on 12 cells under both libraries, in 16
+ways: one model or two, 4 unowned cells in the source or the target, `src` or `dst`, and one grid name or two.
+
+Twelve agree to the bit. The four others have one name, and the holes on the side that applies the map. There OASIS logs that
+it reuses a partition: it takes that side's own, holes and all, for the map's other end. So under `src` two targets with good links
+got 0, and under `dst` two lost sources that had been sent. It is not a matter of sending to oneself, as we had guessed.
+
+Renaming the target's grid, or moving the map to the other side, makes OASIS give our values. Neither should change a result, so
+the fault is OASIS's, and we do not copy it. The manual lists the difference.
+
 ## The global fix-up
 
 `regrid/fixup.py` adds each rank's cells exactly, as one long integer, so sums may be added in any order. The library
@@ -127,6 +157,4 @@ By a profile of a rank, this library is 15% of a step's processor time at 1 rank
    Several machines have one broker each, however many ranks they run.
 5. `gridlink run` cannot resume an OASIS job, and `up` and `plan` do not take `oasis = true`. `status` numbers only the ranks that have cells,
    and under Slurm only those are given room.
-6. A model that maps a grid onto itself, between two partitions of which one lacks cells, gets other values than under OASIS.
-   OASIS gave 0 there in cells with good links, so the fault may be its own. Nobody has traced it.
-7. A guest with no `--from` also takes the `-raw` and `-sums` outputs.
+6. A guest with no `--from` also takes the `-raw` and `-sums` outputs.

@@ -33,6 +33,9 @@ int gridlink_oasis_ask(const char *routine, const char *text, const int64_t *num
     return status;
 }
 
-static void at_exit(void) { gridlink_call(NULL, NULL, "at_exit", "()"); }
+static void at_exit(int status, void *unused) {
+    (void)unused;
+    gridlink_call(NULL, NULL, "at_exit", "(i)", status & 0xff);
+}
 
-void gridlink_oasis_watch_exit(void) { atexit(at_exit); }
+void gridlink_oasis_watch_exit(void) { on_exit(at_exit, NULL); }

@@ -1,7 +1,7 @@
 # oasis/01: a model fails after `MPI_Finalize`, and the restart files are new
 
-Open. Under a plain `mpirun`, the files are replaced in `MPI_Finalize`, the last moment at which the ranks can meet. A model
-that then crashes, or exits with an error, fails the job. A rerun begins silently from the end's fields, as under OASIS.
-A model that has no lagged put, and gives up half way by `MPI_Finalize`, does the same: it looks like one that ends early on purpose.
+Fixed. Under a plain `mpirun`, the files are replaced in `MPI_Finalize`, the last moment at which the ranks can meet. If a model
+then crashed, or exited with an error, a rerun began silently from the end's fields, as under OASIS.
 
-No rank learns the others' exit statuses. `gridlink run` does, and is not affected. The old files are in the run's `replaced/`.
+Now each rank reports its own exit. Unless all exit with 0, the next job refuses the new files, and names `gridlink oasis undo` and
+`confirm`. [The library's journal](../oasis.md#a-failure-after-mpi_finalize) has the options. Tests: `tests/oasis/test_late_failures.py`.

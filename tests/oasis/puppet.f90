@@ -94,6 +94,8 @@ program puppet
     case ("crash_once")
       open (newunit=a, file="crashed", status="new", iostat=b)
       if (b == 0) call kill(getpid(), 9)
+    case ("fail")
+      stop 3
     case ("abort")
       call oasis_abort(me, "physics", "the sea has frozen", rcode=7)
     case ("start_mpi")

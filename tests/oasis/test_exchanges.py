@@ -37,6 +37,21 @@ def test_every_kind_of_partition_gets_the_bits_that_were_put(new_job):
     assert (apple.codes("put", "B"), apple.codes("get", "TO_APPLE")) == ([4], [3])
 
 
+@pytest.mark.parametrize("where", ["src", "dst"])
+def test_a_map_of_a_grid_onto_itself_loses_only_the_links_from_unowned_sources(new_job, where):
+    job = new_job(10, *(entry(names, MAPPING=f"map.nc {where}") for names in ("A B", "C D")))
+    write_map(job.folder / "map.nc", matrix := eighths(6, 6))
+    holed = job.model("holed", 6, "A", "D", cells=[[0, 1], [4]])
+    whole = job.model("whole", 6, "C", "B", ranks=2)
+    values, owned = eighths(6, seed=1), np.isin(range(6), [0, 1, 4])
+    for model, put, get in ((holed, "A", "D"), (whole, "C", "B")):
+        model.put(put, 0, values)
+        model.get(get, 0)
+    job.run()
+    assert_array_equal(whole.got("B")[0], matrix @ (values * owned))
+    assert_array_equal(holed.got("D")[0, owned], (matrix @ values)[owned])
+
+
 def test_uneven_steps_lags_and_several_entries_for_one_field(new_job):
     job = new_job(
         40,

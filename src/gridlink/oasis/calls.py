@@ -158,9 +158,9 @@ def finalize(_: str) -> None:
         _me.finalize()
 
 
-def at_exit() -> None:
+def at_exit(status: int) -> None:
     if _me:
-        _me.at_exit()
+        _me.at_exit(status)
 
 
 def describe(error: BaseException) -> tuple[int, bytes]:

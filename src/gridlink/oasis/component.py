@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
-from gridlink.oasis import namcouple, restarts
+from gridlink.oasis import exits, namcouple, restarts
 from gridlink.oasis.definitions import BOTH, IN, OUT, Definitions, GridPart, Share, Variable
 from gridlink.oasis.entries import Info, Namcouple
 from gridlink.oasis.exchange.connection import Connection, say
@@ -98,6 +98,7 @@ class Component:
         self._receivers: list[Receiver] = []
         self._connection: Connection | None = None
         self._run: OwnRun | GivenRun | None = None
+        self._exit_mark: exits.ExitMark | None = None
         self._is_defined = self._has_ended = False
 
     def define_partition(self, name: str, share: Share) -> int:
@@ -162,11 +163,15 @@ class Component:
     def finalize(self) -> None:
         """In MPI_Finalize. Only there may a model be made to wait for all the others."""
         self.terminate()
+        folders = [self._run.folder, self._home] if isinstance(self._run, OwnRun) else []
+        self._exit_mark = exits.mark_all(self.world.everyone, folders)
         if self._run:
             self._run.end()
         self._run = None
 
-    def at_exit(self) -> None:
+    def at_exit(self, status: int) -> None:
+        if self._exit_mark and not self._run:
+            self._exit_mark.report(status)
         if self._run and self.world.rank == 0:
             say(f"{self.world.name} ends without MPI_Finalize, so no restart file changes.")
 
@@ -193,7 +198,7 @@ class Component:
             sender.begin()
 
     def _read_namcouple(self) -> Namcouple:
-        restarts.undo_unfinished(self._home)
+        restarts.admit_job(self._home)
         return namcouple.load(Path(namcouple.NAME))
 
     def _open_definitions(self) -> Definitions:

@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from gridlink.errors import GridlinkError
 from gridlink.launch.broker_config import EVERYWHERE, LOOPBACK, BrokerConfig, address_facing
-from gridlink.oasis import keeper, restarts
+from gridlink.oasis import exits, keeper, restarts
 from gridlink.oasis.definitions import Definitions, Model
 from gridlink.oasis.entries import Namcouple
 from gridlink.oasis.exchange.connection import say
@@ -126,6 +126,7 @@ class OwnRun:
             models[run_name(name, models)] = Model([d for d in definitions if d.component == name])
         folder = RunFolder(_new_folder(self._home))
         (store := Store(folder.path)).path.mkdir()
+        (folder.path / exits.MARKS).mkdir()
         components: dict[str, object] = {}
         roles = Wiring(self._namcouple, models, components, self._home, store).roles
         if roles:

@@ -1,18 +1,22 @@
 """Restart files change only once every component has finished, and then all or none.
 
-Until then their new variables wait in the run's folder. So after a crash at any moment, the job
-that is run again begins from the same files.
+Until then their new variables wait in the run's folder. So after a crash, the job that is run again
+begins from the same files. A job that fails even later may have done all its work, or not. Only its
+user knows, so no job begins from its files until they are confirmed.
 """
 
 import os
+import shlex
 import shutil
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import xxhash
 from numpy.typing import NDArray
 
+from gridlink.errors import ConfigError
 from gridlink.oasis import netcdf
 from gridlink.oasis.roles import Store
 from gridlink.plan import codec
@@ -22,6 +26,15 @@ Variables = dict[str, NDArray[Any]]
 
 _UNDO = ".gridlink-restarts"
 """Exists while files are being replaced. It lists them, and whether each was there before."""
+_UNCONFIRMED = ".gridlink-restarts-unconfirmed"
+"""Exists from then until the job is known to have ended well. It has each file's `_Change`."""
+
+
+class _Change(msgspec.Struct):
+    """Digests of a file. That of an absent one is empty."""
+
+    old: str
+    new: str
 
 
 def stage(store: Store, key: str, file_name: str, variables: Variables) -> None:
@@ -39,6 +52,7 @@ def withhold(store: Store, key: str, gave_up: bool) -> None:
 
 
 def publish(store: Store, home: Path, file_format: str) -> None:
+    """The old files stay beside the new, until `confirm` or `undo`."""
     if any(store.path.glob("*.unfinished")):
         return
     files: dict[Path, Variables] = {}
@@ -52,7 +66,12 @@ def publish(store: Store, home: Path, file_format: str) -> None:
         with netcdf.drafting(_beside(path, "new"), path, file_format) as file:
             store_variables(file, variables)
         _beside(path, "old").unlink(missing_ok=True)
-    write_whole(home / _UNDO, msgspec.json.encode(_listing(home, files)), 0o666)
+    changes = {  # By relative names, so that a copy of the folder undoes its own files.
+        os.path.relpath(path, home.resolve()): _Change(_digest(path), _digest(_beside(path, "new")))
+        for path in files
+    }
+    _note_to_undo(home, changes)
+    write_whole(home / _UNCONFIRMED, msgspec.json.encode(changes), 0o666)
     for path in files:
         if path.exists():
             path.replace(_beside(path, "old"))
@@ -60,8 +79,46 @@ def publish(store: Store, home: Path, file_format: str) -> None:
         sync_folder(path.parent)
     (home / _UNDO).unlink()
     sync_folder(home)
-    for path in files:
-        _beside(path, "old").unlink(missing_ok=True)
+
+
+def admit_job(home: Path) -> None:
+    undo_unfinished(home)
+    if names := ", ".join(in_doubt(home)):
+        folder = shlex.quote(str(home))
+        raise ConfigError(
+            f"The last job in this folder wrote {names}, but then not all its ranks exited with 0. "
+            f"To repeat that job, put its old restart files back: `gridlink oasis undo {folder}`. "
+            f"To go on from its end, keep the new ones: `gridlink oasis confirm {folder}`."
+        )
+    confirm(home)
+
+
+def in_doubt(home: Path) -> dict[str, _Change]:
+    """The files that are as an unconfirmed job changed them. A script may have brought others."""
+    return {
+        name: change
+        for name, change in _changes(home).items()
+        if change.old != change.new == _digest(home / name)
+    }
+
+
+def confirm(home: Path) -> None:
+    if changes := _changes(home):
+        (home / _UNCONFIRMED).unlink()
+        sync_folder(home)
+        for name in changes:
+            _beside(home / name, "old").unlink(missing_ok=True)
+
+
+def undo(home: Path) -> list[str]:
+    """Also brings back the old file where the new one was taken away. Gives the files' names."""
+    changes = in_doubt(home) | {n: c for n, c in _changes(home).items() if not (home / n).exists()}
+    for name, change in changes.items():
+        if _digest(old := _beside(home / name, "old")) != change.old:
+            raise ConfigError(f"{old} no longer has the old {name}. Put a copy of that file back.")
+    _note_to_undo(home, changes)
+    undo_unfinished(home)
+    return list(changes)
 
 
 def undo_unfinished(home: Path) -> None:
@@ -76,6 +133,7 @@ def undo_unfinished(home: Path) -> None:
         elif _beside(path, "old").exists():
             _beside(path, "old").replace(path)
         sync_folder(path.parent)
+    confirm(home)
     (home / _UNDO).unlink()
     sync_folder(home)
 
@@ -87,7 +145,7 @@ def store_variables(file: netcdf.Dataset, variables: Mapping[str, NDArray[Any]])
 
 
 def _keep_copy(store: Store, home: Path, name: str) -> None:
-    """A model may yet crash after `MPI_Finalize`, before it has written its own restart file."""
+    """For a user who wants to repeat a job that ended well."""
     inside = os.path.relpath(home / name, home).replace("../", "parent/")
     copy = store.path.with_name("replaced") / inside
     if (home / name).exists() and not copy.exists():
@@ -98,9 +156,24 @@ def _keep_copy(store: Store, home: Path, name: str) -> None:
         sync_folder(copy.parent)
 
 
-def _listing(home: Path, files: Mapping[Path, object]) -> dict[str, bool]:
-    """By relative names, so that a copy of the folder undoes its own files."""
-    return {os.path.relpath(path, home.resolve()): path.exists() for path in files}
+def _note_to_undo(home: Path, changes: Mapping[str, _Change]) -> None:
+    existed = {name: bool(change.old) for name, change in changes.items()}
+    write_whole(home / _UNDO, msgspec.json.encode(existed), 0o666)
+
+
+def _changes(home: Path) -> dict[str, _Change]:
+    note = home / _UNCONFIRMED
+    return msgspec.json.decode(note.read_bytes(), type=dict[str, _Change]) if note.exists() else {}
+
+
+def _digest(path: Path) -> str:
+    if not path.exists():
+        return ""
+    hasher = xxhash.xxh3_128()
+    with path.open("rb") as file:
+        while block := file.read(1 << 20):
+            hasher.update(block)
+    return hasher.hexdigest()
 
 
 def _beside(path: Path, ending: str) -> Path:

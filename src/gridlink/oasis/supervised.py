@@ -82,6 +82,7 @@ class MixedRunFile:
         if self._job:
             store, home, namcouple = self._job
             restarts.publish(store, home, namcouple.file_format)
+            restarts.confirm(home)
             store.remove()
 
     def _alone(self, name: str, table: Table) -> ComponentSpec:
