@@ -47,6 +47,28 @@ def test_brokers_outlive_their_keeper_but_not_the_job(new_job):
     assert one.got("B").tolist() == [[1, 0], [1, 10]]
 
 
+@pytest.mark.parametrize("whom", ["b0", "b1", "keeper"])
+def test_a_job_outlasts_a_sigterm_to_a_broker_or_their_keeper(new_job, whom):
+    job = new_job(20, entry("A B"))
+    one = job.model("one", 2, "A", "B")
+    for time in (0, 10):
+        one.put("A", time, [1, time])
+        one.get("B", time)
+        one.do("await", ["go"])
+    process = job.start()
+    wait_until(lambda: (job.folder / "one.0.out").exists() and one.answers()["get", "B"])
+    started = job.brokers()
+    (target,) = (each for each in started if "gridlink.oasis.keeper" in each.cmdline())
+    if whom != "keeper":
+        (target,) = (each for each in target.children() if f'"{whom}"' in each.cmdline()[-1])
+    target.terminate()
+    await_end([target])
+    (job.folder / "go").touch()
+    process.result()
+    await_end(job.brokers())
+    assert one.got("B").tolist() == [[1, 0], [1, 10]]
+
+
 def test_a_rehearsal_does_not_outlive_gridlink_run(new_job):
     job = new_job(10, entry("A B"))
     one = job.bare_model("one", [[]])

@@ -82,6 +82,8 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
             )
             if run.stopping and not self.shared_host:  # `down` may have been given another folder.
                 stop_note.write(folder, stop_note.of(run))
+            if self.keeper and not run.stopping:  # A keeper restarts only a broker that fails.
+                raise GridlinkError(f"Broker {self.name} was ended before its run had stopped.")
 
     def _take_disk(self, folder: RunFolder) -> Identity:
         disk, own = folder.data_dir(self.name), folder.own_stamp()

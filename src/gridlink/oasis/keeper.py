@@ -61,7 +61,7 @@ def _leave_the_ranks_cores(busy: set[int]) -> None:
 
 if __name__ == "__main__":
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # The model may have had it ignored.
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The brokers outlive us, but not the job.
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     try:
         keep(RunFolder(sys.argv[1]), msgspec.json.decode(sys.argv[2], type=Orders))
