@@ -66,7 +66,7 @@ kills, rewinds, branches, edits and separate folders on etcd.
 | `changeover/01`: `up` on a live run of 0.5.0 raised its format and hung. Then only the new `down` opened it, which ended it unsaved | Nothing compared protocols | A broker's card has its protocol. Both refuse |
 | `changeover/06`: gets asked for a job of 0.5.0, which could no longer open the folder | The launcher did not judge ranks that a power cut had taken, and `rewind` did not judge at all | Both refuse first, and assume the worst of such ranks |
 | The same with separate folders: 0.5.0's coordinator crashed | It could not decode an empty `verdict`. It would also take newer plans for 0.4.0's | Both are stored as it reads them. Other inputs may have changed over by then, so the refusal now advises a rewind first |
-| `changeover/04`: with no stored plan at all, a half-made read gets both weights | Nothing says whether they differ | Refused where edges are rounded. Otherwise open |
+| `changeover/04`: with no stored plan at all, a half-made read gets both weights | Nothing says whether they differ | Refused, unless they are known not to |
 | `changeover/08`: without a shared folder, a refused map cannot be mended | That is an edit | Open. The folder keeps its format |
 | `changeover/09`: a merge's parts change over at different reads | Each is agreed by itself | They are agreed together |
 
@@ -77,13 +77,23 @@ for a plain input, a budget and a merge, and no read had both weights.
 - Serving the old reads by a plan with `rounding=0` would need no refusal. But a shard with no plan cannot tell a run of 0.5.0 from one
   of 0.4.0, and the plan would have to match to the bit, where a refusal needs only a difference.
 - The comparison cannot see a map's corrections, nor those that 0.5.0 made of 0.4.0. That would take a copy of each release's planner.
-  Refusing unseen would shut out the runs whose weights are unchanged. After a power cut that took the reader's cells, there is nothing to compare.
+  After a power cut that took the reader's cells, there is nothing to compare. These were at first let through, so as not to stop runs whose
+  weights are unchanged. That left a wrong answer, where a needless refusal costs one job with the earlier release. They are now refused.
 - A wrong guess: that a carryover says which reads are finished. One of 0.5.0 does not, so a run whose ranks had all closed at one read was refused.
   It now goes by `has_closed`, as the check of 0.4.0's carryovers does.
 
 *Merges.* Letting the first part that is agreed set the read for the others would make no part wait. But a rank with sources only in another part
 may be further on, and another part's cells may be kept only from later. So all parts report first. To the model a part is one more reporter,
 and the fault was its flaw `choose_alone`. A shard that lacks one part's plan has finished no get, so its reads of the others do not count.
+
+*A race.* One run of the merge's test changed over at t=6, where all others had t=5. After a crash a rank counts as having read all that
+was put, and producers answered that question with their next put *at the time of asking*. The test's put of t=4 had come first. A rank's close
+and its checkpoint could move the read in the same way. Holding the planner back until two puts had returned showed it every time.
+
+- Holding puts until the agreement would deadlock a consumer that joins late.
+- Noting the state at each job's start would still give old weights to the puts of a job in which no consumer joined.
+- So a shard notes each rank's next put and read when it first runs under a revision (`inherited`), and reports go by that note. The model had no
+  puts, which is why it missed this. Its flaw `counts_new_puts` is the old code.
 
 **Grids.** The run's pieces and the model's restart files belong to the old grid. So the run or recording keeps it and warns
 at each join, as one of 0.3.0 does. A grid that the model's own code makes needs `parallels=True` instead, if 0.4.0 guessed that.

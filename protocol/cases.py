@@ -203,6 +203,7 @@ CASES = [
     flaw("changeover", "unplanned_unheard", LOST, "HALF_PLANNED=true"),
     flaw("changeover", "stale_report", "old weights"),
     flaw("changeover", "rewind_unheeded", "old weights"),
+    flaw("changeover", "counts_new_puts", "old weights"),
     # Lines, which are checked and not built
     Case("line_put", "line_put", "ATTACHMENTS=2"),
     Case("line_put", "line_put_three", "STEPS=1 ATTACHMENTS=3"),

@@ -4,7 +4,7 @@
 
 type Flaw: enum {
   none, choose_alone, first_report, by_cursor, cells_unheeded, subscribe_late, choose_each_job,
-  stale_report, unplanned_unheard, rewind_unheeded
+  stale_report, unplanned_unheard, rewind_unheeded, counts_new_puts
 };
 
 const
@@ -22,6 +22,7 @@ var
   known: array [Shard] of 0..OPEN; -- the changeover, as each near holder has it
   agreed: 0..REFUSED;              -- in the coordinator's store
   floor: Place;                    -- the first read that the further producer rank keeps
+  unput, inherited: Place;           -- the first unput read: now, and as the earlier release left it
   needed: Place;                   -- only the reads before it have a reason for the stored weights
   jobs: 0..JOBS; idle: boolean;
 
@@ -38,12 +39,13 @@ procedure next_job(); begin
   if agreed = REFUSED | FLAW = choose_each_job then agreed := OPEN; end;
 end;
 
-ruleset a: Place; b: Place; kept: Place do
+ruleset a: Place; b: Place; kept: Place; forgotten: Place do
   startstate begin
     cursor[0] := a; cursor[1] := HALF_PLANNED ? 0 : b;
     for s: Shard do reached[s] := cursor[s]; said[s] := OPEN; known[s] := OPEN; end;
     for t: Read do got[t] := t < most(a, cursor[1]) ? stored : unmade; end;
-    floor := kept; needed := most(kept, most(a, cursor[1]));
+    unput := forgotten; inherited := forgotten; -- after a power cut, any of those may have been read
+    floor := kept; needed := most(most(kept, forgotten), most(a, cursor[1]));
     agreed := OPEN; jobs := JOBS; idle := false;
   end;
 end;
@@ -51,6 +53,7 @@ end;
 ruleset s: Shard do
   rule "a shard reports" said[s] = OPEN & agreed = OPEN ==> begin
     said[s] := most(FLAW = by_cursor ? cursor[s] : reached[s], FLAW = cells_unheeded ? 0 : floor);
+    said[s] := most(said[s], FLAW = counts_new_puts ? unput : inherited);
     if FLAW = choose_alone then known[s] := said[s]; end;
     if FLAW = unplanned_unheard & !planned(s) then known[s] := 0; end;
   end;
@@ -83,6 +86,8 @@ rule "the further producer rank lets a read go"
   & forall s: Shard do known[s] != OPEN & cursor[s] < known[s] end ==>
 begin floor := floor + 1; end;
 
+rule "the producers put" unput < READS ==> begin unput := unput + 1; end;
+
 rule "the next job begins" jobs > 0 ==> begin next_job(); end;
 
 ruleset cut: Read do
@@ -91,6 +96,7 @@ ruleset cut: Read do
     for s: Shard do cursor[s] := least(cursor[s], cut); reached[s] := least(reached[s], cut); end;
     for t: Read do if t >= cut then got[t] := unmade; end; end;
     floor := least(floor, cut); needed := least(needed, cut);
+    unput := least(unput, cut); inherited := least(inherited, cut);
     if agreed < OPEN & FLAW != rewind_unheeded then agreed := least(agreed, cut); end;
   end;
 end;

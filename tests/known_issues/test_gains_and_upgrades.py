@@ -17,9 +17,8 @@ from tests.runs import test_replay_across_the_upgrade as upgrade
 from tests.runs import test_weights_of_0_5_0 as rounded
 from tests.runs.stories import NORTH, SOUTH, globe, model, pair, put, read
 from tests.runs.test_edits import edit
-from tests.runs.test_half_planned_by_0_4_0 import EDITED, unpacked
+from tests.runs.test_half_planned_by_0_4_0 import unpacked
 from tests.runs.test_redecompose import resume
-from tests.runs.test_stored_weights import OVERRUN
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
 
@@ -107,18 +106,6 @@ def test_an_edit_after_half_the_replay_of_a_power_cut_of_0_4_0_changes_no_read(s
     power_cut.job(run := power_cut.unpacked(start_run), power_cut.TEXT, 30)
     got = outcome(power_cut.job, run, power_cut.DOUBLED, 40)
     promised(isinstance(got, ConfigError) or got == [20, 30], got)
-
-
-@open_bug("changeover/04")
-def test_a_half_made_read_keeps_the_weights_of_0_4_0_though_no_shard_has_a_plan(start_run):
-    run = edit(unpacked(start_run, "unplanned_edit"), EDITED)
-
-    def second_ranks_read():
-        run.up().join("land", grid=OVERRUN).close()
-        return choice.read(run, "sea", 1, 1)
-
-    got = outcome(second_ranks_read)
-    promised("would have both" in str(got) or got == [[], [25.71]], got)
 
 
 @open_bug("changeover/08")

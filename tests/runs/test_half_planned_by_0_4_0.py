@@ -79,6 +79,18 @@ def test_it_is_left_to_that_release_if_the_read_would_have_both_weights(start_ru
     assert cli("up", run.file, "--dir", run.dir).returncode == 0
 
 
+def test_so_is_a_half_made_read_of_which_an_edit_has_left_no_plan(start_run):
+    run = edit(unpacked(start_run, "unplanned_edit"), EDITED)
+    manifest = run.folder.manifest_file.read_bytes()
+    with pytest.raises(ConfigError, match=r"planned sea\.in for no rank.* would have both"):
+        run.up()
+    assert run.folder.manifest_file.read_bytes() == manifest
+    assert cli("rewind", "--dir", run.dir, "--to", "0").returncode == 0
+    with run.up().join("land", grid=OVERRUN) as link:
+        link.put("out", 0, {"x": np.ones(OVERRUN.shape)})
+    assert choice.read(run, "sea", 1, 1) == [[26], [26]]
+
+
 def test_it_goes_on_if_its_weights_were_right(start_run):
     assert choice.read(unpacked(start_run, "half_planned_well").up(), "sea", 1, 1) == [[], [12]]
 
@@ -93,7 +105,9 @@ def apart(monkeypatch):
 def test_brokers_refuse_its_gets_in_each_job_and_leave_the_format(start_run, apart):
     run = unpacked(start_run)
     for ends in (2, 0), (1, 1):
-        with pytest.raises(ConfigError, match=r"not for those on b1.* at t=0 would have both"):
+        with pytest.raises(
+            ConfigError, match=r"no stored plan for the ranks on b1.* at t=0 would have both"
+        ):
             choice.read(run.up(), "sea", *ends)
         run.down()
         assert run.folder.manifest().format == 3

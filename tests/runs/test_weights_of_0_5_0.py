@@ -163,10 +163,32 @@ def test_a_merges_parts_change_over_at_one_read(unpacked):
         assert not link.get("in", 5, timeout=60)["x"].count()
 
 
+@pytest.mark.parametrize("in_a_job_of_their_own", [False, True])
+def test_puts_before_the_agreement_do_not_move_it(
+    unpacked, tmp_path, monkeypatch, in_a_job_of_their_own
+):
+    cause = unplannable(tmp_path, monkeypatch)
+    link = put_what_was_lost(run := unpacked("merged_with_a_lag"))
+    with run.join("land", grid=DOUBLE) as land:
+        land.put("out", 5, {"x": np.ma.masked_equal([[0.0, 7]], 0), "q": np.ones((1, 2))})
+    if in_a_job_of_their_own:
+        link.close(), run.down()
+    cause.unlink()
+    with put_what_was_lost(run) if in_a_job_of_their_own else link as link:
+        assert slivers_by_part(link) == [[True] * 4] * 2
+        assert not link.get("in", 5, timeout=60)["x"].count()
+
+
+def unplannable(folder, monkeypatch):
+    """Gives the file that keeps one part from being planned."""
+    (cause := folder / "cause").touch()
+    (folder / "sitecustomize.py").write_text(UNPLANNABLE.format(cause))
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+    return cause
+
+
 def test_a_part_that_cannot_be_planned_fails_the_get_until_it_can(unpacked, tmp_path, monkeypatch):
-    (cause := tmp_path / "cause").touch()
-    (tmp_path / "sitecustomize.py").write_text(UNPLANNABLE.format(cause))
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    cause = unplannable(tmp_path, monkeypatch)
     with put_what_was_lost(unpacked("merged_with_a_lag")) as link:
         with pytest.raises(ConfigError, match="b cannot be planned"):
             link.get("in", 1, timeout=60)

@@ -104,7 +104,7 @@ class Changeovers:
         start = min(agreed_before, max([_first_new_read(parts[0], said), *earlier]))
         refusal = max(each.refusal for each in said)
         for each in said:
-            if each.unserved and (refusal or each.wanted < start):
+            if each.unserved and (refusal or each.lost_its_plan or each.wanted < start):
                 impasse = run.fence, refusal or each.unserved
                 return {name: replace(last, impasse=impasse) for name, last in lasts.items()}
         for part in parts:

@@ -2,6 +2,7 @@
 
 Producers kept steps only for the stored ones. They release nothing until the shard subscribes, and
 it neither does that nor serves a read until the changeover is agreed. So the report stays true.
+Ranks may put and close meanwhile, so it goes by what they had done before today's weights.
 """
 
 from collections.abc import Collection, Mapping
@@ -10,6 +11,7 @@ from typing import NamedTuple
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.state.rank_state import Cursor
 from gridlink.config.coupling import Coupling
+from gridlink.config.spec import ComponentSpec
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.succession import needs_in
 from gridlink.upgrade.weights import may_have_filled_cells
@@ -21,8 +23,8 @@ _GAINED = (
     "and put it back after a job that has gone past those steps."
 )
 _UNPLANNED = (
-    "was planned for only some ranks, and not for those on {shard}, with weights that this release "
-    "corrects. Its read at t={time} would have both. Nothing is lost. Go back before that read "
+    "has no stored plan for the ranks on {shard}, and was read with weights that this release may "
+    "correct. Its read at t={time} would have both. Nothing is lost. Go back before that read "
     "with `gridlink rewind`, or rename the input. Or, before any other input is read, run one more "
     "job with the earlier release, in which every rank gets this one."
 )
@@ -42,13 +44,12 @@ class Outgoing(NamedTuple):
 
 def kept_reads(epoch: ShardEpoch, coupling: Coupling) -> KeptReads:
     state, found = epoch.state, {}
-    checkpoint = epoch.view.components[coupling.consumer].checkpoint
+    checkpoint = state.checkpoints_at_loss.get(coupling.consumer, 0)
+    has_unlisted_puts = state.recovered and not (state.loss_traced or state.syncs_reads)
     for rank, member in state.members.get(coupling.producer, {}).items():
         stream = member.streams[coupling.input.output]
-        unput = coupling.first_from(stream.next)
-        if state.loss_traced:
-            unput = state.first_unmade(coupling, [rank])
-        elif state.recovered and not state.syncs_reads and coupling.checkpoint_every:
+        unput = coupling.first_from(stream.inherited)
+        if has_unlisted_puts and coupling.checkpoint_every:
             unput = max(unput, coupling.first_from(coupling.overdue_from(checkpoint)))
         if feed := stream.feeds.get(coupling.key):
             found[rank] = feed.floor, unput
@@ -81,8 +82,10 @@ def report(
     for rank in old.keys() | new.keys() if is_usable else old:
         member = epoch.state.members[coupling.consumer][rank]
         cursor, had, has = member.cursors[coupling.name], old.get(rank, set()), new.get(rank, set())
-        has_closed = cursor.finished == cursor.reached
-        unrecorded = cursor.reached + (0 if has_closed else cursor.every)
+        has_forgotten = cursor.inherited == m.ANY
+        unrecorded = cursor.reached + cursor.every if has_forgotten else cursor.inherited
+        if has_forgotten and not outgoing and epoch.state.recovered_in == len(epoch.state.rewinds):
+            found.lost_its_plan = keeps_its_weights(epoch.view.specs[coupling.consumer])
         forgotten = unput(had | has) if member.recovered else 0
         found.made = max(found.made, cursor.reached)
         found.perhaps_made = max(found.perhaps_made, unrecorded, forgotten)
@@ -96,6 +99,11 @@ def report(
         why = _GAINED if outgoing else _UNPLANNED.format(shard=epoch.shard, time=found.wanted)
         found.unserved = f"{coupling.key} {why}"
     return found
+
+
+def keeps_its_weights(consumer: ComponentSpec) -> bool:
+    """Whether a read that one of its ranks has made must never have other weights."""
+    return not consumer.checkpoint_every or (bool(consumer.outputs) and consumer.replay == "exact")
 
 
 def first_wanted(coupling: Coupling, checkpoint: int, cursor: Cursor) -> int:

@@ -19,6 +19,7 @@ from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze, thaw
 from gridlink.broker.storage.digest_log import Digests
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
 from gridlink.config.cuts import CANDIDATES, cut_period, cuts_apart
+from gridlink.plan.vectors_and_totals import todays_revision
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
@@ -50,8 +51,9 @@ def begin_epoch(
             state.recovered_in, state.checkpoints_at_loss = len(state.rewinds), {}
             if context.view.spec.recovers_together:
                 state.untraced, state.loss_traced = "unkept", False
+    state.go_by(todays_revision())
     state.follow(context.view.run.rewinds, context.view.couplings)
-    if state.recovered_in == len(state.rewinds) and not state.checkpoints_at_loss:
+    if (state.recovered or state.recovered_in >= 0) and not state.checkpoints_at_loss:
         names, records = context.view.spec.components, context.view.components
         state.checkpoints_at_loss = {name: records[name].checkpoint for name in names}
     state.cut_period = cut_period(context.view.spec)

@@ -100,6 +100,7 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
         if (forgotten := (stream.next - cut) // stream.period) > 0:
             stream.next -= forgotten * stream.period
             del stream.digests[-forgotten * len(UNCHECKED) :]
+        stream.inherited = min(stream.inherited, stream.next)
         for key, feed in stream.feeds.items():
             stream.feeds[key] = rewound(feed, couplings[key], cut)
     for name, cursor in member.cursors.items():
@@ -136,5 +137,6 @@ def _set_back(cursor: Cursor, read: int) -> None:
     cursor.offered, cursor.offered_to = min(cursor.offered, read), 0
     cursor.kept, cursor.unread = min(cursor.kept, read), min(cursor.unread, read)
     cursor.finished, cursor.reached = min(cursor.finished, read), min(cursor.reached, read)
+    cursor.inherited = min(cursor.inherited, read)
     if cursor.advance >= read:
         cursor.advance = 0

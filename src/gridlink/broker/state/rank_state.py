@@ -63,6 +63,8 @@ class OutputState(Struct):
     digests: bytearray = msgspec.field(default_factory=bytearray)
     """Of the last steps before `next`."""
     feeds: dict[str, Retention] = {}
+    inherited: int = 0
+    """The first put that was never made before today's weights."""
 
     def compare(self, time: int, digest: bytes) -> m.Outcome:
         start = len(self.digests) - (self.next - time) // self.period * DIGEST
@@ -88,6 +90,8 @@ class Cursor(Struct):
     """The first unread read when the rank last closed."""
     reached: int = 0
     """Earlier generations have made, or may have made, the read before this."""
+    inherited: int = 0
+    """The first read that cannot have had earlier weights; ANY if reads were forgotten."""
     in_doubt: bool = False
     """The get of the read before `unread` is not known to have returned."""
     offered: int = 0
@@ -181,6 +185,14 @@ class RankState(Struct):
     """The checkpoints that this life has taken, and does not know to be complete."""
     unwinding: bool = False
     """It closed while an exception was on its way through the model."""
+
+    def note_inherited(self) -> None:
+        """Before its first call under today's weights, so that no call moves their changeover."""
+        for stream in self.streams.values():
+            stream.inherited = stream.next
+        for cursor in self.cursors.values():
+            unrecorded = cursor.every * (cursor.finished != cursor.reached)
+            cursor.inherited = m.ANY if cursor.reach == m.ANY else cursor.reached + unrecorded
 
     def end_job(self) -> None:
         """Its close counts no more. It may live on, in another history."""

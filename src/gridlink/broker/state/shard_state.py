@@ -64,6 +64,8 @@ class ShardState(Struct):
     """Whether `lost` was given all the puts that each power cut took."""
     checkpoints_at_loss: dict[str, int] = {}
     """Each component's, as first seen after the last power cut. They bound the lost job's reads."""
+    revision: int = 0
+    """Of the weights, when an epoch last began."""
 
     @property
     def has_unknown_loss(self) -> bool:
@@ -132,6 +134,7 @@ class ShardState(Struct):
             member.recovered = self.recovered
             self.members.setdefault(entry.component, {})[entry.rank] = member
             self._connect(entry.component, member, {})
+            self._note_inherited(entry.component, entry.rank, member)
         if member.life != entry.attachment[0]:
             member.marks = ()
         member.life, member.generation, member.closed = entry.attachment[0], self.generation, False
@@ -156,6 +159,22 @@ class ShardState(Struct):
         for output, puts in () if rewinds else carryover.lost_puts().items():
             name = output_name(entry.component, entry.rank, output)
             self.lost[name] = puts | self.lost.get(name, {})
+        self._note_inherited(entry.component, entry.rank, member)
+
+    def go_by(self, revision: int) -> None:
+        """All that its ranks have done so far belongs to other revisions, if this one is new."""
+        for each in self.everyone() if revision != self.revision else ():
+            self._note_inherited(*each)
+        self.revision = revision
+
+    def _note_inherited(self, component: str, rank: int, member: RankState) -> None:
+        member.note_inherited()
+        self._inherit_lost(component, rank, member)
+
+    def _inherit_lost(self, component: str, rank: int, member: RankState) -> None:
+        for output, stream in member.streams.items():
+            if lost := self.lost.get(output_name(component, rank, output)):
+                stream.inherited = max(stream.inherited, max(lost) + stream.period)
 
     def put(self, member: RankState, put: m.Put, piece: Blob) -> m.Outcome:
         """The first saved bytes of a step stand."""
@@ -192,6 +211,8 @@ class ShardState(Struct):
         for name, puts in made.items():
             if lost := {time: each for time, each in puts.items() if time >= saved.get(name, 0)}:
                 self.lost[name] = self.lost.get(name, {}) | lost
+        for each in self.everyone():
+            self._inherit_lost(*each)
 
     def first_unmade(self, coupling: Coupling, ranks: Iterable[int]) -> int:
         """A read that none of their readers can have made, even before a power cut."""
@@ -347,7 +368,7 @@ class ShardState(Struct):
         for cut in rewinds[len(self.rewinds) :]:
             self.adopt(couplings)
             self.rewinds, self.stored, self.lost = (*self.rewinds, cut), True, {}
-            self.untraced = ""
+            self.untraced, self.checkpoints_at_loss = "", {}
             for component, _, member in self.everyone():
                 cuts.rewind(self.couplings, component, member, cut)
 

@@ -7,7 +7,7 @@ keep those, only that release can finish what it began.
 from collections.abc import Iterator
 from contextlib import suppress
 
-from gridlink.broker.planning.weights_report import first_wanted
+from gridlink.broker.planning.weights_report import first_wanted, keeps_its_weights
 from gridlink.broker.state.rank_state import Cursor
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
@@ -33,13 +33,17 @@ def refuse_half_planned(run: RunSpec, folder: RunFolder, cut: int | None = None)
     if mixed:
         raise ConfigError(
             f"The last job in {folder.path} had planned {mixed} "
-            "weights that this release corrects, so a read would have both. Run one more job with "
-            "the earlier release, in which every rank gets that input, or rename the input."
+            "weights that this release may correct, so a read would have both. Nothing has "
+            "changed. Run one more job with the earlier release, in which every rank gets that "
+            "input, and end it with `gridlink down`. Or begin again, with `gridlink rewind --to 0`."
         )
 
 
 def _mixed(stored_run: StoredRun, run: RunSpec, cut: int | None) -> Iterator[str]:
     view, planners = stored_run.view, stored_run.planners()
+    cuts = [] if cut is None else [cut]
+    if all(each.generation < view.run.fence for each in view.placements.values()):
+        cuts += view.run.rewinds[-1:] if view.run.fenced_by == "rewind" else ()
     for key in sorted(view.couplings.keys() & couplings(run.components).keys()):
         shards = view.components[view.couplings[key].consumer].shards.keys()
         if key in planners and not (view.sealed(view.couplings[key]) and shards - planners[key]):
@@ -49,20 +53,36 @@ def _mixed(stored_run: StoredRun, run: RunSpec, cut: int | None) -> Iterator[str
             if cut is not None:
                 stored_run.rewind(cut)
         coupling = view.couplings[key]
-        unmade = ANY if cut is None else coupling.first_after(cut)
+        unmade = min(map(coupling.first_after, cuts), default=ANY)
+        unplanned = shards - planners.get(key, set())
+        if any(_lost_its_plan(stored_run, coupling, shard, unmade) for shard in unplanned):
+            yield f"{key} for only some ranks, or lost its plan in a power cut, and read it with"
         with suppress(ConfigError):  # The brokers say what cannot be planned.
             if key not in planners:
-                if _repeats_a_read(stored_run, coupling) and _is_corrected(stored_run, coupling):
+                if _repeats_a_read(stored_run, coupling) and _may_differ(stored_run, coupling):
                     yield f"{key} for no rank, and some have made reads with"
             elif _would_mix(stored_run, coupling, unmade):
                 yield f"{key} for only some ranks, with"
 
 
+def _lost_its_plan(stored_run: StoredRun, coupling: Coupling, shard: str, unmade: int) -> bool:
+    """Whether a power cut may have taken it, with reads that must keep their weights."""
+    view, state, consumer = stored_run.view, stored_run.states.get(shard), coupling.consumer
+    begins = view.components[consumer].checkpoint if coupling.checkpoint_every else 0
+    is_at_stake = keeps_its_weights(view.specs[consumer]) and coupling.first_after(begins) < unmade
+    if not (is_at_stake and view.sealed(coupling)) or view.placements[shard].lost:
+        return False
+    if state is None or (view.placements[shard].closed_at == NEVER and not state.syncs_reads):
+        return True
+    cursors = (each.cursors[coupling.name] for each in state.members.get(consumer, {}).values())
+    return state.recovered_in == len(state.rewinds) and all(each.reach == ANY for each in cursors)
+
+
 def _repeats_a_read(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Whether a rank has yet to make one that another has made, or must replay one exactly."""
     view, consumer = stored_run.view, coupling.consumer
-    spec, checkpoint = view.specs[consumer], view.components[consumer].checkpoint
-    if coupling.checkpoint_every and not (spec.outputs and spec.replay == "exact"):
+    checkpoint = view.components[consumer].checkpoint
+    if not keeps_its_weights(view.specs[consumer]):
         return False
     cursors = [
         c for rank in stored_run.ranks_of(consumer) if (c := rank.cursors.get(coupling.name))
@@ -74,13 +94,17 @@ def _repeats_a_read(stored_run: StoredRun, coupling: Coupling) -> bool:
     return any(first_wanted(coupling, checkpoint, each) < made for each in cursors)
 
 
-def _is_corrected(stored_run: StoredRun, coupling: Coupling) -> bool:
+def _may_differ(stored_run: StoredRun, coupling: Coupling) -> bool:
+    """Of earlier weights, only those that 0.5.0 computed from the cells can be made again."""
+    record, manifest = stored_run.view.components[coupling.consumer], stored_run.folder.manifest()
+    if coupling.input.weights or manifest.left_by_0_4 or record.was_edited_earlier(coupling.name):
+        return True
     ends = (coupling.producer, coupling.output.grid), (coupling.consumer, coupling.input.grid)
     sources, targets = (
         [rank.grids[grid] for rank in last_ranks(stored_run, name).values() if grid in rank.grids]
         for name, grid in ends
     )
-    return bool(sources and targets) and moves_edges(coupling, as_owned(sources), as_owned(targets))
+    return not (sources and targets) or moves_edges(coupling, as_owned(sources), as_owned(targets))
 
 
 def _would_mix(stored_run: StoredRun, coupling: Coupling, unmade: int) -> bool:

@@ -205,6 +205,8 @@ class ReportWeights(Message):
     """The first read that any of its ranks may still need."""
     unserved: str = ""
     """Why it has no plan for the reads before the changeover, if it has none."""
+    lost_its_plan: bool = False
+    """Whether a power cut may have taken the plan of reads that must keep their weights."""
 
 
 class GuestsWired(Message):
