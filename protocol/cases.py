@@ -61,6 +61,12 @@ CASES = [
     flaw("together", "stale_cut", "restart file"),
     Case("changeover", "changeover", "HALF_PLANNED=false"),
     Case("changeover", "half_planned", "HALF_PLANNED=true"),
+    # Losing both holders
+    Case("both_lost", "both_lost", "FAULTS=4"),
+    flaw("both_lost", "replace_the_silent", LOST),
+    flaw("both_lost", "roll_back_early", LOST),
+    flaw("both_lost", "no_fence", LOST),
+    flaw("both_lost", "uncompared_replay", TWO_VERSIONS),
     # Rule 1
     flaw("put", "overwrite", TWO_VERSIONS),
     flaw("put", "direct_repeat", TWO_VERSIONS),
