@@ -9,10 +9,10 @@ from typing import Protocol
 
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.files import cf, cice, esmf, fms, maps, mpas, oasis, scrip, ugrid
 from gridlink.grids.files.angles import read_angle
 from gridlink.grids.files.assemble import G, GridClass, assemble
 from gridlink.grids.files.coordinates import Survey
+from gridlink.grids.files.formats import cf, cice, esmf, fms, maps, mpas, oasis, scrip, ugrid
 from gridlink.grids.files.masks import named_mask
 from gridlink.grids.files.netcdf import File, listing, open_file
 from gridlink.grids.files.options import Format, Options, parse_options

@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Ints
+from gridlink.grids.files.formats.scrip import grid_shape
 from gridlink.grids.files.masks import flags
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
@@ -14,7 +15,6 @@ from gridlink.grids.files.outline import (
     per_cell,
     table_shape,
 )
-from gridlink.grids.files.scrip import grid_shape
 from gridlink.grids.files.units import in_degrees, steradians
 
 OPTIONS = ()

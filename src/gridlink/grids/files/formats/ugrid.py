@@ -6,8 +6,8 @@ import numpy as np
 
 from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files import dual, rotated
-from gridlink.grids.files.cf import own_area
 from gridlink.grids.files.coordinates import Survey
+from gridlink.grids.files.formats.cf import own_area
 from gridlink.grids.files.masks import implied_mask
 from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options

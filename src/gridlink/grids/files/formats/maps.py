@@ -1,6 +1,6 @@
 """The two grids inside a map file of SCRIP, ESMF or TempestRemap."""
 
-from gridlink.grids.files import scrip
+from gridlink.grids.files.formats import scrip
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline
