@@ -111,9 +111,26 @@ def is_short(degrees: Floats) -> Bools:
 
 
 def is_rounded(degrees: Floats) -> Bools:
-    """Whether they look rounded to 32 bits, at any turn."""
+    """Whether they look as if they came from 32-bit numbers. Between others, no edge ever moves.
+
+    A 32-bit number ends in 29 zero bits, and one half way between two in 27. One that was in
+    radians may have changed its last bits on the way. Near 0, any error is only round-off.
+    """
     least = degrees - whole_turns(degrees)
-    return np.asarray((least == least.astype("f4")) & ~is_short(least))
+    in_degrees = least.view(np.int64) & (2**27 - 1) == 0
+    in_radians = (degrees * (np.pi / 180)).view(np.int64) + 2 & (2**29 - 1) <= 4
+    found: Bools = in_degrees | in_radians
+    if found.any():
+        found &= (np.abs(least) > 2**24 * ROUND_OFF) & ~is_short(degrees)
+    return found
+
+
+def rounding_of(lines: tuple[Floats, ...], rounding: float) -> float:
+    """How far rounding may part these lattices' lines: not at all, if they are exact.
+
+    One number may look rounded by chance, so an axis goes by most of those that could show it.
+    """
+    return rounding * any(2 * is_rounded(x).sum() > (~is_short(x)).sum() for x in lines)
 
 
 def onto(values: Floats, low: Floats, high: Floats, most: Floats | float) -> Floats:
@@ -141,7 +158,8 @@ def leeway_of_edges(lines: Floats, rounding: float) -> Floats:
 def closed(lon: Floats, rounding: float) -> Floats:
     """A target's edges, of which any that is a turn from the first but for rounding is just so."""
     turn = np.full(len(lon), 360.0)
-    return onto(lon, lon[0] - turn, lon[0] + turn, leeway_of_edges(lon, rounding))
+    most = leeway_of_edges(lon, rounding_of((lon,), rounding))
+    return onto(lon, lon[0] - turn, lon[0] + turn, most)
 
 
 def middles(edges: Floats) -> Floats:

@@ -99,9 +99,10 @@ def _demands(
 ) -> list[_Demand]:
     known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
     demands, ring = [], target
-    if closes_seam(coupling) and not target.rectilinear:
+    if closes_seam(coupling):
         others = (each.grids[coupling.input.grid] for each in fellows)
-        ring = closed(target, as_owned([*others, *shares.values()]))
+        around = target if target.rectilinear else as_owned([*others, *shares.values()])
+        ring = closed(target, around)
     for field_group in field_groups(coupling):
         if field_group.budget:
             totals = _totals(coupling, field_group, sources, BUDGET_RANK in shares)

@@ -82,9 +82,20 @@ static void overlap_polygons(const Polygon *p, const Window *w, Overlap sum, Ove
 
 static double width_of(const Polygon *p) { return 4 * area_of(p) / perimeter_of(p); }
 
+/* A polygon's corners as given, and for each whether it came from 32-bit numbers. */
+typedef struct { const Vec *at; const char *rounded; int n; } Given;
+
+static int is_rounded(Vec corner, Given given) {
+    for (int i = 0; i < given.n; i++)
+        if (given.rounded[i] && is_same(given.at[i], corner)) return 1;
+    return 0;
+}
+
 /* The window, with each corner on any of p's from which only rounding parts it: see edges.onto.
  * The result is w itself, or else `moved`. */
-static const Window *onto(const Window *w, const Polygon *p, double rounding, Window *moved) {
+static const Window *onto(const Window *w, Given ours, const Polygon *p, Given theirs,
+                          double rounding, Window *moved) {
+    if (!memchr(ours.rounded, 1, ours.n) && !memchr(theirs.rounded, 1, theirs.n)) return w;
     Vec corners[MAX_CORNERS];
     int moves = 0;
     for (int i = 0; i < w->shape.n; i++) {
@@ -96,6 +107,7 @@ static const Window *onto(const Window *w, const Polygon *p, double rounding, Wi
         }
         double apart = sqrt(least);
         if (apart > ROUND_OFF * RADIAN && apart <= rounding * RADIAN &&
+            (is_rounded(corners[i], ours) || is_rounded(nearest, theirs)) &&
             apart <= lesser(width_of(p) / 1000, width_of(&w->shape) / 100))
             corners[i] = nearest, moves++;
     }
@@ -106,16 +118,17 @@ static const Window *onto(const Window *w, const Polygon *p, double rounding, Wi
 }
 
 static PyObject *polygons(PyObject *self, PyObject *args) {
-    Py_buffer b[4];
+    Py_buffer b[6];
     int k, m;
     double rounding;
     Overlaps found = {0};
-    if (!PyArg_ParseTuple(args, "y*iy*iy*y*pd", b, &k, b + 1, &m, b + 2, b + 3, &found.moments,
-                          &rounding))
+    if (!PyArg_ParseTuple(args, "y*iy*y*y*iy*y*pd", b, &k, b + 4, b + 2, b + 1, &m, b + 5, b + 3,
+                          &found.moments, &rounding))
         return NULL;
     const Vec *subjects = b[0].buf, *windows = b[1].buf;
     const int64_t *first = b[2].buf, *second = b[3].buf;
-    int fits = k > 0 && k <= MAX_CORNERS && m > 0 && m <= MAX_CORNERS && b[2].len == b[3].len;
+    int fits = k > 0 && k <= MAX_CORNERS && m > 0 && m <= MAX_CORNERS && b[2].len == b[3].len &&
+               b[4].len == COUNT(b[0], Vec) && b[5].len == COUNT(b[1], Vec);
     Py_BEGIN_ALLOW_THREADS
     Polygon subject;
     Window window, moved;
@@ -123,16 +136,18 @@ static PyObject *polygons(PyObject *self, PyObject *args) {
         fits = first[i] >= 0 && first[i] < COUNT(b[0], Vec) / k && second[i] >= 0 &&
                second[i] < COUNT(b[1], Vec) / m;
         if (!fits) break;
-        if (!i || first[i] != first[i - 1]) load(&subject, subjects + first[i] * k, k);
+        Given theirs = {subjects + first[i] * k, (const char *)b[4].buf + first[i] * k, k};
+        Given ours = {windows + second[i] * m, (const char *)b[5].buf + second[i] * m, m};
+        if (!i || first[i] != first[i - 1]) load(&subject, theirs.at, k);
         if (!i || second[i] != second[i - 1]) {
-            load(&window.shape, windows + second[i] * m, m);
+            load(&window.shape, ours.at, m);
             open_window(&window);
         }
-        const Window *fitted = onto(&window, &subject, rounding, &moved);
+        const Window *fitted = onto(&window, ours, &subject, theirs, rounding, &moved);
         overlap_polygons(&subject, fitted, (Overlap){first[i], second[i]}, &found);
     }
     Py_END_ALLOW_THREADS
-    return as_bytes(&found.list, finish(fits, b, 4));
+    return as_bytes(&found.list, finish(fits, b, 6));
 }
 
 /* ---- Polygons against a rectilinear grid ----

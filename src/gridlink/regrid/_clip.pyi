@@ -3,9 +3,11 @@ from gridlink.grids.arrays import Floats, Ints
 def polygons(
     subjects: Floats,
     subject_corners: int,
+    subjects_rounded: bytes,
+    subject: Ints,
     windows: Floats,
     window_corners: int,
-    subject: Ints,
+    windows_rounded: bytes,
     window: Ints,
     moments: bool,
     rounding: float,

@@ -16,6 +16,17 @@ Sides = Callable[[Floats, Floats], tuple[Floats, Floats]]
 """Of some lines, the two that lie on either side of each corner's longitude or latitude."""
 
 
+def rounded_corners(cells: Cells) -> Bools:
+    return edges.is_rounded(cells.lon) | edges.is_rounded(cells.lat)
+
+
+def rounded_sides(boxes: Floats) -> Bools:
+    """A row's boxes all have its latitudes, so those may speak for its meridians too."""
+    found = edges.is_rounded(boxes)
+    found[:, :2] |= found[:, 2:3] | found[:, 3:]
+    return found
+
+
 def aligned(
     cells: Cells, lines: tuple[Floats, Floats], sides: Sides, rounding: float, are_targets: bool
 ) -> tuple[Floats, Floats]:
@@ -63,10 +74,14 @@ def _is_copy(rounded: Floats, exact: Floats) -> Bools:
 def closed(cells: Cells, around: Cells) -> Cells:
     """A target's cells, with each corner that is a turn east of another but for rounding just so.
 
+    An exact ring is closed only where it overlaps by that little, so that a total counts once.
     `around` has at least those cells of the grid that touch these.
     """
     if cells.rectilinear:
-        return cells
+        within = cells.lon.clip(cells.lon[0] - 360, cells.lon[0] + 360)
+        apart, most = np.abs(within - cells.lon), edges.leeway_of_edges(cells.lon, edges.LAST_BIT)
+        moves = (apart > edges.ROUND_OFF) & (apart <= most)
+        return structs.replace(cells, lon=np.where(moves, within, cells.lon))
     last = cells.lon[cells.mask].max(initial=-np.inf)
     again = around.mask[:, None] & (around.lon + 360 <= last + edges.LAST_BIT)
     seam = np.unique(around.lat[again] + 1j * (around.lon[again] + 360))  # By latitude first.
@@ -77,5 +92,6 @@ def closed(cells: Cells, around: Cells) -> Cells:
     own, lon = cells.lat[at] + 1j * cells.lon[at], cells.lon.copy()
     other = seam[np.searchsorted(seam[:-1], own - 1j * most)]
     apart = np.abs(other - own)
+    most *= (other.imag < own.imag) | edges.is_rounded(own.imag) | edges.is_rounded(other.imag)
     lon[at] = np.where((apart > edges.ROUND_OFF) & (apart <= most), other.imag, own.imag)
     return structs.replace(cells, lon=lon)

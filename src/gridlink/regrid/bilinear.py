@@ -40,6 +40,15 @@ def interpolate(source: Cells, target: Cells, overlaps: Rows) -> Rows:
     )
 
 
+def _rounding(cells: Cells) -> Floats:
+    """How far each cell's centre may be from its true place."""
+    lines = (cells.lon, cells.lat, cells.lon_centres, cells.lat_centres)
+    given = tuple(each for each in lines if each is not None)
+    if cells.rectilinear:
+        return np.broadcast_to(edges.rounding_of(given, edges.LAST_BIT), len(cells))
+    return np.asarray(edges.LAST_BIT * edges.is_rounded(np.column_stack(given)).any(axis=1))
+
+
 def _on_lattice(source: Cells, target: Cells) -> _Entries:
     """Linear in longitude and latitude. On a global grid it carries on over the poles."""
     lon, lat = target.centres()
@@ -63,9 +72,10 @@ def _on_lattice(source: Cells, target: Cells) -> _Entries:
             lat_line = np.insert(lat_line, at, 2 * pole - lat_line[end])
             rows, shift = np.insert(rows, at, rows[end]), np.insert(shift, at, 180)
 
-    row, down = _bracket(lat_line, lat)
+    most = np.maximum(_rounding(target), _rounding(source)[:1].sum())
+    row, down = _bracket(lat_line, lat, most)
     lon = lon[:, None] + shift[row]
-    column, across = _bracket(lon_line, lon - 360 * np.round((lon - middle) / 360))
+    column, across = _bracket(lon_line, lon - 360 * np.round((lon - middle) / 360), most[:, None])
     wanted = (rows[row][..., None] * len(original) + columns[column]).ravel()
 
     source_row, source_column = source.rows_and_columns()
@@ -76,11 +86,11 @@ def _on_lattice(source: Cells, target: Cells) -> _Entries:
     return np.flatnonzero(present) // 4, order[place[present]], weight[present]
 
 
-def _bracket(line: Floats, x: Floats) -> tuple[Ints, Floats]:
+def _bracket(line: Floats, x: Floats, most: Floats) -> tuple[Ints, Floats]:
     """The two ascending values round each x, and their shares. Beyond the ends, the end has all."""
     low = np.clip(np.searchsorted(line, x, "right") - 1, 0, len(line) - 1)
     high = np.minimum(low + 1, len(line) - 1)
-    x, gap = edges.onto(x, line[low], line[high], edges.LAST_BIT), line[high] - line[low]
+    x, gap = edges.onto(x, line[low], line[high], most), line[high] - line[low]
     share = np.clip((x - line[low]) / np.where(gap > 0, gap, np.inf), 0, 1)
     return np.stack([low, high], axis=-1), np.stack([1 - share, share], axis=-1)
 
@@ -124,6 +134,9 @@ def _on_centres(source: Cells, target: Cells) -> _Entries:
     cell = np.flatnonzero(degrees <= edges.LAST_BIT)
     place = np.searchsorted(source.index, index[cell])
     on = np.radians(degrees[cell]) <= np.sqrt(source.area()[place]) / 1000
+    places, each = np.unique(place, return_inverse=True)
+    most = np.maximum(_rounding(target.take(cell)), _rounding(source.take(places))[each])
+    on &= degrees[cell] <= np.maximum(most, np.degrees(_NEGLIGIBLE))
     return cell[on], place[on], np.ones(on.sum())
 
 

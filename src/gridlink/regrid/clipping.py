@@ -12,7 +12,7 @@ from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.grids.search import BoxTree, enclose
 from gridlink.regrid import _clip
-from gridlink.regrid.alignment import aligned
+from gridlink.regrid.alignment import aligned, rounded_corners, rounded_sides
 from gridlink.regrid.rows import Rows, collect, combine
 
 OVERLAP = [("first", "i8"), ("second", "i8"), ("area", "f8"), ("moment", "f8", 3)]
@@ -70,6 +70,7 @@ def _against_polygons(
     by_source = len(source) > len(target)
     many, few = (source, target) if by_source else (target, source)
     known, extents = np.empty((*few.lon.shape, 3)), np.empty((len(few), 2, 3))
+    rounded = rounded_corners(few).tobytes()
 
     def prepare(batch: slice) -> None:
         known[batch] = _corners(few, batch)
@@ -81,10 +82,9 @@ def _against_polygons(
     def work(batch: slice) -> _Overlaps:
         corners = _corners(many, batch)
         asked, met = tree.meeting(enclose(corners))
-        if by_source:
-            sides = (corners, corners.shape[1], known, known.shape[1], asked, met)
-        else:
-            sides = (known, known.shape[1], corners, corners.shape[1], met, asked)
+        ours = corners, corners.shape[1], rounded_corners(many.take(batch)).tobytes(), asked
+        theirs = known, known.shape[1], rounded, met
+        sides = (*ours, *theirs) if by_source else (*theirs, *ours)
         records = _records(_clip.polygons(*sides, moments, rounding), moments)
         first, second = (batch.start, 0) if by_source else (0, batch.start)
         there, here = records["first"] + first, records["second"] + second
@@ -99,6 +99,7 @@ def _between_boxes(
     source: Cells, target: Cells, moments: bool, rounding: float
 ) -> Callable[[slice], _Overlaps]:
     sources, targets = source.boxes(), target.boxes()
+    is_rounded = edges.is_rounded(sources).any(axis=1)
     if source.rectilinear:
         column = source.rows_and_columns()[1]
         sources[:, :2] = np.stack(edges.source_columns(source.lon), axis=1)[column]
@@ -110,8 +111,11 @@ def _between_boxes(
     def work(batch: slice) -> _Overlaps:
         asked, met, ours, theirs = index.meeting(targets[batch])
         low, high = theirs[:, [0, 0, 2, 2]], theirs[:, [1, 1, 3, 3]]
-        most = edges.leeway((ours[:, 1::2] - ours[:, ::2]).repeat(2, axis=1), rounding)
-        common = edges.onto(ours, low, high, most).clip(low, high)
+        there, here = is_rounded[met, None], rounded_sides(targets[batch])
+        if there.any() or here.any():
+            most = _leeway_of_sides(target.take(batch), rounding)[asked]
+            ours = edges.onto(ours, low, high, most * (there | here[asked]))
+        common = ours.clip(low, high)
         real = (common[:, 1::2] - common[:, ::2] > edges.ROUND_OFF).all(axis=1)
         records = np.zeros(real.sum(), OVERLAP)
         records["area"] = boxes.area(common[real])
@@ -120,6 +124,17 @@ def _between_boxes(
         return _Overlaps(met[real], asked[real] + batch.start, records)
 
     return work
+
+
+def _leeway_of_sides(cells: Cells, rounding: float) -> Floats:
+    if not cells.rectilinear:
+        return edges.leeway(np.diff(cells.boxes())[:, [0, 0, 2, 2]], rounding)
+    row, column = cells.rows_and_columns()
+    found = []
+    for lines, at in (cells.lon, column), (cells.lat, row):
+        most, falls = edges.leeway_of_edges(lines, rounding), lines[1] < lines[0]
+        found += [most[at + falls], most[at + 1 - falls]]
+    return np.stack(found, axis=1)
 
 
 def _against_boxes(

@@ -28,6 +28,7 @@ def conservative(source: Cells, target: Cells, moments: bool, rounding: float) -
 
 def _along_latitude(source: Cells, target: Cells, rounding: float) -> Rows:
     south, north = edges.intervals(target.lat)
+    rounding = edges.rounding_of((source.lat, target.lat), rounding)
     row, other, low, high = _overlaps(*edges.intervals(source.lat), target.lat, rounding)
     whole = edges.band(south, north)[row]
     moments = edges.upward(low, high) / whole[:, None]
@@ -47,6 +48,7 @@ def _overlaps_round(
 ) -> tuple[Ints, Ints, Floats, Floats]:
     """As `_overlaps`, for longitude edges: the source's are tried at every turn that may fit."""
     low, high = edges.source_columns(source)
+    rounding = edges.rounding_of((source, target), rounding)
     target = edges.closed(target, rounding)
     turns = range(
         int((target.min() - high.max()) // 360), int((target.max() - low.min()) // 360) + 1
@@ -73,14 +75,31 @@ def _overlaps(
     last = np.searchsorted(low[order], target_high - edges.ROUND_OFF)
     target, step = spread(np.maximum(last - first, 0))
     source = order[first[target] + step]
-    sides = np.stack([target, target + 1])
-    most = edges.leeway_of_edges(lines, rounding)
-    moved = edges.onto(lines[sides], low[source], high[source], most[sides])
-    begin, end = moved.min(axis=0), moved.max(axis=0)
+    begin, end = sides = np.stack([target_low[target], target_high[target]])
+    if rounding:
+        begin, end = _stretched(sides, np.stack([low[source], high[source]]), lines, rounding)
     begin = np.where(low[source] > begin + edges.ROUND_OFF, low[source], begin)
     end = np.where(high[source] < end - edges.ROUND_OFF, high[source], end)
-    real = end > begin
+    real = end - begin > edges.ROUND_OFF
     return target[real], source[real], begin[real], end[real]
+
+
+def _stretched(sides: Floats, ends: Floats, lines: Floats, rounding: float) -> Floats:
+    """The targets' sides, as they lie if each line goes onto a source's end that it nearly meets.
+
+    The lines between move in proportion, so that no fine cell bears a coarse source's rounding
+    alone. But the seam stays, so that its two sides fit.
+    """
+    rising = np.sort(lines)
+    nearest = np.searchsorted(edges.middles(rising), ends)
+    line, most = rising[nearest], edges.leeway_of_edges(rising, rounding)[nearest]
+    places = np.where(edges.onto(line, ends[0], ends[1], most) == ends, line, ends)
+    seam = lines[0] + (sides.mean(axis=0) - lines[0]) // 360 * 360
+    low, high = within = places.clip(seam, seam + 360)
+    down, up = (ends - places) * (np.abs(within - places) <= rounding)
+    away = np.stack([sides - low, high - sides]) / np.maximum(high - low, rounding)
+    of_low, of_high = 1 - away.clip(0, 1)
+    return np.asarray(sides + (down * of_low + up * of_high))
 
 
 def _pairs(

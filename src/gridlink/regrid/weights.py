@@ -30,8 +30,8 @@ def weights(
     unmasked cell within `reach` of that target cell.
 
     Against each source, a target's edges or corners are moved onto the source's, if they are within
-    `rounding` degrees of them. So single precision leaves no slivers, and each source is still
-    shared out whole. A row's sum then differs from the covered share by that rounding.
+    `rounding` degrees of them and either came from 32-bit numbers. So those leave no slivers, and
+    each source is still shared out whole. A row's sum is then off by that rounding.
 
     With `copies`, equal grids copy even where they overlap themselves by rounding. Such rows do not
     conserve by `source_area`, which leaves that overlap out.
