@@ -7,6 +7,7 @@ from gridlink.config.spec import ReadField
 from gridlink.grids.edges import ROUND_OFF
 from gridlink.grids.grid import Grid
 from gridlink.regrid.weights import weights
+from tests.grids.gridfiles import quads
 from tests.grids.shapes import delivered
 from tests.plan.exchange import couple
 from tests.plan.test_rounding_between_kinds import TOTAL
@@ -54,14 +55,26 @@ def test_a_ring_that_misses_a_turn_keeps_its_cells_and_counts_a_total_once(their
 
 @pytest.mark.parametrize("types", [("f4", "f8"), ("f8", "f4")], ids="-".join)
 @pytest.mark.parametrize("way", [1, -1])
-def test_the_fine_cells_of_a_lattice_share_their_sources_rounding(types, way):
+@pytest.mark.parametrize("kind", ["lattice", "boxes"])
+def test_the_fine_cells_of_a_lattice_share_their_sources_rounding(types, way, kind):
     lines = (300 + 0.02 * np.arange(136))[::way]
-    source = Grid.rectilinear(lines[::45].astype(types[0]), [0, 1])
+    source = KINDS[kind](lines[::45].astype(types[0]), [0, 1], mask=None)
     target = Grid.rectilinear(lines.astype(types[1]), [0, 1])
     rows = weights("conservative", source.cells(), target.cells())
     assert rows.sources.tolist() == (np.arange(135) // 45).tolist()
     np.testing.assert_allclose(rows.sums(), 1, np.spacing(np.float32(300)) / 0.9)
     np.testing.assert_allclose(delivered(rows, source, target), source.area.ravel(), 1e-13)
+
+
+@pytest.mark.parametrize("kind", ["lattice", "boxes"])
+def test_an_exact_corner_that_rounds_to_a_line_by_chance_stays(kind):
+    lines = np.array([[280], [45]]) + 0.1 * np.arange(-3, 7)
+    x, y = np.meshgrid(*[0.003 * np.arange(1, 120)] * 2)
+    turned = 280 + 45j + (x + 1j * y) * np.exp(0.3j)
+    target = Grid.polygons(quads(turned.real), quads(turned.imag))
+    source = KINDS[kind](*lines.astype("f4"), mask=None)
+    found, _ = read(couple(normalize="cell"), source, target, np.ones(source.size))
+    np.testing.assert_allclose(found, 1, ROUND_OFF / 0.003)
 
 
 def from_radians(lines):

@@ -1,4 +1,4 @@
-"""Polygons' corners that lie on a box's side, or on their own ring's seam, but for rounding.
+"""Corners and lines that lie on a box's side, or on their own ring's seam, but for rounding.
 
 Each corner is judged by itself, so all the cells that have it agree, and they still fit together.
 """
@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import structs
 
 from gridlink.grids import edges, polygons
-from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
 
 Sides = Callable[[Floats, Floats], tuple[Floats, Floats]]
@@ -20,11 +20,47 @@ def rounded_corners(cells: Cells) -> Bools:
     return edges.is_rounded(cells.lon) | edges.is_rounded(cells.lat)
 
 
-def rounded_sides(boxes: Floats) -> Bools:
-    """A row's boxes all have its latitudes, so those may speak for its meridians too."""
-    found = edges.is_rounded(boxes)
-    found[:, :2] |= found[:, 2:3] | found[:, 3:]
-    return found
+def fitted(
+    target: Cells, places: Ints, ours: Floats, theirs: Floats, is_rounded: Bools, rounding: float
+) -> Floats:
+    """The boxes of the targets at these places, as they lie against one source's box each.
+
+    `is_rounded` is said of the sources. A target's side goes only by what both its cells know.
+    """
+    own, found = target.boxes().T, ours.T.copy()
+    for at, lines in (slice(0, 2), target.lon), (slice(2, 4), target.lat):
+        sides, ends = found[at], theirs.T[at]
+        if not target.rectilinear:
+            marks = edges.is_rounded(own[at])
+            if lines is target.lon:
+                marks |= edges.is_rounded(own[2:]).any(axis=0)
+            if (may := is_rounded | marks.take(places, axis=1)).any():
+                most = may * edges.leeway(np.diff(own[at], axis=0)[0], rounding)[places]
+                low, high = ends.copy()
+                sides[:] = edges.onto(sides, low, high, most)
+        elif rounding and (may := is_rounded | bool(edges.rounding_of((lines,), rounding))).any():
+            turn = edges.whole_turns(sides[0] - own[at][0][places])
+            given = sides - turn
+            sides += may * (stretched(given, ends.copy() - turn, lines, rounding) - given)
+    return found.T
+
+
+def stretched(sides: Floats, ends: Floats, lines: Floats, rounding: float) -> Floats:
+    """The targets' sides, as they lie if each line goes onto a source's end that it nearly meets.
+
+    The lines between move in proportion, so that no fine cell bears a coarse source's rounding
+    alone. But the seam stays, so that its two sides fit.
+    """
+    rising = np.sort(lines)
+    nearest = np.searchsorted(edges.middles(rising), ends)
+    line, most = rising[nearest], edges.leeway_of_edges(rising, rounding)[nearest]
+    places = np.where(edges.onto(line, ends[0], ends[1], most) == ends, line, ends)
+    seam = lines[0] + 360 * np.floor((sides.mean(axis=0) - lines[0]) / 360)
+    low, high = within = places.clip(seam, seam + 360)
+    down, up = (ends - places) * (np.abs(within - places) <= rounding)
+    away = np.stack([sides - low, high - sides]) / np.maximum(high - low, rounding)
+    of_low, of_high = 1 - away.clip(0, 1)
+    return np.asarray(sides + (down * of_low + up * of_high))
 
 
 def aligned(
@@ -36,7 +72,7 @@ def aligned(
     corners' bounds: no line outside those cuts it, so it is shared out whole.
     """
     own, table = (cells.lon, cells.lat), cells.measures.table
-    lon, lat = (_onto_lines(cells, axis, lines[axis], sides, rounding) for axis in (0, 1))
+    lon, lat = (_onto_lines(cells, n, lines[n], sides, rounding, are_targets) for n in (0, 1))
     if lon is not cells.lon or lat is not cells.lat:
         moved, table = ((lon != cells.lon) | (lat != cells.lat)).any(axis=1), table.copy()
         measures = polygons.measure(lon[moved], lat[moved])
@@ -46,7 +82,9 @@ def aligned(
     return polygons.vectors(*own), table
 
 
-def _onto_lines(cells: Cells, axis: int, lines: Floats, sides: Sides, rounding: float) -> Floats:
+def _onto_lines(
+    cells: Cells, axis: int, lines: Floats, sides: Sides, rounding: float, are_targets: bool
+) -> Floats:
     """A corner moves only if it is a line's 32-bit copy, or the line is its copy.
 
     An ocean's corners may scatter round whole degrees. Those stay, and its fractions stay exact.
@@ -60,8 +98,22 @@ def _onto_lines(cells: Cells, axis: int, lines: Floats, sides: Sides, rounding: 
     line = edges.onto(own, low + turn, high + turn, np.minimum(rounding, width / 100))
     near = np.nonzero(line != own)
     ours, theirs = own[near], line[near]
-    line[near] = np.where(_is_copy(ours, theirs) | _is_copy(theirs, ours), theirs, ours)
+    is_original = _is_copy(theirs, ours)
+    if are_targets:
+        is_original[is_original] = _is_fraction(ours[is_original])
+    line[near] = np.where(is_original | _is_copy(ours, theirs), theirs, ours)
     return line
+
+
+def _is_fraction(degrees: Floats) -> Bools:
+    """Whether each is a simple one, by Euclid's algorithm, as the lines of an even grid are.
+
+    A fine mesh has many other corners that round to a line, by chance.
+    """
+    part, rest = np.ones_like(degrees), np.abs(degrees - np.rint(degrees))
+    while (on := rest > 1 / 4096).any():
+        part[on], rest[on] = rest[on], np.abs(part[on] - rest[on] * np.rint(part[on] / rest[on]))
+    return np.asarray(part * rest <= edges.ROUND_OFF)
 
 
 def _is_copy(rounded: Floats, exact: Floats) -> Bools:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from gridlink.grids import boxes, edges, polygons
@@ -12,7 +13,7 @@ from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.grids.search import BoxTree, enclose
 from gridlink.regrid import _clip
-from gridlink.regrid.alignment import aligned, rounded_corners, rounded_sides
+from gridlink.regrid.alignment import aligned, fitted, rounded_corners
 from gridlink.regrid.rows import Rows, collect, combine
 
 OVERLAP = [("first", "i8"), ("second", "i8"), ("area", "f8"), ("moment", "f8", 3)]
@@ -82,10 +83,11 @@ def _against_polygons(
     def work(batch: slice) -> _Overlaps:
         corners = _corners(many, batch)
         asked, met = tree.meeting(enclose(corners))
-        ours = corners, corners.shape[1], rounded_corners(many.take(batch)).tobytes(), asked
-        theirs = known, known.shape[1], rounded, met
-        sides = (*ours, *theirs) if by_source else (*theirs, *ours)
-        records = _records(_clip.polygons(*sides, moments, rounding), moments)
+        subjects = corners, corners.shape[1], rounded_corners(many.take(batch)).tobytes(), asked
+        windows = known, known.shape[1], rounded, met
+        if not by_source:
+            subjects, windows = windows, subjects
+        records = _records(_clip.polygons(*subjects, *windows, moments, rounding), moments)
         first, second = (batch.start, 0) if by_source else (0, batch.start)
         there, here = records["first"] + first, records["second"] + second
         # A moved corner must reach no source of which a shard with fewer cells would not know.
@@ -98,24 +100,19 @@ def _against_polygons(
 def _between_boxes(
     source: Cells, target: Cells, moments: bool, rounding: float
 ) -> Callable[[slice], _Overlaps]:
+    if target.rectilinear:
+        target = structs.replace(target, lon=edges.closed(target.lon, rounding))
     sources, targets = source.boxes(), target.boxes()
-    is_rounded = edges.is_rounded(sources).any(axis=1)
+    is_rounded = np.asarray(edges.is_rounded(sources).any(axis=1))
     if source.rectilinear:
         column = source.rows_and_columns()[1]
         sources[:, :2] = np.stack(edges.source_columns(source.lon), axis=1)[column]
-    if target.rectilinear:
-        ring = edges.intervals(edges.closed(target.lon, rounding))
-        targets[:, :2] = np.stack(ring, axis=1)[target.rows_and_columns()[1]]
     index = boxes.Index(sources)
 
     def work(batch: slice) -> _Overlaps:
         asked, met, ours, theirs = index.meeting(targets[batch])
-        low, high = theirs[:, [0, 0, 2, 2]], theirs[:, [1, 1, 3, 3]]
-        there, here = is_rounded[met, None], rounded_sides(targets[batch])
-        if there.any() or here.any():
-            most = _leeway_of_sides(target.take(batch), rounding)[asked]
-            ours = edges.onto(ours, low, high, most * (there | here[asked]))
-        common = ours.clip(low, high)
+        common = fitted(target.take(batch), asked, ours, theirs, is_rounded[met], rounding)
+        common = common.clip(theirs[:, [0, 0, 2, 2]], theirs[:, [1, 1, 3, 3]])
         real = (common[:, 1::2] - common[:, ::2] > edges.ROUND_OFF).all(axis=1)
         records = np.zeros(real.sum(), OVERLAP)
         records["area"] = boxes.area(common[real])
@@ -124,17 +121,6 @@ def _between_boxes(
         return _Overlaps(met[real], asked[real] + batch.start, records)
 
     return work
-
-
-def _leeway_of_sides(cells: Cells, rounding: float) -> Floats:
-    if not cells.rectilinear:
-        return edges.leeway(np.diff(cells.boxes())[:, [0, 0, 2, 2]], rounding)
-    row, column = cells.rows_and_columns()
-    found = []
-    for lines, at in (cells.lon, column), (cells.lat, row):
-        most, falls = edges.leeway_of_edges(lines, rounding), lines[1] < lines[0]
-        found += [most[at + falls], most[at + 1 - falls]]
-    return np.stack(found, axis=1)
 
 
 def _against_boxes(

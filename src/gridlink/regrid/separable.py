@@ -6,6 +6,7 @@ from gridlink.grids import edges
 from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
 from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
+from gridlink.regrid.alignment import stretched
 from gridlink.regrid.rows import Rows, collect, combine
 
 
@@ -77,29 +78,11 @@ def _overlaps(
     source = order[first[target] + step]
     begin, end = sides = np.stack([target_low[target], target_high[target]])
     if rounding:
-        begin, end = _stretched(sides, np.stack([low[source], high[source]]), lines, rounding)
+        begin, end = stretched(sides, np.stack([low[source], high[source]]), lines, rounding)
     begin = np.where(low[source] > begin + edges.ROUND_OFF, low[source], begin)
     end = np.where(high[source] < end - edges.ROUND_OFF, high[source], end)
     real = end - begin > edges.ROUND_OFF
     return target[real], source[real], begin[real], end[real]
-
-
-def _stretched(sides: Floats, ends: Floats, lines: Floats, rounding: float) -> Floats:
-    """The targets' sides, as they lie if each line goes onto a source's end that it nearly meets.
-
-    The lines between move in proportion, so that no fine cell bears a coarse source's rounding
-    alone. But the seam stays, so that its two sides fit.
-    """
-    rising = np.sort(lines)
-    nearest = np.searchsorted(edges.middles(rising), ends)
-    line, most = rising[nearest], edges.leeway_of_edges(rising, rounding)[nearest]
-    places = np.where(edges.onto(line, ends[0], ends[1], most) == ends, line, ends)
-    seam = lines[0] + (sides.mean(axis=0) - lines[0]) // 360 * 360
-    low, high = within = places.clip(seam, seam + 360)
-    down, up = (ends - places) * (np.abs(within - places) <= rounding)
-    away = np.stack([sides - low, high - sides]) / np.maximum(high - low, rounding)
-    of_low, of_high = 1 - away.clip(0, 1)
-    return np.asarray(sides + (down * of_low + up * of_high))
 
 
 def _pairs(
