@@ -89,3 +89,36 @@ Four rules were built, and none is in use: see paths/polygons-of-two-sizes.patch
 
 All but the first fail `test_real_grids.py`. Rule 5 lacks only evidence that a corner belongs on a side. Against boxes, being a 32-bit copy is that evidence, and a slanting side has none.
 The next thing to try is to move a corner only if one of its edges follows the side, in any cell that has it. That needs the neighbouring shards' cells for every input.
+
+## Exact grids
+
+**Problem.** Only polygons against lines asked for evidence of rounding. Elsewhere nearness was enough, so between two exact grids a 300 m cell was up to 0.1% off under
+`"cell"`, and 1% between polygons. Bilinear centres and seams moved too. Of the first 118 cases in `tests/plan/test_exact_geometry.py`, 61 failed.
+
+**Chosen.** Nothing moves unless one of the two looks as if it came from 32 bits: it has 26 bits at most, or 24 in radians, and is not short. A lattice goes by most of an
+axis, and other targets by one corner or side, so that neighbours agree. Ten pairs of exact grids, 2e-6° apart, have 0.5.0's bits again; four did not. An exact ring that
+overlaps itself is still closed for totals.
+
+**What cannot be had.** If a source's edge is rounded, the cells on it do not have its area. So of no slivers, a whole cell and a whole integral, one must give. The cell does,
+and the rest of the work made that small. These are the worst errors in a uniform flux from a 32-bit 0.1° lattice near 280°E, over 90,000 exact cells:
+
+| Target | Before | Now | By |
+| --- | --- | --- | --- |
+| Lattice, 0.01° | 7.6e-4 | 8.4e-5 | Stretching the lines within each source, so that all its cells share the error |
+| Lattice, 0.003° | 5.1e-4 | 1.5e-5 | The same |
+| Turned polygons, 0.003° | 3.1e-3 | 2e-12 | Moving an exact corner only if it is a simple fraction. Corners of 108 cells had rounded to a line by chance |
+| Polygons along the lines, 0.01° and 0.003° | 1.4e-3, 4.6e-3 | The same | Open. A shard cannot know that another moves the source's far edge |
+
+| Not chosen | Why |
+| --- | --- |
+| Only strict 32-bit copies | On paper: edges half way between 32-bit centres would leave slivers again |
+| Up to 29 bits as evidence | On paper: near a whole turn, cancellation leaves exact numbers that few |
+| Any side of a target as evidence for all four | On paper: two rows of a reduced grid would move their common parallel differently |
+| No moves under `"cell"` | On paper: exact, but an invalid cell of a copy is valid again |
+| Rule 5 above, for rounded corners only | Not built. Chance would still move the corners of real 32-bit grids |
+
+A first stretch divided round-off by round-off at the seam, and left slivers in 20 of 1,254 random pairs of lattices. One is left, whose few lines show no rounding.
+
+**Cost.** Slivers are back, as in 0.5.0, where rounding leaves no trace, as in polygons' corners that are computed from 32-bit centres. So they are from an uneven 32-bit lattice
+to its exact polygons. A source that the target's seam cuts shares its error on each side alone. From 42,000 32-bit boxes to a lattice, weights take 216 ms against 173;
+between exact polygons, 275 against 337. Those are the best of 15 on a busy machine, where a tenth is noise.

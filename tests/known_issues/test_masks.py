@@ -6,7 +6,8 @@ from gridlink import ConfigError, Grid
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import curvilinear, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.plan.test_single_precision import KINDS
+from tests.plan.exchange import couple
+from tests.plan.test_single_precision import KINDS, read
 from tests.runs.test_halo_owners import RUN, edited, exchange
 from tests.runs.test_negative_weights import read_across_the_edit
 from tests.runs.test_single_precision_seam import GRIDS
@@ -76,3 +77,11 @@ def test_a_polygon_takes_nothing_from_beyond_a_rounded_edge_with_other_corners(s
     with run.join("a", grid=source) as a, run.join("b", grid=target) as b:
         a.put("out", 0, {"t": np.ma.masked_equal([[0.0, 1]], 0)})
         promised(b.get("in", 0)["t"].count() == 1, "it has its neighbour's value")
+
+
+@open_bug("values15/08")
+def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone():
+    source = Grid.rectilinear(np.array([279.1, 280.1, 281.1], "f4"), [0, 1])
+    target = KINDS["polygons"]([280.09, 280.1, 280.11], [0.5, 0.51], mask=None)
+    found, _ = read(couple(normalize="cell"), source, target, np.ones(2))
+    promised(abs(found - 1).max() < np.spacing(np.float32(280)), found)
