@@ -127,6 +127,7 @@ CASES = [
     flaw("detach", "close_drops", LOST),
     flaw("detach", "detach_lapses", LOST),
     flaw("detach", "detach_at_once", LOST, "CHECKPOINTS=true"),
+    flaw("detach", "close_ends_replay", LOST, "CHECKPOINTS=true"),
     flaw("detach", "attach_unheard", LOST, "GUEST=true"),
     flaw("detach", "deposed_cursors", LOST, "GUEST=true"),
     # Rule 11

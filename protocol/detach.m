@@ -1,7 +1,8 @@
 -- What a producer keeps for a reader that closes, joins again or detaches. The producer's near goes
 -- by the cursors that it last heard, which may be old, or come from a deposed holder.
 
-type Flaw: enum { none, close_drops, attach_unheard, deposed_cursors, detach_lapses, detach_at_once };
+type Flaw: enum { none, close_drops, attach_unheard, deposed_cursors, detach_lapses, detach_at_once,
+                  close_ends_replay };
 
 const FLAW: none; GUEST: false; CHECKPOINTS: false; STEPS: 4; BEHIND: 1; FAILOVERS: 1;
 
@@ -19,6 +20,7 @@ var
   detached: boolean;                       -- in the coordinator's records
   detaching: boolean;                      -- there too: it waits for a checkpoint or the close
   checkpoint: Time;
+  repeats_to: Time;                        -- there too: a restart repeats the reads before this
   finished: boolean;
 
 function passable(): boolean;
@@ -27,18 +29,20 @@ begin return heard.detached | (heard.closed & (GUEST | FLAW = close_drops)); end
 startstate begin
   epoch := 0; heard_from := 0; clear near; clear sent; clear heard; next := 0; floor := 0;
   rank := READING; detached := false; detaching := false; checkpoint := 0; finished := false;
+  repeats_to := 0;
 end;
 
 rule "a put" next < STEPS & (next < heard.unread + BEHIND | next < floor + BEHIND | passable()) ==>
 begin next := next + 1; end;
 
-rule "a release" true ==> begin
+rule "a release" repeats_to <= checkpoint | FLAW = close_ends_replay ==> begin
   if passable() & (heard.detached | next > heard.unread + BEHIND) then floor := next;
   elsif CHECKPOINTS then if checkpoint > floor then floor := checkpoint; end;
   elsif heard.unread > floor then floor := heard.unread; end;
 end;
 
-rule "a get" rank = READING & !detached & !detaching & near[epoch].unread < next ==> begin
+rule "a get" rank = READING & !detaching & near[epoch].unread < (detached ? repeats_to : next) ==>
+begin
   assert floor <= near[epoch].unread "a step is lost";
   near[epoch].unread := near[epoch].unread + 1;
 end;
@@ -49,12 +53,16 @@ rule "it detaches" rank = READING & !GUEST ==> begin detaching := true; end;
 
 rule "that takes effect" detaching
   & (!CHECKPOINTS | checkpoint = near[epoch].unread | rank = CLOSED | FLAW = detach_at_once) ==>
-begin detached := true; detaching := false; end;
+begin
+  if CHECKPOINTS & rank = CLOSED & !detached then repeats_to := near[epoch].unread; end;
+  detached := true; detaching := false;
+end;
 
 rule "a checkpoint" CHECKPOINTS & rank = READING ==> begin checkpoint := near[epoch].unread; end;
 
 rule "it restarts from there" CHECKPOINTS & rank = READING ==> begin
-  assert !detached | near[epoch].unread = checkpoint "a step is lost";
+  assert !detached | near[epoch].unread <= checkpoint | near[epoch].unread <= repeats_to
+    "a step is lost";
   near[epoch].unread := checkpoint; detaching := false;
 end;
 

@@ -6,11 +6,11 @@ from itertools import product
 
 import pytest
 
-from gridlink import GridlinkError, UsageError
+from gridlink import UsageError
 from gridlink.client import admin
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.stories import GRID, check, exchange, model, pair, put, read
+from tests.runs.stories import GRID, check, exchange, model, pair, put
 from tests.runs.test_detaching import detached
 from tests.runs.test_recovering_together import ARCHIVE, TOGETHER
 
@@ -56,15 +56,6 @@ def test_a_job_outlives_all_its_brokers_though_one_component_had_finished(start_
     hold.unlink()
     assert job.wait() == 0 or "Restarting it" in job.output, job.output
     promised(job.wait() == 0, job.output)
-
-
-@open_bug("endings16/05")
-def test_a_model_that_crashes_after_its_detaching_close_can_restart(start_run):
-    run = start_run(pair(air={"puts": True, "checkpoint_every": 40, "detach_on_close": True}))
-    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
-        exchange(ocean, air, 0, 10)
-    with run.join("air", grid=GRID) as air:
-        promised(not isinstance(got := outcome(read, air, 0), GridlinkError), got)
 
 
 def test_the_last_cut_is_kept_by_a_model_that_a_detach_lets_run_ahead(start_run):

@@ -7,7 +7,7 @@ from gridlink.client import admin
 from gridlink.config.runfile import load
 from gridlink.wire import messages as m
 from tests.harness import PATIENCE
-from tests.runs.stories import NORTH, SOUTH, Pending, exchange, model, pair, put, read, table
+from tests.runs.stories import NORTH, SOUTH, Pending, check, exchange, model, pair, put, read, table
 
 MANY = range(10, 300, 10)
 BY_KEY = pair(air={"detach_on_close": True})
@@ -121,6 +121,80 @@ def test_or_until_every_rank_has_closed(story):
     assert not detached(run)
     south.close()
     assert detached(run) == ["air"]
+
+
+def ended_between_checkpoints(story, **input):
+    """The air has read to t=60 from its checkpoint at t=40, and the ocean has gone far on."""
+    keys = {"checkpoint_every": 40}
+    run = story(pair(keys, keys | {"detach_on_close": True}, **input))
+    ocean = run.link("ocean")
+    with run.link("air") as air:
+        for t in range(0, 70, 10):
+            if t == 40:
+                ocean.checkpoint(t), air.checkpoint(t)
+            put(ocean, t)
+            if air.due("ocean", t):
+                air.get("ocean", t)
+    Pending(put, ocean, *range(70, 600, 10)).result()
+    return run
+
+
+@pytest.mark.parametrize("when", ["at once", "in the next job", "after an edit"])
+@pytest.mark.parametrize(
+    "input, age",
+    [({}, 0), ({"delivery": "direct", "lag": 10}, 10), ({"every": 30, "reduce": "mean"}, 10)],
+)
+def test_a_model_that_crashes_after_its_detaching_close_can_restart(story, when, input, age):
+    run = ended_between_checkpoints(story, **input)
+    if when != "at once":
+        run.down()
+        if when == "after an edit":
+            land = model("land", reads={"ocean": {"every": 900}})
+            run.file.write_text(run.file.read_text() + land)
+            run.spec = load(run.file)
+        Pending(put, run.up().link("ocean"), *range(40, 900, 10)).result()
+    air, every = run.link("air"), input.get("every", 10)
+    assert air.restart_time == 40
+    for t in range(40 + -40 % every, 70, every):
+        check(air.get("ocean", t, timeout=PATIENCE), t - age)
+    with pytest.raises(gridlink.StepReleased, match="detached"):
+        for t in range(60 + every, 300, every):
+            check(air.get("ocean", t, timeout=PATIENCE), t - age)
+
+
+@pytest.mark.parametrize("by", ["its next checkpoint", "the command"])
+def test_those_reads_are_freed_by(story, by):
+    run = ended_between_checkpoints(story)
+    assert run.status().inputs
+    if by == "the command":
+        admin.detach(run.folder, "air")
+    else:
+        read(air := run.link("air"), 40, 50, 60), air.detach(), air.checkpoint(80)
+    assert not run.status().inputs
+
+
+def test_a_rewind_to_its_checkpoint_takes_that_detach_back(story):
+    run = ended_between_checkpoints(story, every=30, reduce="mean", lag=30)
+    admin.rewind(run.folder, 40)
+    put(run.link("ocean"), *range(40, 100, 10))
+    air = run.link("air")
+    for t in (60, 90, 120):
+        check(air.get("ocean", t, timeout=PATIENCE), t - 40)
+
+
+def test_where_all_recover_together_the_cuts_wait_for_a_supervised_reader_to_exit(story):
+    every = {"checkpoint_every": 20}
+    keys = every | {"detach_on_close": True, "command": "air"}
+    run = story(table("storage", recover="together") + pair(every, keys))
+    admin.tell(run.folder, m.Relaunch(1, {"air": [0]}, 7, 1, ["air"]), PATIENCE)
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0), air.close(), put(ocean, 10), ocean.checkpoint(20)
+    assert admin.rewind(run.folder, None)[0] == 0
+    admin.tell(run.folder, m.Relaunch(1, {"air": [0]}, 7, 2, ["air"]), PATIENCE)
+    ocean, air = run.link("ocean"), run.link("air")
+    exchange(ocean, air, 0), air.close(), put(ocean, 10), ocean.checkpoint(20)
+    admin.tell(run.folder, m.Exited(1, {"air": [0]}, 7, 3), PATIENCE)
+    assert admin.rewind(run.folder, None)[0] == 20 and detached(run) == ["air"]
 
 
 def test_where_all_recover_together_they_are_kept_until_the_next_cut(story):

@@ -84,10 +84,17 @@ class ClusterMetadata:
             elif record.guest:
                 self._present[name] = record.guest
             self.couplings = {
-                key: coupling
+                key: self._as_fed(coupling)
                 for key, coupling in couplings(self._present).items()
-                if not self.components[coupling.consumer].detached
+                if self.components[coupling.consumer].is_fed
             }
+
+    def _as_fed(self, coupling: Coupling) -> Coupling:
+        """The lag is not taken off, since a rewind needs the lagged puts from before its cut."""
+        if not (record := self.components[coupling.consumer]).detached:
+            return coupling
+        last = max(each.last_read for each in record.detaching.values())
+        return msgspec.structs.replace(coupling, last_put=last)
 
     def _forget(self, guest: str) -> None:
         assert FORGOTTEN.guest
@@ -138,7 +145,7 @@ class ClusterMetadata:
 
     def readers(self) -> list[str]:
         """The components of the run file whose reads are kept."""
-        return [name for name in self.spec.components if not self.components[name].detached]
+        return [name for name in self.spec.components if self.components[name].is_fed]
 
     def restarts(self) -> dict[str, int]:
         counts = {name: record.restarts for name, record in self.components.items()}

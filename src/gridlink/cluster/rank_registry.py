@@ -265,7 +265,7 @@ class RankRegistry:
         # A later life may be of a second run, whose other ranks are yet to come.
         of_one_run = len(ranks.lives) == 1 or max(ranks.lives) == 1
         if not detach.life or (of_one_run and len(ranks.closed) == len(ranks.lives)):
-            self._change(detach.component, detached=True)
+            self._change(detach.component, detached=True, detaching={})
         return m.Okay(detach.ticket)
 
     def _detach_rank(self, detach: m.Detach, ranks: Ranks) -> m.Reply:
@@ -281,31 +281,45 @@ class RankRegistry:
         return m.Okay(detach.ticket)
 
     def _settle_detaches(self, component: str, new: dict[int, Detaching]) -> None:
-        """A rank's reads are kept while a crash of any rank would have it make them again."""
+        """A rank's reads are kept until its component restarts past them, whatever has closed."""
         view, record = self._view, self._view.components[component]
-        if record.detached or not (new or record.detaching):
+        if not (record.is_fed and (new or record.detaching)):
             return
-        lives, restart = self.ranks(component).lives, view.restart_time(component)
-        asked = {
-            rank: each
-            for rank, each in (record.detaching | new).items()
-            if each.life == lives[rank] and not self.is_replaced(component, rank, each.life)
-        }
-        spec = view.specs[component]
-        # Where all recover together, another's crash restarts even a producer that has closed.
-        is_over = not (spec.restarts_at_cut and spec.outputs) and all(
-            asked[rank].closed if rank in asked else rank in record.detached_ranks
-            for rank in range(len(lives))
-        )
-        repeats = spec.checkpoint_every and not is_over
+        spec, lives, asked = view.specs[component], self.ranks(component).lives, record.detaching
+        if not record.detached:
+            asked = {
+                rank: each
+                for rank, each in (asked | new).items()
+                if each.life == lives[rank] and not self.is_replaced(component, rank, each.life)
+            }
+        restart = view.last_cut() if spec.restarts_at_cut else record.checkpoint
+        repeats = spec.checkpoint_every and restart <= record.checkpoint
         gone = record.detached_ranks.union(
             rank for rank, each in asked.items() if not repeats or each.last_read < restart
         )
-        self._change(
-            component,
-            detaching=asked if repeats else {},
-            detached_ranks=gone,
-            detached=len(gone) == len(lives),
+        detached = record.detached or len(gone) == len(lives) or self._has_ended(component, asked)
+        if detached or not repeats:
+            asked = {rank: each for rank, each in asked.items() if rank not in gone}
+        if (asked, gone, detached) != (record.detaching, record.detached_ranks, record.detached):
+            self._change(component, detaching=asked, detached_ranks=gone, detached=detached)
+        if detached != record.detached:  # The cuts no longer wait for it.
+            for name in view.spec.components:
+                self._settle_detaches(name, {})
+
+    def _has_ended(self, component: str, asked: dict[int, Detaching]) -> bool:
+        """Whether no later step is needed, since all its ranks have detached and closed.
+
+        Where all recover together, only a rewind repeats reads, so the cuts must wait while a crash
+        could restart it: until it exits, or for good if it has outputs.
+        """
+        run, spec = self._view.run, self._view.specs[component]
+        record = self._view.components[component]
+        said = record.supervised(run) if spec.restarts_at_cut and spec.command else None
+        return not (spec.restarts_at_cut and spec.outputs) and all(
+            asked[rank].closed and (not said or said.has_exited(rank, asked[rank].life, run))
+            if rank in asked
+            else rank in record.detached_ranks
+            for rank in range(spec.ranks)
         )
 
     def _detach_closed_guests(self) -> None:
@@ -369,6 +383,7 @@ class RankRegistry:
                 self._note_lives(component, replaced=named, job=component in job)
             else:
                 self._note_lives(component, exited=named)
+                self._settle_detaches(component, {})
             self._records.write(f"ranks/{component}", ranks)
         return m.Okay(word.ticket)
 

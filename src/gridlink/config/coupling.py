@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from msgspec import UNSET, Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from gridlink.config.measures import whole_in
@@ -31,6 +31,8 @@ class Coupling(Struct, frozen=True):
     """The consumer's."""
     together: bool = False
     """Whether the consumer goes back only with its producer."""
+    last_put: int | UnsetType = UNSET
+    """If the consumer is detached, and may still restart: no later put is kept for it."""
 
     @property
     def rereads(self) -> bool:
@@ -146,6 +148,14 @@ class Coupling(Struct, frozen=True):
         if (ahead and spec.reduce == "instant") or s + spec.lag + ahead < self._earliest_read:
             return None
         return s + spec.lag + ahead if spec.reduce == "instant" or s + ahead >= self.span else None
+
+    def keeps(self, s: int) -> bool:
+        return self.last_put is UNSET or s <= self.last_put
+
+    @property
+    def has_ended(self) -> bool:
+        """If so, no put waits for it."""
+        return self.last_put is not UNSET
 
     def held_from(self, unread: int) -> int:
         """The first put that must wait for a consumer rank whose next read is `unread`."""

@@ -254,6 +254,7 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     detached_ranks: frozenset[int] = frozenset()
     """Those that have detached themselves, for good. The last of them detaches the component."""
     detaching: dict[int, Detaching] = {}
+    """Once the component is detached, only the reads that these had made are kept."""
     guest: ComponentSpec | None = None
     checkpoints: tuple[int, ...] | None = None
     """The complete ones that are, or may become, cuts. An earlier release knew only the last."""
@@ -271,6 +272,11 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     revision: int = 0
     """Of the weights, when it was sealed. None of its inputs was planned before that."""
     weights: dict[str, Changeover] = {}
+
+    @property
+    def is_fed(self) -> bool:
+        """Whether any reads are kept for it."""
+        return not self.detached or bool(self.detaching)
 
     def weights_of(self, input: str) -> Changeover:
         return self.weights.get(input, Changeover())
@@ -292,14 +298,15 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
         if self.history >= len(rewinds):
             return self
         cut = min(rewinds[self.history :])
+        stands = self.detached and not (self.detaching and cut <= self.checkpoint)
         return replace(
             self,
             checkpoint=min(self.checkpoint, cut),
             checkpoints=tuple(time for time in self.cuts if time <= cut),
             inherited=min(self.inherited, cut),
             whole_from={name: min(read, cut) for name, read in self.whole_from.items()},
-            detached=self.detached or self.guest is not None,
-            detaching={},
+            detached=stands or self.guest is not None,
+            detaching=self.detaching if stands else {},
             history=len(rewinds),
         )
 

@@ -192,6 +192,8 @@ class ShardState(Struct):
         for key, feed in stream.feeds.items():
             coupling = self.couplings[key]
             spec = coupling.input
+            if not coupling.keeps(time):
+                continue
             if spec.reduce == "instant":
                 if (read := time + spec.lag) >= feed.floor and not read % spec.every:
                     feed.reads[read] = piece
@@ -296,6 +298,13 @@ class ShardState(Struct):
         return schedule.partition("/")[0] in self.couplings
 
     def wire(self, wire: m.SetCouplings) -> None:
+        for key, old in self.couplings.items():
+            if old.has_ended and wire.couplings.get(key, old).last_put != old.last_put:
+                # The records have gone back. A feed that has missed puts must begin anew.
+                for member in self.members.get(old.producer, {}).values():
+                    stream = member.streams[old.input.output]
+                    if not old.keeps(stream.next - stream.period):
+                        del stream.feeds[key]
         self.couplings = wire.couplings
         self.schedules = {name: blob for name, blob in self.schedules.items() if self.wired(name)}
         for guest in wire.departed:
@@ -361,7 +370,10 @@ class ShardState(Struct):
                 stream = member.streams[old.input.output]
                 if pairs := gained_pairs(old, new, stream.next):
                     stream.feeds[key].paired_from = stream.feeds[key].paired_from | pairs
-        self.couplings = {key: couplings.get(key, old) for key, old in self.couplings.items()}
+        self.couplings = {  # Only `wire` moves an end.
+            key: msgspec.structs.replace(couplings.get(key, old), last_put=old.last_put)
+            for key, old in self.couplings.items()
+        }
 
     def follow(self, rewinds: tuple[int, ...], couplings: Mapping[str, Coupling]) -> None:
         """Drop what the run's later histories have abandoned. An input may now begin earlier."""

@@ -253,6 +253,8 @@ def _add(
     stored_run: StoredRun, coupling: Coupling, feed: Retention, union: KeptFeed, end: int
 ) -> KeptFeed:
     """What one rank leaves of a feed. `union` comes to name all that any rank does."""
+    if isinstance(last := coupling.last_put, int):
+        end = min(end, cuts.first_put(coupling, last + 1))
     kept = _keep(stored_run, coupling, feed, union.floor, end)
     union.reads |= dict.fromkeys(kept.reads, _EMPTY)
     union.totals |= dict.fromkeys(kept.totals, _EMPTY)

@@ -229,6 +229,10 @@ class _Change:
             restarts = spec.outputs and not old.timeless
             cuts = tuple(sorted({*old.cuts, time}) if restarts else view.cuts())
         inputs = (each for each in view.couplings.values() if each.consumer == name)
+        detaching = old.detaching if old.detached else {}
+        if detaching and name not in self._same_ranks:
+            last = max(detaching.values(), key=lambda each: each.last_read)
+            detaching = dict.fromkeys(range(spec.ranks), last)
         return ComponentRecord(
             checkpoint=time,
             inherited=time,
@@ -236,6 +240,7 @@ class _Change:
             whole_from={each.name: self._readings[each.key].whole_from for each in inputs},
             detached=old.detached,
             detached_ranks=old.detached_ranks if name in self._same_ranks else frozenset(),
+            detaching=detaching,
             timeless=old.timeless,
             eastward=old.eastward,
             had_halo_owners=not known or has_halo_owners(self._stored_run, name),

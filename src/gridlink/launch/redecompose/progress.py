@@ -50,7 +50,7 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
     former = frozenset(name for name, record in view.components.items() if record.archives)
     reads, end = dict(_reads(stored_run)), max(unput.values(), default=0)
     for key, coupling in couplings(view.spec.components).items():
-        if view.components[coupling.consumer].detached:  # It awaits no saved step.
+        if not view.components[coupling.consumer].is_fed:  # It awaits no saved step.
             reads[key] = Reads(*[coupling.first_from(end)] * 3)
     return Progress(unput, past, reads, cuts, archivers, refused, former)
 
