@@ -10,10 +10,19 @@ from gridlink.config.spec import (
     MAIN_GRID,
     SCALARS,
     ComponentSpec,
-    Duration,
     FieldSpec,
     InputSpec,
     RunSpec,
+)
+from gridlink.config.times.periods import (
+    Duration,
+    Months,
+    Period,
+    count_due,
+    divides,
+    due_times,
+    longest,
+    next_due,
 )
 from gridlink.config.versions import version_at
 from gridlink.plan.pieces import field_shape
@@ -30,15 +39,22 @@ __all__ = [
     "FieldSpec",
     "InputSpec",
     "MergedCoupling",
+    "Months",
+    "Period",
     "RunSpec",
     "attributes",
     "axis_of",
     "component_of",
+    "count_due",
     "cut_period",
     "dimension_names",
+    "divides",
+    "due_times",
     "duration_text",
     "field_shape",
     "inputs_of",
+    "longest",
+    "next_due",
     "on_earth",
     "version_at",
 ]

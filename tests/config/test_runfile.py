@@ -89,7 +89,7 @@ def test_one_vector_needs_no_outer_list():
         ('lag = "10min"', ["600 s", "1800 s"]),
         ("lag = 0.3", ["whole number of seconds"]),
         ('every = "1m"', ["minutes or months"]),
-        ('every = "P1M"', ["no fixed length"]),
+        ('every = "P1M"', ["needs a date", "Set start"]),
         ("every = 30min", ["not valid TOML", "needs quotes"]),
         ("reduce = “mean”", ["curly quotes"]),
         ('reduce = "means"', ['Did you mean "mean"?']),

@@ -9,7 +9,7 @@ import numpy as np
 from gridlink import Grid
 from gridlink.errors import ConfigError
 from gridlink.geometry import Bools, Floats
-from gridlink.spec import RunSpec
+from gridlink.spec import RunSpec, count_due
 from gridlink.util.wording import shown, suggestion
 
 MOST_CELLS = 1 << 28
@@ -49,7 +49,7 @@ def guest_inputs(
                 "with --from."
             )
         if wanted := [field for field in output.fields if field in fields or not fields]:
-            every = usual + -usual % output.every
+            every = count_due(output.every, 0, usual) * output.every
             inputs[name] = {"from": source, "fields": wanted, "grid": name, "every": every}
             inputs[name] |= {key: value for key, value in keys.items() if value}
     return inputs

@@ -16,7 +16,7 @@ from gridlink import EndOfStream, Frame, Grid, Link, RunHandle, RunStopped, Step
 from gridlink.apps.pacer import Pacer
 from gridlink.errors import ConfigError, PeerLost, PeerStalled
 from gridlink.geometry import scalar_grid
-from gridlink.spec import SCALARS, ComponentSpec, Coupling, RunSpec, inputs_of
+from gridlink.spec import SCALARS, ComponentSpec, Coupling, RunSpec, inputs_of, next_due
 from gridlink.status import REWOUND
 from gridlink.util.wording import suggestion
 
@@ -182,8 +182,8 @@ def _frames(
 
         while due:
             # None is left out: a checkpoint is complete only when every rank has taken it.
-            while interval and marked + interval - marked % interval <= min(due.values()):
-                link.checkpoint(marked := marked + interval - marked % interval)
+            while interval and next_due(interval, marked) <= min(due.values()):
+                link.checkpoint(marked := next_due(interval, marked))
             name = min(due, key=turn)
             t = due[name]
             try:

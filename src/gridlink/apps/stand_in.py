@@ -9,6 +9,7 @@ from gridlink import ConfigError, EndOfStream, GridlinkError, Link, RunHandle, j
 from gridlink.apps.wider_masks import as_stored_or_wider
 from gridlink.errors import PeerLost, PeerStalled
 from gridlink.forcing import Forcing, ForcingData, HiddenValues, date_at
+from gridlink.spec import Period, due_times
 from gridlink.util.durable import write_whole
 
 log = logging.getLogger(__name__)
@@ -72,7 +73,7 @@ def _keep_origin(
     if noted == origin:
         return
     outputs = link.spec.outputs.items()
-    has_put = any(link.next_time(name) >= link.run.begin + each.every for name, each in outputs)
+    has_put = any(link.next_time(name) > each.first for name, each in outputs)
     others_may_have = noted is not None and link.spec.ranks > 1
     if (has_put or others_may_have) and not is_stated:
         earlier = "is not on record" if noted is None else f"was {date_at(noted, calendar)}"
@@ -122,8 +123,8 @@ def _serve(link: Link, data: ForcingData) -> None:
     spec, last, ended = link.spec, data.last, set()
     reads = {name: coupling.input for name, coupling in link.couplings.items()}
 
-    def calls(kind: int, name: str, first: int, every: int) -> Iterator[tuple[int, int, str]]:
-        return ((t, kind, name) for t in range(first, last + 1, every))
+    def calls(kind: int, name: str, first: int, every: Period) -> Iterator[tuple[int, int, str]]:
+        return ((t, kind, name) for t in due_times(every, first, last + 1))
 
     def begins(kind: int, name: str) -> int:
         return max(link.next_time(name), link.couplings[name].first if kind == _GET else 0)
@@ -134,7 +135,7 @@ def _serve(link: Link, data: ForcingData) -> None:
         for name, entry in entries.items()
     ]
     if every := spec.checkpoint_every:
-        streams.append(calls(_CHECKPOINT, "", (link.restart_time // every + 1) * every, every))
+        streams.append(calls(_CHECKPOINT, "", link.restart_time + 1, every))
         if link.run.end == last + 1 and not link.run.end % every:
             streams.append(iter([(link.run.end, _CHECKPOINT, "")]))
     for t, kind, name in heapq.merge(*streams):

@@ -5,6 +5,7 @@ import typer
 
 from gridlink.cli import consumer_options as options
 from gridlink.cli.options import Folder, duration
+from gridlink.config.times.periods import longest
 
 
 def command(
@@ -51,7 +52,7 @@ def command(
         run = handle.spec()
         inputs = guest_inputs(run, sources or [], options.names(fields), 1, method=method)
         for keys in inputs.values() if every else ():
-            keys["every"] = max(keys["every"], duration(every))
+            keys["every"] = max(keys["every"], duration(every), key=longest)
     # A guest that is ended, or whose terminal closes, must leave rather than hold the run. And an
     # open page is told why its viewer has gone.
     for ending in (signal.SIGTERM, signal.SIGHUP):

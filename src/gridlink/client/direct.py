@@ -16,6 +16,7 @@ import numpy as np
 from gridlink.client.net.poller import Connection
 from gridlink.client.net.session import Session
 from gridlink.config.coupling import Coupling
+from gridlink.config.times.periods import Interval, Period
 from gridlink.plan import codec
 from gridlink.plan.packing import Packer
 from gridlink.plan.schedule import SendTable
@@ -43,8 +44,8 @@ def callee(component: str, rank: int, life: int) -> str:
 @dataclass(slots=True)
 class _Outgoing:
     connection: Connection
-    every: int
-    lag: int
+    every: Period
+    lag: Interval
     max_behind: int
     packer: Packer
     number: int

@@ -7,6 +7,7 @@ from gridlink.config.coupling import couplings
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.history import in_history
 from gridlink.config.quantities import duration_text
+from gridlink.config.times.periods import next_due
 from gridlink.errors import ConfigError
 from gridlink.plan.schedule import ShardSchedule
 
@@ -75,7 +76,7 @@ def _is_past_a_cut(view: ClusterMetadata) -> bool:
     """If not, the run's beginning is the latest place to go back to, and is not far."""
     begin, period = view.spec.begin, cut_period(view.spec)
     reached = [record.checkpoint for record in view.checkpointing()]
-    return bool(reached) and min(reached) >= begin - begin % period + period
+    return bool(reached) and min(reached) >= next_due(period, begin)
 
 
 def time_text(time: int) -> str:

@@ -1,6 +1,6 @@
 """An input joined to the output that feeds it, and the arithmetic of their times."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
@@ -16,8 +16,21 @@ from gridlink.config.spec import (
     Vectors,
     part_name,
 )
+from gridlink.config.times.calendars import DAY
+from gridlink.config.times.periods import (
+    DueTimes,
+    Interval,
+    Months,
+    count_due,
+    due_times,
+    longest,
+    next_due,
+)
 from gridlink.config.vectors import vectors_of
 from gridlink.config.versions import as_version, version_at, with_all_versions
+
+_EVEN_STEPS = 2
+"""A power of two adds no rounding. With one step, a cell would be valid wholly or not at all."""
 
 
 class Coupling(Struct, frozen=True):
@@ -27,7 +40,7 @@ class Coupling(Struct, frozen=True):
     name: str
     input: InputSpec
     output: OutputSpec
-    checkpoint_every: int = 0
+    checkpoint_every: Interval = 0
     """The consumer's."""
     together: bool = False
     """Whether the consumer goes back only with its producer."""
@@ -37,7 +50,7 @@ class Coupling(Struct, frozen=True):
     @property
     def rereads(self) -> bool:
         """Whether every read since the consumer's checkpoint is kept for it."""
-        return self.checkpoint_every > 0 and not self.together
+        return self.checkpoint_every != 0 and not self.together
 
     @property
     def key(self) -> str:
@@ -72,9 +85,9 @@ class Coupling(Struct, frozen=True):
         return self.input.reduce != "instant"
 
     @property
-    def span(self) -> int:
-        """The time from a window's first put to its last."""
-        return self.input.every - self.output.every if self.reduced else 0
+    def spans(self) -> bool:
+        """Whether a window has several puts."""
+        return self.reduced and self.input.every != self.output.every
 
     @property
     def first(self) -> int:
@@ -82,15 +95,21 @@ class Coupling(Struct, frozen=True):
         return self.first_from(self.output.begin)
 
     @property
-    def initial_reads(self) -> range:
+    def initial_reads(self) -> range | DueTimes:
         """Those just before the first, as many as there would be if no edit had added the input."""
         unedited = replace(self, input=replace(self.input, first_read=UNSET))
-        lead = unedited.first - self.round_up(self.output.begin)
-        return range(self.first - lead, self.first, self.input.every)
+        reads = count_due(every := self.input.every, self.output.begin, unedited.first)
+        return due_times(every, self.first - reads * every, self.first)
 
     def first_from(self, s: int) -> int:
         """The first read whose window begins at `s` or later."""
-        return self.round_up(max(s + self.span + self.input.lag, self._earliest_read))
+        return self.round_up(max(self.soonest_read(s), self._earliest_read))
+
+    def soonest_read(self, s: int) -> int:
+        """The reads from this time on have no put before `s`."""
+        if self.input.reduce == "instant":
+            return s + self.input.lag
+        return s - self.output.every + self.input.lag + self.input.every
 
     @property
     def _earliest_read(self) -> int:
@@ -130,7 +149,7 @@ class Coupling(Struct, frozen=True):
         return self.first_forgotten(cut)
 
     def round_up(self, t: int) -> int:
-        return t + -t % self.input.every
+        return next_due(self.input.every, t - 1)
 
     def exists(self, t: int) -> bool:
         ended = 0 < self.output.end <= t - self.input.lag
@@ -138,16 +157,59 @@ class Coupling(Struct, frozen=True):
 
     def window(self, t: int) -> tuple[int, int]:
         """The first and last producer time in the read at `t`."""
-        last = t - self.input.lag
-        return last - self.span, last
+        spec = self.input
+        last = t - spec.lag
+        if spec.reduce == "instant":
+            return last, last
+        return t - spec.every - spec.lag + self.output.every, last
+
+    def stands_for(self, first: int, last: int) -> tuple[int, int]:
+        """The time that these puts, and those between them, stand for.
+
+        A put stands for the period that it ends. With a lag of one period, the way to read fluxes
+        that are stamped at their interval's start, it stands for the period that it begins.
+        """
+        period = self.output.every
+        return (first, last + period) if self.input.lag == period else (first - period, last)
 
     def read_of(self, s: int) -> int | None:
         """The read that holds the put at `s`, if any does."""
-        spec = self.input
-        ahead = -(s + spec.lag) % spec.every
-        if (ahead and spec.reduce == "instant") or s + spec.lag + ahead < self._earliest_read:
-            return None
-        return s + spec.lag + ahead if spec.reduce == "instant" or s + ahead >= self.span else None
+        read = self.round_up(s + self.input.lag)
+        return read if 0 <= self.window(read)[0] <= s and read >= self._earliest_read else None
+
+    @property
+    def is_uneven(self) -> bool:
+        """Whether its windows may differ in length."""
+        return isinstance(self.input.every, Months) and self.spans
+
+    @property
+    def steps(self) -> int:
+        """What a plan divides each total by. An uneven window's is scaled to this as it ends."""
+        if self.is_uneven:
+            return _EVEN_STEPS
+        return count_due(self.output.every, *self.window(0)) + 1
+
+    def steps_through(self, s: int) -> int:
+        """Those of a window's total as far as the put at `s`."""
+        first, last = self.window(self.round_up(s + self.input.lag))
+        puts = due_times(self.output.every, first, s + 1)
+        return self.steps if s == last else sum(self.steps_of(puts)) or len(puts)
+
+    def steps_of(self, puts: Iterable[int]) -> list[int]:
+        """In a mean, each monthly put counts for the days it stands for. Other puts count once."""
+        if isinstance(self.output.every, Months) and self.input.reduce == "mean" and self.spans:
+            return [(end - begin) // DAY for begin, end in (self.stands_for(s, s) for s in puts)]
+        return []
+
+    def at_longest(self) -> "Coupling":
+        """As if every month had 31 days: for upper bounds of what is kept."""
+        read, output = self.input, self.output
+        return replace(
+            self,
+            input=replace(read, every=longest(read.every), lag=longest(read.lag)),
+            output=replace(output, every=longest(output.every)),
+            checkpoint_every=longest(self.checkpoint_every),
+        )
 
     def keeps(self, s: int) -> bool:
         return self.last_put is UNSET or s <= self.last_put
@@ -165,7 +227,7 @@ class Coupling(Struct, frozen=True):
         """The first put that must wait for the consumer's checkpoint after `checkpoint`."""
         return checkpoint + 3 * self.checkpoint_every + self.output.every
 
-    def held_after_close(self, unread: int, checkpoint: int, interval: int) -> int:
+    def held_after_close(self, unread: int, checkpoint: int, interval: Interval) -> int:
         """The first put that must wait for a consumer rank that has closed.
 
         The producer may end its own job: it may catch up with that rank, whatever the lag, or go on
@@ -185,9 +247,11 @@ class MergedCoupling(Coupling, frozen=True, kw_only=True):
     merge: MergeSpec
     parts: dict[str, Coupling]
 
-    @property
-    def span(self) -> int:
-        return max(part.span + part.input.lag for part in self.parts.values()) - self.input.lag
+    def soonest_read(self, s: int) -> int:
+        return max([part.soonest_read(s) for part in self.parts.values()])
+
+    def window(self, t: int) -> tuple[int, int]:
+        return min([part.window(t)[0] for part in self.parts.values()]), t - self.input.lag
 
     def each_part(self) -> list[Coupling]:
         return list(self.parts.values())
@@ -227,7 +291,7 @@ def _merged(name: str, merge: MergeSpec, parts: dict[str, Coupling]) -> MergedCo
         return replace(
             read,
             fields={field: ReadField(source=field) for field in read.fields},
-            lag=min(part.input.lag for part in parts.values()),
+            lag=min((part.input.lag for part in parts.values()), key=longest),
             reduce=mean.input.reduce,
             weights="",
             vectors=first.vectors,

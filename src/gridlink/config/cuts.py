@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.document import Table
 from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.times.periods import Interval, Months, common_period, longest, most_periods
 
 PENDING = 6
 """The times that a producer keeps ready at least, past the latest cut, in case they become cuts."""
@@ -20,10 +21,27 @@ _LEAD = 4
 """The checkpoints by which a producer may be ahead of a consumer's."""
 
 
-def cut_period(run: RunSpec) -> int:
+def cut_period(run: RunSpec) -> Interval:
     """Cuts fall on its multiples. With 0, the run's beginning is the only one."""
     intervals = [spec.checkpoint_every for spec in run.components.values()]
-    return math.lcm(*filter(None, intervals)) if any(intervals) else 0
+    return common_period(filter(None, intervals)) if any(intervals) else 0
+
+
+def require_cuts(tables: Mapping[str, Table], components: Mapping[str, ComponentSpec]) -> None:
+    intervals = {
+        n: spec.checkpoint_every for n, spec in components.items() if spec.checkpoint_every
+    }
+    if not common_period(intervals.values()):
+        months = {name: each for name, each in intervals.items() if isinstance(each, Months)}
+        odd = next(
+            n for n, each in intervals.items() if not common_period([each, *months.values()])
+        )
+        name, period = min(months.items())
+        tables[odd].fail(
+            "checkpoint_every",
+            f"this does not always divide {name}'s {period}, so the run would have no regular cuts "
+            f'to go back to. Use "{period}", or a period that divides a day.',
+        )
 
 
 def own_program(spec: ComponentSpec) -> str:
@@ -45,17 +63,18 @@ def cuts_apart(run: RunSpec) -> int:
     """The further ones that must be kept ready, if the run can go on only from its last cut."""
     if not run.recovers_together:
         return 0
-    return max(0, int(max(_leads(run.components).values())) // cut_period(run) + _LEAD - PENDING)
+    lead = int(max(_leads(run.components).values()))
+    return max(0, most_periods(cut_period(run), lead + 1) - 1 + _LEAD - PENDING)
 
 
 def _leads(components: Mapping[str, ComponentSpec]) -> dict[tuple[str, str], float]:
     """By how much time each producer or model can be ahead of each model."""
     wired, steps = couplings(components, all_versions=False).values(), defaultdict(set)
-    for each in wired:
-        held = each.held_from(each.input.every)
+    for each in map(Coupling.at_longest, wired):
+        held = each.held_from(every := longest(each.input.every))
         overdue = each.overdue_from(0) if each.checkpoint_every else math.inf
         steps[each.consumer].add((each.producer, max(0, min(held, overdue))))
-        steps[each.producer].add((each.consumer, each.input.lag + each.input.every))
+        steps[each.producer].add((each.consumer, every + each.input.lag))
     models = [name for name, spec in components.items() if spec.checkpoint_every]
     leads = {}
     for model in models:

@@ -14,6 +14,7 @@ from itertools import pairwise
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import ComponentSpec
+from gridlink.config.times.periods import Months, Period, longest, most_periods, round_up
 
 MAX_WORK = 300_000
 """Limits looked at. A ring that only forms later than this allows is left to `Deadlock`."""
@@ -25,7 +26,7 @@ class _Stream:
 
     component: str
     name: str
-    every: int
+    every: Period
     next: int = 0
     coupling: Coupling | None = None
     siblings: list["_Stream"] = field(default_factory=list)
@@ -57,7 +58,8 @@ def find_cycle(components: Mapping[str, ComponentSpec]) -> tuple[Coupling, str] 
     if not any(_looks_ahead(coupling) for coupling in inputs):
         return None
     streams = _streams(components)
-    period = math.lcm(*(s.every for s in streams), *(c.checkpoint_every or 1 for c in inputs))
+    periods = *(s.every for s in streams), *(c.checkpoint_every or 1 for c in inputs)
+    period = math.lcm(*(longest(p * 48 if isinstance(p, Months) else p) for p in periods))
     _advance(streams, until=period + sum(c.first + 4 * c.checkpoint_every for c in inputs))
     waits = {
         s: {other: why for limit, other, why in s.limits() if s.next >= limit} for s in streams
@@ -72,14 +74,14 @@ def find_cycle(components: Mapping[str, ComponentSpec]) -> tuple[Coupling, str] 
         return culprit, (
             f"with a lag of {duration_text(spec.lag)} and max_behind = {spec.max_behind}, this run "
             f"always ends in a cycle of waits:{steps}\n"
-            f"Raise max_behind to {-(-spec.lag // spec.every)}, or shorten the lag."
+            f"Raise max_behind to {most_periods(spec.every, spec.lag)}, or shorten the lag."
         )
     return None
 
 
 def _looks_ahead(coupling: Coupling) -> bool:
     """Whether a put can wait for a get of a later time. Every ring has such a wait."""
-    return coupling.held_from(0) < 0
+    return most_periods(coupling.input.every, coupling.input.lag) > coupling.input.max_behind
 
 
 def _streams(components: Mapping[str, ComponentSpec]) -> list[_Stream]:
@@ -111,5 +113,5 @@ def _advance(streams: list[_Stream], until: int) -> None:
             limits = [until, *(limit for limit, _, _ in stream.limits())]
             work += len(limits)
             if (limit := min(limits)) > stream.next:
-                stream.next = limit + -limit % stream.every
+                stream.next = round_up(stream.every, limit)
                 moved = True

@@ -27,7 +27,7 @@ def require_whole_periods(
     for key, time in zip(("begin", "end"), times, strict=True):
         for component, spec in specs.items():
             for name, output in spec.outputs.items():
-                if time % output.every:
+                if isinstance(output.every, int) and time % output.every:
                     period = quantities.duration_text(output.every)
                     run.fail(
                         key, f"must be a multiple of {period}, the period of {component}.{name}."

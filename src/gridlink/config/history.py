@@ -23,6 +23,6 @@ def in_history(run: RunSpec, rewinds: Sequence[int]) -> RunSpec:
 
 def _at_cut(read: InputSpec, whole: Coupling, cut: int) -> InputSpec:
     versions = tuple(replace(each, until=min(each.until, cut)) for each in read.versions or ())
-    first = whole.round_up(cut + whole.span + whole.input.lag)
+    first = whole.round_up(whole.soonest_read(cut))
     first_read = read.first_read and min(read.first_read, first)
     return replace(read, versions=versions or UNSET, first_read=first_read)

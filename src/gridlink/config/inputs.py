@@ -11,7 +11,7 @@ from gridlink.config.document import Table, as_name
 from gridlink.config.fields import MAX_FIELDS, input_fill, read_fields, read_fill
 from gridlink.config.levels import lie_apart
 from gridlink.config.measures import whole_in
-from gridlink.config.quantities import distance, model_duration
+from gridlink.config.quantities import distance, duration_text, interval
 from gridlink.config.spec import (
     MAIN_GRID,
     MAX_BEHIND,
@@ -22,6 +22,7 @@ from gridlink.config.spec import (
     ReadField,
     Reduction,
 )
+from gridlink.config.times.periods import Interval, Months, Origin, divides
 from gridlink.config.vectors import are_filled_alike, declared_vectors, read_vectors
 from gridlink.errors import ConfigError
 from gridlink.util.wording import shown, suggestion
@@ -29,7 +30,9 @@ from gridlink.util.wording import shown, suggestion
 _NEED_A_GRID = ("weights", "fill", "strays", "areas", "vectors", "budget", "initial")
 
 
-def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSpec:
+def read_input(
+    table: Table, components: Mapping[str, ComponentSpec], origin: Origin | None
+) -> InputSpec:
     table.allow(
         *("from", "fields", "every", "lag", "reduce", "method", "normalize", "max_behind", "grid"),
         *("weights", "fill", "strays", "areas", "vectors", "budget", "initial", "delivery"),
@@ -45,8 +48,8 @@ def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSp
         producer=producer,
         output=output_name,
         fields=fields,
-        every=_multiple(table, "every", output, least=output.every),
-        lag=_multiple(table, "lag", output, least=0),
+        every=_multiple(table, "every", output, origin, least=output.every),
+        lag=_multiple(table, "lag", output, origin, least=0),
         reduce=table.choice("reduce", get_args(Reduction), "instant"),
         normalize=table.choice("normalize", ("covered", "cell"), "covered"),
         max_behind=table.number("max_behind", 4, 1, MAX_BEHIND),
@@ -61,6 +64,12 @@ def read_input(table: Table, components: Mapping[str, ComponentSpec]) -> InputSp
         delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
         strays_within=table.read("strays_within", distance, 0.0) or UNSET,
     )
+    if isinstance(spec.lag, Months) and not isinstance(spec.every, Months):
+        table.fail(
+            "lag",
+            "months differ in length, so some puts would be read twice, and some never. Give the "
+            "lag in days, or this input's `every` in months.",
+        )
     _refuse_methods_beside_a_map(table)
     _refuse_clashes(table, spec, output)
     _refuse_misreadings(table, spec, output)
@@ -298,14 +307,32 @@ def source_of(table: Table, components: Mapping[str, ComponentSpec]) -> tuple[st
     return producer, output
 
 
-def _multiple(table: Table, key: str, output: OutputSpec, least: int) -> int:
-    seconds = table.read(key, model_duration, least)
-    if seconds % output.every or seconds < least:
-        below = seconds - seconds % output.every
-        near = " or ".join(f"{s} s" for s in (below, below + output.every) if s >= least)
+def read_interval(table: Table, key: str, origin: Origin | None, default: Interval) -> Interval:
+    return table.read(key, lambda value: interval(value, origin), default)
+
+
+def _multiple(
+    table: Table, key: str, output: OutputSpec, origin: Origin | None, least: Interval
+) -> Interval:
+    given, period = read_interval(table, key, origin, least), output.every
+    if divides(period, given) and (given or not least):
+        return given
+    if isinstance(given, Months) or isinstance(period, Months):
+        remedy = "Put at a period that divides a day, or give this in days."
         table.fail(
             key,
-            f"{seconds} s is not a {'positive ' if seconds < least else ''}multiple of "
-            f"{output.every} s, the period of {table.text('from')}. Use {near}.",
+            f"{duration_text(given)} is not always a multiple of {duration_text(period)}, the "
+            f"period of {table.text('from')}. "
+            + (
+                f'Use "{period}", "{2 * period}" or the like.'
+                if isinstance(period, Months)
+                else remedy
+            ),
         )
-    return seconds
+    below = given - given % period
+    near = " or ".join(f"{s} s" for s in (below, below + period) if s or not least)
+    table.fail(
+        key,
+        f"{given} s is not a {'positive ' if least and not below else ''}multiple of "
+        f"{period} s, the period of {table.text('from')}. Use {near}.",
+    )

@@ -1,6 +1,5 @@
 """Reads a merged input. Each part becomes an ordinary input, which is all that brokers see."""
 
-import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -14,7 +13,16 @@ from gridlink.config.inputs import read_input, source_of
 from gridlink.config.levels import axis_of
 from gridlink.config.meaning import are_opposite
 from gridlink.config.measures import whole_in
+from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, ComponentSpec, InputSpec, MergeSpec, part_name
+from gridlink.config.times.periods import (
+    Interval,
+    Months,
+    Origin,
+    common_period,
+    longest,
+    most_periods,
+)
 from gridlink.config.units import same_units
 from gridlink.util.wording import shown
 
@@ -23,7 +31,7 @@ _SHARED = ("every", "normalize", "max_behind", "grid", "vectors", "delivery")
 
 
 def read_merge(
-    name: str, table: Table, components: Mapping[str, ComponentSpec]
+    name: str, table: Table, components: Mapping[str, ComponentSpec], origin: Origin | None
 ) -> tuple[MergeSpec, dict[str, InputSpec]]:
     if "from" in table:
         table.fail("merge", "takes the place of from. Remove one of them.")
@@ -39,13 +47,15 @@ def read_merge(
         producer, output = source_of(own, components)
         outputs[part] = components[producer].outputs[output]
     fill = read_fill(table)
-    shared: dict[str, Any] = {"every": math.lcm(*(output.every for output in outputs.values()))}
+    if not (common := common_period(output.every for output in outputs.values())):
+        table.require("every", '"1year"')
+    shared: dict[str, Any] = {"every": str(common)}
     shared |= {key: table.values[key] for key in _SHARED if key in table}
 
     def read(part: str) -> Coupling:
         own = tables[part]
         values = {key: value for key, value in own.values.items() if key != "rest"}
-        spec = read_input(Table(own.document, own.keys, values | shared), components)
+        spec = read_input(Table(own.document, own.keys, values | shared), components, origin)
         return Coupling("", part, spec, outputs[part])
 
     parts = {part: read(part) for part in tables}
@@ -61,13 +71,25 @@ def read_merge(
     if len(rests) > 1:
         tables[rests[1]].fail("rest", f'only one part may have it, and "{rests[0]}" does.')
     first = max(coupling.first for coupling in parts.values())
-    lag = min(coupling.input.lag for coupling in parts.values())
+    lag = _least_lag(table, [coupling.input.lag for coupling in parts.values()])
     return MergeSpec(tuple(parts), "".join(rests), fill, table.file("initial")), {
         part_name(name, part): replace(
             coupling.input, fill=input_fill(fill), merge_begins=first, merge_lag=lag
         )
         for part, coupling in parts.items()
     }
+
+
+def _least_lag(table: Table, lags: list[Interval]) -> Interval:
+    least = min(lags, key=longest)
+    for lag in lags:
+        if isinstance(lag, Months) and most_periods(lag, least) > 1:
+            table.fail(
+                "merge",
+                f"a lag of {lag} may be longer or shorter than one of {duration_text(least)}. Give "
+                "both parts' lags in months, or both in days.",
+            )
+    return least
 
 
 def _refuse_unmergeable(table: Table, part: Coupling, so_far: list[Coupling]) -> None:

@@ -4,7 +4,10 @@ import datetime
 import re
 from fractions import Fraction
 
-from gridlink.config.spec import LONGEST, METHOD_PATTERN, METHODS
+from msgspec import convert
+
+from gridlink.config.spec import METHOD_PATTERN, METHODS
+from gridlink.config.times.periods import LONGEST, MOST_MONTHS, Interval, Months, Origin
 from gridlink.util.wording import shown, suggestion
 
 _SECONDS = {
@@ -25,11 +28,34 @@ _ISO = (
     rf"p(?:({_NUMBER})w)?(?:({_NUMBER})d)?(?:t(?:({_NUMBER})h)?(?:({_NUMBER})m)?(?:({_NUMBER})s)?)?"
 )
 _HOW = 'Give seconds, or text such as "30min", "1h", "1d" or "PT30M".'
-
-CALENDARS = (
-    *("standard", "gregorian", "proleptic_gregorian", "julian"),
-    *("noleap", "365_day", "all_leap", "366_day", "360_day"),
+_YEARS_AND_MONTHS = (
+    rf"(?:({_NUMBER})\s*(?:y|yrs?|years?)\s*)?(?:({_NUMBER})\s*(?:mo|mon|months?))?",
+    rf"p(?:({_NUMBER})y)?(?:({_NUMBER})m)?",
 )
+
+
+def origin_of(start: str, calendar: str) -> Origin | None:
+    """`start` is as `date` gives it, or empty."""
+    if not start:
+        return None
+    year, month, day = map(int, start.split()[0].split("-"))
+    return convert((calendar, 12 * year + month - 1, day), Origin)
+
+
+def interval(value: object, origin: Origin | None) -> Interval:
+    """A duration that may be in months or years."""
+    text = str(value).strip().lower()
+    match = next(filter(None, (re.fullmatch(form, text) for form in _YEARS_AND_MONTHS)), None)
+    if not (match and match.lastindex):
+        return model_duration(value)
+    months = 12 * Fraction(match[1] or 0) + Fraction(match[2] or 0)
+    if months.denominator != 1 or months > MOST_MONTHS:
+        raise ValueError(f"{shown(value)} must be a whole number of months, up to {MOST_MONTHS:,}.")
+    if origin is None:
+        raise ValueError(
+            f'{shown(value)} needs a date to count from. Set start under [run], as "2000-01-01".'
+        )
+    return Months(int(months), origin) if months else 0
 
 
 def model_duration(value: object) -> int:
@@ -93,8 +119,10 @@ def _read_duration(original: str) -> Fraction:
     raise ValueError(f"{shown(original)} is not a duration. {_HOW}")
 
 
-def duration_text(seconds: int) -> str:
+def duration_text(seconds: Interval) -> str:
     """The shortest exact spelling with one unit."""
+    if isinstance(seconds, Months):
+        return str(seconds)
     for unit in ("d", "h", "min"):
         if seconds and seconds % _SECONDS[unit] == 0:
             return f"{seconds // _SECONDS[unit]}{unit}"

@@ -12,14 +12,14 @@ from msgspec.structs import replace
 
 from gridlink.config import extent, quantities
 from gridlink.config.coupling import couplings
-from gridlink.config.cuts import with_recovery
+from gridlink.config.cuts import require_cuts, with_recovery
 from gridlink.config.cycles import find_cycle
 from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text
 from gridlink.config.fields import MAX_FIELDS
-from gridlink.config.inputs import read_input, refuse_unheeded
+from gridlink.config.inputs import read_input, read_interval, refuse_unheeded
 from gridlink.config.levels import read_levels
 from gridlink.config.merges import read_merge
-from gridlink.config.quantities import model_duration, wall_duration
+from gridlink.config.quantities import origin_of, wall_duration
 from gridlink.config.spec import (
     MAIN_GRID,
     MAX_CUTS,
@@ -32,6 +32,8 @@ from gridlink.config.spec import (
     OutputSpec,
     RunSpec,
 )
+from gridlink.config.times.calendars import CALENDARS
+from gridlink.config.times.periods import Interval, Origin
 from gridlink.config.vectors import read_vectors
 from gridlink.errors import ConfigError
 from gridlink.util.wording import shown, suggestion
@@ -81,7 +83,7 @@ def from_table(root: Table) -> RunSpec:
     network = root.table("network")
     network.allow("tls")
     default = RunSpec(components={})
-    calendar = run.choice("calendar", quantities.CALENDARS, default.calendar)
+    calendar = run.choice("calendar", CALENDARS, default.calendar)
     start = run.read("start", lambda value: quantities.date(value, calendar), default.start)
     begin, end = extent.read_extent(run, start, calendar)
     return RunSpec(
@@ -97,7 +99,7 @@ def from_table(root: Table) -> RunSpec:
         disposable=storage.flag("disposable"),
         tls=network.flag("tls"),
         keep_checkpoints=storage.number("keep_checkpoints", default.keep_checkpoints, 1, MAX_CUTS),
-        components=_components(root, begin, end),
+        components=_components(root, begin, end, origin_of(start, calendar)),
     )
 
 
@@ -113,7 +115,8 @@ def guest(
     table = Table(Document(f"attach({shown(name)})", Path.cwd(), "", why_no_shares), (), values)
     if table.read("name", as_name, "") in run.components:
         table.fail("name", "the run file has a component of this name. Join it, or pick another.")
-    spec = _with_inputs(ComponentSpec(ranks=_ranks(table)), table, run.components)
+    origin = origin_of(run.start, run.calendar)
+    spec = _with_inputs(ComponentSpec(ranks=_ranks(table)), table, run.components, origin)
     if not spec.inputs:
         table.fail("inputs", 'give at least one, as in {"sea": {"from": "ocean.surface"}}.')
     _require_room(table, {**run.components, name: spec})
@@ -121,17 +124,20 @@ def guest(
     return spec
 
 
-def _components(root: Table, begin: int, end: int) -> dict[str, ComponentSpec]:
+def _components(
+    root: Table, begin: int, end: int, origin: Origin | None
+) -> dict[str, ComponentSpec]:
     tables = dict(root.named("components", MAX_COMPONENTS))
     if not tables:
         root.fail("", "the run has no components. Add a table such as [components.ocean].")
-    producers = {name: _without_inputs(table) for name, table in tables.items()}
+    producers = {name: _without_inputs(table, origin) for name, table in tables.items()}
+    require_cuts(tables, producers)
     extent.require_whole_periods(root.table("run"), (begin, end), producers)
     for spec in producers.values():
         spec.outputs.update({n: replace(o, begin=begin, end=end) for n, o in spec.outputs.items()})
     components, read = {}, 0
     for name, table in tables.items():
-        components[name] = _with_inputs(producers[name], table, producers)
+        components[name] = _with_inputs(producers[name], table, producers, origin)
         read += sum(len(each.fields) for each in components[name].inputs.values())
         if read > MAX_READ_FIELDS:
             table.fail("inputs", f"the run reads more than {MAX_READ_FIELDS:,} fields in all.")
@@ -166,7 +172,7 @@ def _require_room(table: Table, components: Mapping[str, ComponentSpec]) -> None
         )
 
 
-def _without_inputs(table: Table) -> ComponentSpec:
+def _without_inputs(table: Table, origin: Origin | None) -> ComponentSpec:
     table.allow(
         "ranks",
         "command",
@@ -188,18 +194,18 @@ def _without_inputs(table: Table) -> ComponentSpec:
         ranks=_ranks(table),
         command=table.text("command"),
         starts_ranks=table.flag("starts_ranks") if "starts_ranks" in table else UNSET,
-        checkpoint_every=table.read("checkpoint_every", _period, 0),
+        checkpoint_every=_period(table, "checkpoint_every", origin),
         replay=table.choice("replay", ("exact", "keep-first", "rewind"), "exact"),
         cwd=extent.folder_of(table) if "cwd" in table else UNSET,
         env=extent.variables_of(table) or UNSET,
         detach_on_close=table.flag("detach_on_close") or UNSET,
         grids=grids,
-        outputs={name: _output(t) for name, t in table.named("outputs", MAX_PER_COMPONENT)},
+        outputs={name: _output(t, origin) for name, t in table.named("outputs", MAX_PER_COMPONENT)},
     )
 
 
 def _with_inputs(
-    spec: ComponentSpec, table: Table, producers: Mapping[str, ComponentSpec]
+    spec: ComponentSpec, table: Table, producers: Mapping[str, ComponentSpec], origin: Origin | None
 ) -> ComponentSpec:
     inputs: dict[str, InputSpec] = {}
     merges = {}
@@ -207,10 +213,10 @@ def _with_inputs(
         if name in spec.outputs:
             entry.fail("", "an output of this component has the same name. Rename one of them.")
         if "merge" in entry:
-            merges[name], parts = read_merge(name, entry, producers)
+            merges[name], parts = read_merge(name, entry, producers, origin)
             inputs |= parts
         else:
-            inputs[name] = read_input(entry, producers)
+            inputs[name] = read_input(entry, producers, origin)
         if len(inputs) > MAX_PER_COMPONENT:
             entry.fail("", f"a component has at most {MAX_PER_COMPONENT} inputs, or their parts.")
     if spec.detach_on_close and not inputs:
@@ -245,7 +251,7 @@ def _grid(table: Table) -> GridSource:
         table.fail("", "a grid's options are text, numbers, true, false or lists of whole numbers.")
 
 
-def _output(table: Table) -> OutputSpec:
+def _output(table: Table, origin: Origin | None) -> OutputSpec:
     table.allow("every", "fields", "grid", "vectors", "scalars")
     for key in ("grid", "vectors") if table.flag("scalars") else ():
         if key in table:
@@ -255,7 +261,7 @@ def _output(table: Table) -> OutputSpec:
     if not fields:
         table.fail("", 'has no fields. Add them, as in fields.sst = { units = "K" }.')
     return OutputSpec(
-        every=table.read("every", _period, 0),
+        every=_period(table, "every", origin),
         fields=fields,
         grid=SCALARS if table.flag("scalars") else table.read("grid", as_name, MAIN_GRID),
         vectors=read_vectors(table, fields, "put"),
@@ -289,10 +295,11 @@ def _run_name(value: object) -> str:
     return name
 
 
-def _period(value: object) -> int:
-    if seconds := model_duration(value):
-        return seconds
-    raise ValueError("must be at least one second.")
+def _period(table: Table, key: str, origin: Origin | None) -> Interval:
+    period = read_interval(table, key, origin, 0)
+    if key in table and not period:
+        table.fail(key, "must be at least one second.")
+    return period
 
 
 def _timeout(value: object) -> float:

@@ -9,6 +9,8 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 from msgspec.structs import force_setattr
 
+from gridlink.config.times.periods import Duration, Interval, Period, round_up
+
 METHODS = "conservative", "conservative2", "bilinear", "nearest", "distance(4)", "gaussian(4, 1)"
 """With their default numbers. Those are part of a method's name."""
 METHOD_PATTERN = (
@@ -21,16 +23,11 @@ Method = Annotated[str, Meta(pattern=METHOD_PATTERN)]
 Fill = Literal["none", "nearest"] | float
 Vectors = tuple[tuple[str, str], ...]
 
-LONGEST = 1 << 48
-"""Seconds: about nine million years. Sums of a few durations then fit 64 bits."""
+# The bounds are checked whenever a spec is decoded, from a socket or from the run folder.
 MAX_RANKS = 1_000_000
 MAX_LEVELS = 10_000
 MAX_BEHIND = 1_000_000
 MAX_CUTS = 1000
-
-# The bounds are checked whenever a spec is decoded, from a socket or from the run folder.
-Duration = Annotated[int, Meta(ge=0, le=LONGEST)]
-Period = Annotated[int, Meta(ge=1, le=LONGEST)]
 
 MAIN_GRID = ""
 """The name of the grid of an input or output that names none."""
@@ -70,6 +67,11 @@ class OutputSpec(Struct, frozen=True, kw_only=True, omit_defaults=True):
     begin: Duration = 0
     end: Duration = 0
     """The run's. Puts exist before the end; with 0, there is none."""
+
+    @property
+    def first(self) -> int:
+        """The time of the first put."""
+        return round_up(self.every, self.begin)
 
 
 class Conversion(Struct, frozen=True):
@@ -120,7 +122,7 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     fields: dict[str, ReadField]
     """By the consumer's name for each."""
     every: Period
-    lag: Duration = 0
+    lag: Interval = 0
     reduce: Reduction = "instant"
     normalize: Literal["covered", "cell"] = "covered"
     max_behind: Annotated[int, Meta(ge=1, le=MAX_BEHIND)] = 4
@@ -145,7 +147,7 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     """Metres."""
     merge_begins: Duration | UnsetType = UNSET
     """For a part of a merged input: the first read that all the parts have."""
-    merge_lag: Duration | UnsetType = UNSET
+    merge_lag: Interval | UnsetType = UNSET
     """And the least of their lags."""
     first_read: Duration | UnsetType = UNSET
     """If an edit added the input."""
@@ -192,7 +194,7 @@ class GridSource(Struct, frozen=True, kw_only=True):
 class ComponentSpec(Struct, frozen=True, kw_only=True):
     ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
     command: str = ""
-    checkpoint_every: Duration = 0
+    checkpoint_every: Interval = 0
     """0 if the component takes no checkpoints."""
     replay: Literal["exact", "keep-first", "rewind", "together"] = "exact"
     """`storage.recover = "together"` sets the last, for every component."""
@@ -209,16 +211,16 @@ class ComponentSpec(Struct, frozen=True, kw_only=True):
     @property
     def can_restart(self) -> bool:
         """Under "together", a producer that takes no checkpoints is a stand-in."""
-        return self.checkpoint_every > 0 or not self.outputs or self.replay == "together"
+        return self.checkpoint_every != 0 or not self.outputs or self.replay == "together"
 
     @property
     def restarts_alone(self) -> bool:
         """Whether it may go back to its own checkpoint, while the others wait."""
-        return self.checkpoint_every > 0 and self.replay != "together"
+        return self.checkpoint_every != 0 and self.replay != "together"
 
     @property
     def restarts_at_cut(self) -> bool:
-        return self.checkpoint_every > 0 and self.replay == "together"
+        return self.checkpoint_every != 0 and self.replay == "together"
 
 
 class RunSpec(Struct, frozen=True, kw_only=True):

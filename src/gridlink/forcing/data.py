@@ -20,6 +20,7 @@ from gridlink.client.offline.stored_field import (
 from gridlink.config.meaning import put_vectors, vectors_in_expressions
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Vectors
+from gridlink.config.times.periods import Period
 from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
@@ -272,7 +273,7 @@ def _refuse_totals(output: OutputSpec, records: Mapping[str, list[Record]]) -> N
     for record in chain.from_iterable(records.values()):
         length = record.end - record.begin
         is_total = record.method == "sum" and not is_rate(record.field.units)
-        if is_total and length not in (0, output.every):
+        if is_total and length and record.begin + output.every != record.end:
             raise ConfigError(
                 f"{record.field} is a sum over {duration_text(length)}, but would be put every "
                 f"{duration_text(output.every)}. Divide it into a rate, with units that say so."
@@ -293,7 +294,7 @@ def _origin(dated: list[list[Record]], stated: str) -> int:
         ) from None
 
 
-def _last_time(run: RunSpec, series: Mapping[Series, int], forcing: Forcing) -> int:
+def _last_time(run: RunSpec, series: Mapping[Series, Period], forcing: Forcing) -> int:
     """`series` has the period at which each is put."""
     last = forcing.until
     if run.end:  # No put or checkpoint comes later than this.

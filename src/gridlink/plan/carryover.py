@@ -16,6 +16,7 @@ from gridlink.grids.arrays import Ints
 from gridlink.plan.field_groups import Totals, piece_order, planes_of, totals
 from gridlink.plan.pieces import fold, plane_widths
 from gridlink.regrid.blocks import Buffer, Column, assemble, columns, masks_of
+from gridlink.regrid.preparation import rescaled
 
 
 class Cut(NamedTuple):
@@ -49,7 +50,7 @@ def cut_total(
     alike = _places(_with_partners(now), _with_partners(was))
     either = zip(alike, _places(now.names, was.names), strict=True)
     places = [named if same is None else same for same, named in either] + [len(was.names)] * graft
-    steps = _steps(coupling, through)
+    steps = coupling.steps_through(through)
     masks = [masks_of(total) for total, _ in parts]
     kinds = [None if place is None else tuple(each[place] for each in masks) for place in places]
     planes = _gather([8] * len(places), places, rows, steps, parts)
@@ -74,7 +75,7 @@ def _places(wanted: Sequence[Hashable], among: Sequence[Hashable]) -> list[int |
 def as_graft(coupling: Coupling, through: int, total: Buffer) -> Buffer:
     planes = columns(total)
     flags = Column(np.ones(len(planes[0].values)), None)
-    steps, kinds = _steps(coupling, through), [*masks_of(total), 0]
+    steps, kinds = coupling.steps_through(through), [*masks_of(total), 0]
     return assemble([*planes, flags], steps, mask_width=8, kinds=kinds)
 
 
@@ -88,10 +89,17 @@ def fold_grafting(
     """As `fold`, with both pieces and grafts by the time of their put."""
     read = coupling.round_up(min(pieces, default=0) + coupling.input.lag)
     apart = [pair for pair, first in paired_from.items() if read < first]
+
+    def add(total: Buffer | None, puts: Mapping[int, Buffer]) -> Buffer:
+        total = fold(coupling, total, list(puts.values()), apart, coupling.steps_of(puts))
+        if coupling.is_uneven and coupling.window(read)[1] in puts:
+            return rescaled(total, coupling.steps, coupling.input.reduce)
+        return total
+
     if not grafts:
-        return fold(coupling, total, list(pieces.values()), apart)
+        return add(total, pieces)
     for time, piece in pieces.items():
-        total = fold(coupling, total, [piece], apart)
+        total = add(total, {time: piece})
         if time in grafts:
             flags = columns(grafts[time])[-1].values
             own, taken = np.flatnonzero(flags == 0), np.flatnonzero(flags)
@@ -99,12 +107,6 @@ def fold_grafting(
             total = cut_total(coupling, time, len(flags), parts, coupling)
     assert total is not None
     return total
-
-
-def _steps(coupling: Coupling, through: int) -> int:
-    read = coupling.read_of(through)
-    assert read is not None
-    return (through - coupling.window(read)[0]) // coupling.output.every + 1
 
 
 def _gather(

@@ -239,7 +239,7 @@ class _Sorter:
         if derivation and not kind.weighted:
             packing = [p._replace(source=k) for p, (k, _) in zip(packing, sources, strict=True)]
         arithmetic = Arithmetic(
-            steps=self._coupling.span // self._output.every + 1,
+            steps=self._coupling.steps,
             by_cell=read.normalize == "cell" or kind.extensive,
             total=read.reduce == "sum",
             extreme=read.reduce in ("min", "max"),

@@ -125,11 +125,16 @@ class PieceWriter:
 
 
 def fold(
-    coupling: Coupling, total: Buffer | None, pieces: Sequence[Buffer], apart: Collection[str] = ()
+    coupling: Coupling,
+    total: Buffer | None,
+    pieces: Sequence[Buffer],
+    apart: Collection[str] = (),
+    steps: Sequence[int] = (),
 ) -> Buffer:
     """A new total that also holds these pieces, which come next in one rank's window.
 
-    The vectors that are `apart` were two scalars when the window began, and end it so.
+    The vectors that are `apart` were two scalars when the window began, and end it so. Each
+    piece counts for so many `steps`, or else for one.
     """
     if not pieces and total is not None:
         return total.copy()
@@ -139,6 +144,8 @@ def fold(
     vectors = [each for each in planes.vectors if not apart or planes.pair(*each) not in apart]
     vectors = vectors if total is None else _begun_together(vectors, total)
     sources, pieces = valid_together(planes.sources, vectors, pieces)
+    if steps:
+        pieces = [piece for piece, count in zip(pieces, steps, strict=True) for _ in range(count)]
     return fold_planes(sources, coupling.input.reduce, total, pieces)
 
 

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
+from gridlink.config.times.periods import Interval, count_due, longest, most_periods
 from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.disk_use import most_on_disk, slack
 from gridlink.plan.early_sums import begun_early
@@ -65,10 +66,10 @@ def summarize(coupling: Coupling, schedules: Iterable[ShardSchedule]) -> Summary
     return Summary(*totals)
 
 
-def reads_kept(coupling: Coupling, interval: int = 0) -> int:
+def reads_kept(coupling: Coupling, interval: Interval = 0) -> int:
     """The most reads that are held at once. `interval` is the producer's `checkpoint_every`."""
-    read = coupling.input
-    unread = math.ceil((coupling.held_after_close(0, 0, interval) + read.lag) / read.every)
+    read = (coupling := coupling.at_longest()).input
+    unread = count_due(read.every, 0, coupling.held_after_close(0, 0, longest(interval)) + read.lag)
     # Without checkpoints, the last one read is kept until the next is asked for.
     return unread if coupling.rereads else unread + 1
 
@@ -88,7 +89,7 @@ def worst_storage(
     piece_bytes: Mapping[str, int],
     readers: Iterable[Coupling],
     cuts: int = 0,
-    interval: int = 0,
+    interval: Interval = 0,
 ) -> int:
     """The most bytes that one holder keeps for one component's ranks in one shard.
 
@@ -129,7 +130,7 @@ def worst_disk(
     blobs += sum(_pieces_kept(c, interval) for c in readers if c.reduced)
     blobs += cuts * sum(map(_kept_by_a_cut, readers))
     digests = sum(
-        max(_LEAST_DIGESTS, 2 * interval // output.every if spec.restarts_alone else 0)
+        max(_LEAST_DIGESTS, most_periods(output.every, 2 * interval) if spec.restarts_alone else 0)
         for output in spec.outputs.values()
     )
     snapshot = ranks * (_RANK_ENTRY + blobs * _BLOB_ENTRY + digests * _DIGEST)
@@ -142,9 +143,9 @@ def _shared(kept: Iterable[tuple[Coupling, int]]) -> int:
     """The distinct pieces, if each reader of an output keeps so many of the latest that it uses."""
     most = Counter[tuple[int, int]]()
     for coupling, count in kept:
-        period, read = coupling.output.every, coupling.input
-        stride = 1 if coupling.reduced else read.every // period
-        kind = stride, read.lag // period % stride
+        period, read = longest(coupling.output.every), coupling.input
+        stride = 1 if coupling.reduced else longest(read.every) // period
+        kind = stride, longest(read.lag) // period % stride
         most[kind] = max(most[kind], count)
     latest = most.pop((1, 0), 0)
     return latest + sum(max(0, count - latest // stride) for (stride, _), count in most.items())
@@ -152,13 +153,13 @@ def _shared(kept: Iterable[tuple[Coupling, int]]) -> int:
 
 def _kept_by_a_cut(coupling: Coupling) -> int:
     """The reads after a cut that hold a put from before it, each as a piece or a total."""
-    read = coupling.input
-    lag = read.lag if coupling.checkpoint_every or read.merge_begins else 0
-    return math.ceil((lag + coupling.span) / read.every)
+    read, (first, last) = coupling.input, coupling.at_longest().window(0)
+    reach = -first if coupling.checkpoint_every or read.merge_begins else last - first
+    return math.ceil(reach / longest(read.every))
 
 
-def _pieces_kept(coupling: Coupling, interval: int) -> int:
+def _pieces_kept(coupling: Coupling, interval: Interval) -> int:
     reads = reads_kept(coupling, interval)
     if not coupling.reduced:
         return reads
-    return min(UNFOLDED, reads * coupling.input.every // coupling.output.every)
+    return min(UNFOLDED, most_periods(coupling.output.every, reads * coupling.input.every))

@@ -25,6 +25,18 @@ def fold_planes(
     return _fold.fold(picks, OPERATIONS[reduction], total, list(pieces))
 
 
+@in_standard_mode
+@np.errstate(all="ignore")
+def rescaled(total: Buffer, steps: int, reduction: str) -> Buffer:
+    """A total of so many steps that gives the same result."""
+    divisor = blocks.steps_of(total) / steps
+    planes = [
+        Column(sums / divisor if reduction == "mean" else sums, None if n is None else n / divisor)
+        for sums, n in blocks.columns(total)
+    ]
+    return blocks.assemble(planes, steps, mask_width=8, kinds=[*blocks.masks_of(total)])
+
+
 def valid_together(
     sources: Sequence[Source], vectors: Sequence[tuple[int, int]], pieces: Sequence[Buffer]
 ) -> tuple[Sequence[Source], Sequence[Buffer]]:

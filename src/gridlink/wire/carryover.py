@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
+from gridlink.config.times.periods import due_times, round_up
 from gridlink.errors import DataLost
 from gridlink.grids.arrays import Ints
 from gridlink.util.durable import write_whole
@@ -60,7 +61,7 @@ class KeptFeed(Struct):
         if floor >= self.floor:
             return
         last_put, blank = unput - coupling.output.every, memoryview(b"")
-        reads = range(floor, min(self.floor, coupling.first_from(unput)), coupling.input.every)
+        reads = due_times(coupling.input.every, floor, min(self.floor, coupling.first_from(unput)))
         whole = [read for read in reads if coupling.window(read)[1] <= last_put]
         self.reads = dict.fromkeys(whole, blank) | self.reads
         if len(whole) < len(reads):
@@ -153,7 +154,7 @@ class ComponentCarryover(Struct):
 def first_put(output: OutputSpec, goes_on: int) -> int:
     """A new output begins where its component goes on from."""
     time = max(goes_on, output.begin)
-    return time + -time % output.every
+    return round_up(output.every, time)
 
 
 def buffer(view: memoryview) -> Buffer:

@@ -12,6 +12,7 @@ afterwards has read the right bytes.
 import weakref
 from itertools import count
 
+from gridlink.config.times.periods import Period, ordinal
 from gridlink.wire.body import Buffer
 from gridlink.wire.messages import BoardPlace
 from gridlink.wire.shared_memory import Allocator, SharedMemory, Words
@@ -52,7 +53,7 @@ class Inbox:
 class Board:
     """The broker's end of one input's board."""
 
-    def __init__(self, inbox: Inbox, every: int, lines: int, groups: int, senders: int) -> None:
+    def __init__(self, inbox: Inbox, every: Period, lines: int, groups: int, senders: int) -> None:
         """Raises MemoryError if the inbox has no room."""
         self._inbox, self._every, self._lines, self._groups = inbox, every, lines, groups
         self._width = 1 + groups + 2 * senders
@@ -71,10 +72,10 @@ class Board:
         return BoardPlace(self._offset, self._lines, self._width, 1 + group, bundles)
 
     def shows(self, time: int) -> bool:
-        return self._times[time // self._every % self._lines] == time
+        return self._times[ordinal(self._every, time) % self._lines] == time
 
     def put_up(self, time: int) -> None:
-        line = time // self._every % self._lines
+        line = ordinal(self._every, time) % self._lines
         if (earlier := self._times[line]) is not None:
             self.take_down(earlier)
         self._times[line], at = time, line * self._width
@@ -87,24 +88,24 @@ class Board:
         if self.shows(time):
             for group in range(self._groups):
                 self.stamp(time, group, ASK)
-            self._times[time // self._every % self._lines] = None
+            self._times[ordinal(self._every, time) % self._lines] = None
 
     def enter(self, time: int, sender: int, bundle: Buffer) -> bool:
         """False if the bundle does not lie in the inbox."""
         offset = self._inbox.offset_of(bundle)
-        at = time // self._every % self._lines * self._width + 1 + self._groups + 2 * sender
+        at = ordinal(self._every, time) % self._lines * self._width + 1 + self._groups + 2 * sender
         self._words[at], self._words[at + 1] = offset or 0, len(bundle)
         return offset is not None
 
     def stamp(self, time: int, group: int, state: int) -> None:
-        words, at = self._words, time // self._every % self._lines * self._width + 1 + group
+        words, at = self._words, ordinal(self._every, time) % self._lines * self._width + 1 + group
         awaited = words[at] & STATE == PENDING
         words[at] = next(self._inbox.stamps) | state
         if awaited:
             words.wake(at)
 
     def is_ready(self, time: int, group: int) -> bool:
-        at = time // self._every % self._lines * self._width + 1 + group
+        at = ordinal(self._every, time) % self._lines * self._width + 1 + group
         return self.shows(time) and self._words[at] & STATE == READY
 
 

@@ -70,7 +70,7 @@ def archive(
 
     def ended(name: str, t: int) -> None:
         coupling = consumer.couplings[name]
-        if consumer.own_rank == 0 and coupling.span and not isinstance(coupling, MergedCoupling):
+        if consumer.own_rank == 0 and coupling.spans and not isinstance(coupling, MergedCoupling):
             with suppress(Timeout, RunStopped):
                 if why := unfinished(consumer.handle, consumer.run, coupling, t):
                     log.warning(

@@ -30,7 +30,7 @@ from gridlink.apps.archive.writers import Writers
 from gridlink.apps.consumer import Read
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, DataLost, RunStopped, Timeout
-from gridlink.spec import Coupling, InputSpec, cut_period, version_at
+from gridlink.spec import InputSpec, count_due, cut_period, divides, due_times, version_at
 from gridlink.util.exclusive import alongside, exclusively
 
 log = logging.getLogger(__name__)
@@ -67,7 +67,7 @@ class InputWriter:
         self._left_at: float = inf
         """In an earlier folder, the first read that a rewind has abandoned since it was left."""
         self._is_left = self._has_signed = False
-        self._whole_days = self._coupling.input.every % DAY == 0
+        self._whole_days = divides(DAY, self._coupling.input.every)
         self._versions: dict[int | None, tuple[Layout, Callable[[Frame], Frame]]] = {}
         if monthly:
             self._check_months()
@@ -149,7 +149,7 @@ class InputWriter:
         found = []
         for writers in map(self._writers_in, folders):
             left = map(self._coupling.first_abandoned, rewinds[writers.heeded() :])
-            limit = min(left, default=inf) - self._coupling.input.every
+            limit = min((t - self._coupling.input.every for t in left), default=inf)
             for band, last, was_blank in writers.bands():
                 found.append((min(last, limit), was_blank and band == self.cells))
         last, was_blank = max(found, default=(-inf, False))
@@ -251,7 +251,7 @@ class InputWriter:
     def _ends_at_cuts(self) -> list[int]:
         """An edit may bring back the cut before the oldest, or one that a component skipped."""
         if (period := cut_period(self._run)) and (cuts := self._handle.cuts(self._run.lost)):
-            cuts += range(cuts[0] - period, cuts[-1], period)
+            cuts += due_times(period, cuts[0] - period, cuts[-1])
             return [self.bounds(self._coupling.first_forgotten(cut))[0] for cut in cuts]
         return []
 
@@ -295,7 +295,7 @@ class InputWriter:
                     sourceless=True,
                 )
                 old.follow(read.link, self._is_left)
-                for t in range(first, read.time, every):
+                for t in due_times(every, first, read.time):
                     with alongside(self._own / "lock"):
                         old._store(without_sources(read, band, t), t == last and not was_blank)
                 self._resume()
@@ -304,7 +304,8 @@ class InputWriter:
     def _store(self, read: Read, only_drafts: bool = False) -> None:
         """With `only_drafts` it begins no file: one that has no draft was finished, and moved."""
         begin, end = self.bounds(read.time)
-        name, previous = self._step_name(begin), self._step_name(begin - self._coupling.input.every)
+        name = self._step_name(begin)
+        previous = self._step_name(self.bounds(read.time - self._coupling.input.every)[0])
         may_be_written = read.repeated or read.frame.repeated
         if self.sourceless:
             self._writers.enter_blank(read.time)
@@ -384,7 +385,7 @@ class InputWriter:
                 drop_copies(self._run, self._own, self._ends_at_cuts)
 
     def _number(self, t: int) -> int:
-        return (t - self._run.begin) // self._coupling.input.every
+        return count_due(self._coupling.input.every, self._run.begin, t)
 
     def _is_done(self, read: Read) -> bool:
         """Whether it was made before, its file has been moved away, and no rank is redoing that."""
@@ -442,7 +443,9 @@ class InputWriter:
         """The model times that a read stands for. In a merge, each part has its own period."""
         if not self._coupling.reduced:
             return (self._coupling.window(t)[1],) * 2
-        parts = [_stands_for(part, t) for part in self._coupling.each_part() if part.reduced]
+        parts = [
+            part.stands_for(*part.window(t)) for part in self._coupling.each_part() if part.reduced
+        ]
         return min(begin for begin, _ in parts), max(end for _, end in parts)
 
     def _step_name(self, t: int) -> str:
@@ -462,7 +465,7 @@ class InputWriter:
         read = self._coupling.input
         begin, _ = self.bounds(self._coupling.first)
         offset = begin - month_around(self._run, begin)[0]
-        if read.reduce != "mean" or DAY % read.every or offset % read.every:
+        if read.reduce != "mean" or not divides(read.every, DAY) or offset % read.every:
             raise ConfigError(
                 f"{self._coupling.key}: monthly means are made of means that tile each day from "
                 'midnight. Give the input reduce = "mean" and every = "1d", and start the run at '
@@ -483,16 +486,6 @@ class InputWriter:
                     if self._work_folder(content).exists():
                         return content, shown
         return None
-
-
-def _stands_for(coupling: Coupling, t: int) -> tuple[int, int]:
-    """A put stands for the period that it ends.
-
-    With a lag of one period, the way to read fluxes that are stamped at their interval's start, it
-    stands for the period that it begins.
-    """
-    (first, last), period = coupling.window(t), coupling.output.every
-    return (first, last + period) if coupling.input.lag == period else (first - period, last)
 
 
 def _content(token: str, read: InputSpec, digest: str) -> str:

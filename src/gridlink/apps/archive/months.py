@@ -21,7 +21,7 @@ from gridlink import Frame
 from gridlink.apps.archive.meaning import Meaning, quantities
 from gridlink.dates import date_of, month_around
 from gridlink.geometry import Floats
-from gridlink.spec import PENDING, Coupling, RunSpec, cut_period
+from gridlink.spec import PENDING, Coupling, RunSpec, count_due, cut_period
 from gridlink.util.durable import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -129,7 +129,7 @@ class Month:
     def means(self) -> Frame:
         """By the same formula as a mean read of the whole month."""
         assert self._reach
-        reads = (self._reach[1] - self._reach[0]) // self._coupling.input.every
+        reads = count_due(self._coupling.input.every, *self._reach)
         specs, known, means = self._read.fields.items(), self._unedited(self._totals), {}
         totals = {n: known.get(n, _unknown(s.levels, len(self.cells))) for n, s in specs}
         for name, (total, weight, *_) in totals.items():

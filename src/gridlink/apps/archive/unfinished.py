@@ -2,7 +2,7 @@
 
 from gridlink import RunHandle
 from gridlink.dates import time_label
-from gridlink.spec import Coupling, RunSpec, duration_text
+from gridlink.spec import Coupling, RunSpec, count_due, duration_text
 
 
 def unfinished(handle: RunHandle, run: RunSpec, coupling: Coupling, t: int) -> str:
@@ -15,7 +15,7 @@ def unfinished(handle: RunHandle, run: RunSpec, coupling: Coupling, t: int) -> s
     first, last = coupling.window(t)
     if not first < unput <= last:
         return ""
-    lacking = (last - unput) // period + 1
+    lacking = count_due(period, unput, last) + 1
     what = "its last put" if lacking == 1 else f"its last {lacking} puts"
     text = (
         f"{coupling.producer} has ended, and it lacks {what}, up to {time_label(run, last)}. "

@@ -13,6 +13,7 @@ from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
+from gridlink.spec import Period
 from gridlink.util.durable import make_folder, sync_folder
 
 _BLANK = "blank"
@@ -36,7 +37,7 @@ class Entry(NamedTuple):
 
 
 class Writers:
-    def __init__(self, folder: Path, content: str, cells: range, every: int) -> None:
+    def __init__(self, folder: Path, content: str, cells: range, every: Period) -> None:
         self._folder, self._content, self._cells, self._every = folder, content, cells, every
         self._made: int | None = None
         """The last read that the run had made before this life of the rank."""

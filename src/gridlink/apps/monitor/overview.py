@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from gridlink.dates import DAY, time_label, year_seconds
-from gridlink.spec import RunSpec
+from gridlink.spec import RunSpec, longest
 from gridlink.status import (
     SEEDS,
     BrokerStatus,
@@ -126,7 +126,7 @@ def delaying_causes(run: RunSpec, status: Status, models: bool = True) -> list[C
     one model's wait for another's usual step.
     """
     periods = {
-        name: min(output.every for output in spec.outputs.values())
+        name: min(longest(output.every) for output in spec.outputs.values())
         for name, spec in run.components.items()
         if spec.outputs
     }

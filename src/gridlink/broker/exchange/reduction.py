@@ -13,6 +13,7 @@ from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.rank_state import OutputState, Retention
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.coupling import Coupling
+from gridlink.config.times.periods import ordinal
 from gridlink.plan.carryover import fold_grafting
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -44,7 +45,7 @@ class TimeReducer:
         for key, feed in stream.feeds.items():
             if feed.unfolded:
                 spec, last = self._state.couplings[key].input, stream.next - stream.period
-                due = not (last // stream.period + rank) % BATCH or stream.next in feed.cuts
+                due = not (ordinal(stream.period, last) + rank) % BATCH or stream.next in feed.cuts
                 if due or not (last + spec.lag) % spec.every or self._is_hurried():
                     self._fold(key, rank)
                 elif len(feed.unfolded) > BATCH:
@@ -112,7 +113,10 @@ def _batch(coupling: Coupling, feed: Retention, rank: int) -> list[int]:
     times, spec = [], coupling.input
     for time in feed.unfolded:
         times.append(time)
-        if not (time // coupling.output.every + rank) % BATCH or not (time + spec.lag) % spec.every:
+        if (
+            not (ordinal(coupling.output.every, time) + rank) % BATCH
+            or not (time + spec.lag) % spec.every
+        ):
             return times
         if time + coupling.output.every in feed.cuts:  # which then keeps a total, and no pieces
             return times

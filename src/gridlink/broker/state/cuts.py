@@ -12,20 +12,25 @@ from msgspec.structs import replace
 from gridlink.broker.state.rank_state import Cursor, OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import PENDING, pending_cuts
+from gridlink.config.times.periods import Interval, count_due, next_due, round_up
 from gridlink.wire.carryover import UNCHECKED
 from gridlink.wire.messages import ANY
 
 
 def first_put(coupling: Coupling, cut: int) -> int:
-    return cut + -cut % coupling.output.every
+    return round_up(coupling.output.every, cut)
 
 
 def keep(
-    couplings: Mapping[str, Coupling], stream: OutputState, period: int, latest_cut: int, apart: int
+    couplings: Mapping[str, Coupling],
+    stream: OutputState,
+    period: Interval,
+    latest_cut: int,
+    apart: int,
 ) -> None:
     """The stream's last put was the last before one or more multiples of the cuts' period."""
     last = stream.next - stream.period
-    earliest = last - last % period + period
+    earliest = next_due(period, last)
     for key, feed in stream.feeds.items():
         coupling = couplings[key]
         copy = _before(feed, coupling, earliest)
@@ -37,9 +42,9 @@ def keep(
                 del feed.cuts[stale]
 
 
-def highest_floor(coupling: Coupling, stream: OutputState, period: int) -> int:
+def highest_floor(coupling: Coupling, stream: OutputState, period: Interval) -> int:
     """What the next cut will need is not released before it has been copied."""
-    return coupling.first_after(stream.next - stream.next % period + period) if period else ANY
+    return coupling.first_after(next_due(period, stream.next)) if period else ANY
 
 
 def at_cut(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
@@ -97,7 +102,7 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
     member.checkpoint, member.marks = min(member.checkpoint, cut), ()
     member.time = member.time and min(member.time, cut)
     for stream in member.streams.values():
-        if (forgotten := (stream.next - cut) // stream.period) > 0:
+        if (forgotten := count_due(stream.period, cut, stream.next)) > 0:
             stream.next -= forgotten * stream.period
             del stream.digests[-forgotten * len(UNCHECKED) :]
         stream.inherited = min(stream.inherited, stream.next)

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from gridlink.broker.state.blob import Blob
 from gridlink.config.coupling import Coupling
+from gridlink.config.times.periods import Period, count_due
 from gridlink.wire import messages as m
 from gridlink.wire.carryover import UNCHECKED
 
@@ -58,7 +59,7 @@ class Retention(Struct):
 class OutputState(Struct):
     """One output of one rank."""
 
-    period: int
+    period: Period
     next: int = 0
     digests: bytearray = msgspec.field(default_factory=bytearray)
     """Of the last steps before `next`."""
@@ -67,7 +68,7 @@ class OutputState(Struct):
     """The first put that was never made before today's weights."""
 
     def compare(self, time: int, digest: bytes) -> m.Outcome:
-        start = len(self.digests) - (self.next - time) // self.period * DIGEST
+        start = len(self.digests) - count_due(self.period, time, self.next) * DIGEST
         if start < 0 or self.digests[start : start + DIGEST] == UNCHECKED:
             return "forgotten"
         return "same" if self.digests[start : start + DIGEST] == digest[:DIGEST] else "differs"
@@ -76,7 +77,7 @@ class OutputState(Struct):
 class Cursor(Struct):
     """One input of one rank. `kept` is `unread`, or the read before it."""
 
-    every: int
+    every: Period
     kept: int
     """The latest read asked for. Without checkpoints, those before it may go."""
     unread: int

@@ -14,6 +14,7 @@ from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.rank_state import DIGEST, OutputState, RankState
 from gridlink.broker.state.shard_state import DIGESTS, ShardState, thaw
 from gridlink.broker.storage.shard_file import Record
+from gridlink.config.times.periods import count_due
 from gridlink.wire import messages as m
 
 _StreamMark = tuple[int, list[tuple[int, int, int, int]]]
@@ -97,7 +98,7 @@ def _since(stream: OutputState, mark: _StreamMark) -> OutputState:
     for (key, feed), (*_, last) in zip(stream.feeds.items(), mark[1], strict=True):
         times = [*takewhile(last.__ne__, reversed(feed.reads))]
         feeds[key] = replace(feed, reads={time: feed.reads[time] for time in reversed(times)})
-    size = (stream.next - mark[0]) // stream.period * DIGEST
+    size = count_due(stream.period, mark[0], stream.next) * DIGEST
     return replace(stream, digests=stream.digests[-size:] if size else bytearray(), feeds=feeds)
 
 
@@ -123,7 +124,9 @@ def replay(records: Sequence[Record], find: Callable[[bytes, int], Blob]) -> Sha
 
 
 def _prepend(old: OutputState, new: OutputState) -> None:
-    if len(new.digests) == (new.next - old.next) // new.period * DIGEST:  # or some are forgotten
+    if (
+        len(new.digests) == count_due(new.period, old.next, new.next) * DIGEST
+    ):  # or some are forgotten
         old.digests += new.digests
         new.digests = old.digests
     for key, feed in new.feeds.items():

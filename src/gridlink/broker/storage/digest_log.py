@@ -19,6 +19,7 @@ from msgspec import Struct
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.rank_state import DIGEST, OutputState
 from gridlink.broker.state.shard_state import LostPuts, ShardState, output_name
+from gridlink.config.times.periods import Period, count_due, due_times
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
@@ -38,7 +39,7 @@ Output = tuple[str, int, str]
 class _Record(Struct, array_like=True):
     generation: int
     history: int
-    runs: list[tuple[str, int, int, bytes]]
+    runs: list[tuple[str, int, Period, bytes]]
     """An output's name, its first put here, its period, and the digests from there on."""
     epoch: int = 0
 
@@ -204,7 +205,7 @@ class DigestLog:
         assert self._state is not None
         return self._state.members[output[0]][output[1]].streams[output[2]]
 
-    def _run(self, output: Output, lost: LostPuts) -> tuple[str, int, int, bytes]:
+    def _run(self, output: Output, lost: LostPuts) -> tuple[str, int, Period, bytes]:
         """A lost step's first version stands until its model has gone past all that were lost."""
         stream, name = self._stream(output), output_name(*output)
         if output in self._replaying and name not in lost:
@@ -212,15 +213,16 @@ class DigestLog:
             self._written.pop(output, None)
         count = len(stream.digests) // DIGEST
         if output in self._written:
-            count = min(count, (stream.next - self._written[output]) // stream.period)
+            count = min(count, count_due(stream.period, self._written[output], stream.next))
         self._written[output] = stream.next
         digests = bytes(stream.digests[len(stream.digests) - count * DIGEST :])
-        times = range(stream.next - count * stream.period, stream.next, stream.period)
+        first = stream.next - count * stream.period
         if name in lost:
             self._replaying.add(output)
             made = (digests[at : at + DIGEST] for at in range(0, len(digests), DIGEST))
+            times = due_times(stream.period, first, stream.next)
             digests = b"".join(map(lost[name].get, times, made))
-        return name, times.start, stream.period, digests
+        return name, first, stream.period, digests
 
     def _files(self) -> dict[int, int]:
         return self._disk.files().get(self._shard, {})

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.config.spec import ComponentSpec
+from gridlink.config.times.periods import longest, round_up
 
 _STEPS = 3
 """Before a checkpoint. The first of them is followed by the long write."""
@@ -36,14 +37,14 @@ class WriteAhead:
         found = {}
         for name, members in self._state.members.items():
             streams = [
-                (stream.next, stream.period, member.checkpoint)
+                (stream.next, longest(stream.period), member.checkpoint)
                 for member in members.values()
                 if member.checkpointing and not member.closed
                 for stream in member.streams.values()
             ]
             if streams and name in specs and (every := specs[name].checkpoint_every):
                 time, period, taken = min(streams)
-                left = -time % every
+                left = round_up(every, time) - time
                 if left < _STEPS * period and taken < time + left and self._is_kept(name, specs):
                     found[name] = time
         return found

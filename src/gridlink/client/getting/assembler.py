@@ -165,7 +165,7 @@ class FrameAssembler:
         }
         self.frame_bytes = sum(prod(shape) * kind.itemsize for shape, kind in self._forms.values())
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
-        self._lag, self._span = coupling.input.lag, coupling.span
+        self._window = coupling.window
         first, *others = self._field_groups
         self._plain = None if others or first.summing else first
         """Most inputs are one field group of weighted sums."""
@@ -175,10 +175,10 @@ class FrameAssembler:
         plain = self._plain
         if plain:
             buffer = plain.pool.take()
-            last, program = t - self._lag, plain.programs[layout]
+            program = plain.programs[layout]
             masks = _apply.finish(program, rows, buffer.memory, buffer.flags, plain.conversion)
             fraction = partial(plain.fraction, masks)
-            return Frame(t, (last - self._span, last), buffer.fields, fraction, None, self._specs)
+            return Frame(t, self._window(t), buffer.fields, fraction, None, self._specs)
         count = len(self._field_groups)
         parts = [blocks.split(each, count) for each in rows]
         return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)])

@@ -1,6 +1,7 @@
 """Reads whose bundles the rank finds on its machine's board. `wire.inbox` has the layout."""
 
 from gridlink.client.net.session import Session
+from gridlink.config.times.periods import Period, ordinal
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.inbox import PENDING, READY, STATE, board_words
@@ -14,7 +15,7 @@ class BoardSource:
     trust = 0.25
 
     def __init__(
-        self, session: Session, inbox: SharedMemory, place: m.BoardPlace, every: int, word: int
+        self, session: Session, inbox: SharedMemory, place: m.BoardPlace, every: Period, word: int
     ) -> None:
         self._session, self._inbox, self._place, self._every = session, inbox, place, every
         self._segment, self._word = session.segment, word
@@ -25,7 +26,7 @@ class BoardSource:
         session, words, place = self._session, self._words, self._place
         if not self._is_up():
             return None
-        line = time // self._every % place.lines * place.width
+        line = ordinal(self._every, time) % place.lines * place.width
         at, poller = line + place.stamp, session.poller
         while (stamp := words[at]) & STATE == PENDING and words[line] == time:
             left = until - poller.now()

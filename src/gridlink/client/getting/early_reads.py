@@ -9,6 +9,7 @@ from gridlink.client.getting.input import LEAST_TIMEOUT, Input
 from gridlink.client.getting.merged_input import MergedInput
 from gridlink.client.getting.read_cursor import ReadReceipt
 from gridlink.client.net.session import Session
+from gridlink.config.times.periods import due_times
 from gridlink.errors import StepReleased, UsageError
 
 
@@ -24,7 +25,7 @@ class EarlyReads:
         self._coupling = coupling = flow.coupling
         self._confirmation = Confirmation(session)
         first = coupling.round_up(begin) if coupling.input.initial else coupling.first
-        self.times = range(first, coupling.first, coupling.input.every)
+        self.times = due_times(coupling.input.every, first, coupling.first)
         self.next: int | None = None
         """This life's next read, once it has made one of these."""
         self._told = -1

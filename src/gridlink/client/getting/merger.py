@@ -149,7 +149,6 @@ class Merger:
         self._programs: list[Program] = []
         self._masks: list[Masks] = []
         """Those that the blends, and each batch's program, are of."""
-        self._lag, self._span = coupling.input.lag, coupling.span
 
     @in_standard_mode
     def merge(self, time: int) -> Frame:
@@ -170,7 +169,7 @@ class Merger:
         parts: dict[str, Callable[[str], Floats]] = {
             part: partial(_share, blends, k) for k, part in enumerate(self._coupling.merge.parts)
         }
-        window = time - self._lag - self._span, time - self._lag
+        window = self._coupling.window(time)
         return Frame(time, window, fields, partial(_share, blends, None), None, self._specs, parts)
 
     def _block(self, part: PartAssembler, names: list[str]) -> Buffer:

@@ -11,6 +11,7 @@ import numpy as np
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits import is_same_input
 from gridlink.config.spec import OutputSpec, RunSpec
+from gridlink.config.times.periods import count_due
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints
 from gridlink.plan import codec
@@ -260,7 +261,7 @@ def _digests(
     by_age = {}
     for key, feed in stream.feeds.items():
         for read, piece in () if wired[key].reduced else feed.reads.items():
-            age = (stream.next - wired[key].window(read)[1]) // output.every
+            age = count_due(output.every, wired[key].window(read)[1], stream.next)
             if age not in by_age and all(was_put(old, key, read, age) for old, _ in sources):
                 by_age[age] = _digest(piece)
     return b"".join(by_age.get(age, UNCHECKED) for age in range(max(by_age, default=0), 0, -1))

@@ -11,6 +11,7 @@ from gridlink.client.getting.budgets import budgeted, from_storage
 from gridlink.client.offline.initial_budgets import AllCells, LateBudgets, with_repeats
 from gridlink.client.offline.initial_fill import filled
 from gridlink.config.coupling import Coupling
+from gridlink.config.times.periods import longest
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats
 from gridlink.grids.cells import Cells
@@ -112,14 +113,14 @@ def _record(file: "File", field: "StoredField", coupling: Coupling, t: int, date
     times = file.numbers(axis) if axis in file and file.is_numeric(axis) else np.arange(reads)
     if dated and field.time_coordinate:
         _check_steps(file, field, coupling, times)
-    return int(np.argsort(times, axis=None, kind="stable")[early.index(t)])
+    return int(np.argsort(times, axis=None, kind="stable")[[*early].index(t)])
 
 
 def _check_steps(file: "File", field: "StoredField", coupling: Coupling, times: Any) -> None:
     """The dates may be those of a spin-up, but must be as far apart as the reads are."""
     import cftime
 
-    units, every = file.text(field.time_coordinate, "units"), coupling.input.every
+    units, every = file.text(field.time_coordinate, "units"), longest(coupling.input.every)
     try:
         origin, later = cftime.num2date([0, 1], f"{units.split()[0]} since 2000-01-01", "360_day")
     except ValueError:

@@ -20,6 +20,7 @@ from gridlink.client.offline.recording_file import (
     with_recorded_repeats,
 )
 from gridlink.config.coupling import Coupling
+from gridlink.config.times.periods import due_times
 from gridlink.errors import ConfigError, DataLost, EndOfStream
 from gridlink.grids.arrays import Floats, locate
 from gridlink.plan.pieces import field_shape
@@ -165,7 +166,7 @@ class Playback:
                 )
         idle = self._of_idle_ranks.copy()
         if (~wanted & ~self._sourceless).any():  # So the producer had put for this read.
-            earlier = range(self.coupling.first, t, self.coupling.input.every)
+            earlier = due_times(self.coupling.input.every, self.coupling.first, t)
             for track, ours, _ in self._sources:
                 is_noted = track.reaches(earlier.start) and track.sourceless() is not None
                 if wanted[ours].any() and not (is_noted or track.has_fraction(earlier)):

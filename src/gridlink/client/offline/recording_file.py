@@ -29,6 +29,7 @@ from gridlink.client.frame import Frame
 from gridlink.client.getting.budgets import budgeted
 from gridlink.client.offline.recording import BY_UMASK, damaged, read_label
 from gridlink.config.coupling import Coupling, MergedCoupling
+from gridlink.config.times.periods import count_due
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints, locate
 from gridlink.grids.cells import Cells
@@ -183,7 +184,7 @@ class RecordingFile:
 
     def _place(self, t: int) -> tuple[int, int]:
         """The number of the file that has the record, and its offset there."""
-        number, place = divmod((t - self._begin) // self._every, self._per_file)
+        number, place = divmod(count_due(self._every, self._begin, t), self._per_file)
         return number, place * self._size
 
     def _file(self, number: int) -> Path:

@@ -30,6 +30,7 @@ from gridlink.client.out.arrays import OutArrays, forms_of
 from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.times.periods import Period, round_up
 from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.plan.cell_query import BUDGET_RANK
@@ -141,7 +142,7 @@ class RecordingLink(Link):
 
 @dataclass
 class _Sink:
-    period: int
+    period: Period
     writer: PieceWriter
 
 
@@ -228,8 +229,7 @@ class ReplayLink(Link):
     def next_time(self, name: str) -> int:
         if name in self._next:
             return self._next[name]
-        every = self._every(name)
-        time = self._restart_time + -self._restart_time % every
+        time = round_up(self._every(name), self._restart_time)
         if name not in self.couplings:
             return time
         first = self.couplings[name].first
@@ -260,9 +260,10 @@ class ReplayLink(Link):
     def _coverage(self, input: str, coupling: Coupling) -> Floats:
         return recorded_coverage(self.folder.path, coupling, self._shares[coupling.input.grid])
 
-    def _every(self, name: str) -> int:
+    def _every(self, name: str) -> Period:
         reads = {name: coupling.input for name, coupling in self.couplings.items()}
-        return int(self._find(name, {**reads, **self.spec.outputs}, "stream").every)
+        every: Period = self._find(name, {**reads, **self.spec.outputs}, "stream").every
+        return every
 
     @contextmanager
     def _step(

@@ -16,6 +16,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.directions import on_earth, on_grid
 from gridlink.config.meaning import component_of, disagreement, put_vectors
 from gridlink.config.spec import SCALARS, FieldSpec, Levels, RunSpec
+from gridlink.config.times.periods import longest
 from gridlink.config.units import same_units
 from gridlink.errors import UsageError
 from gridlink.grids.dimensions import tile_of
@@ -74,7 +75,7 @@ class Labels:
             )
         for name, values in fields.items():
             if (array := _as_data_array(values)) is not None:
-                self._stamps.check(output, name, array, t, self._outputs[output].every)
+                self._stamps.check(output, name, array, t, longest(self._outputs[output].every))
         return {name: self._field(output, name, values) for name, values in fields.items()}
 
     def _field(self, output: str, name: str, values: Any) -> Any:

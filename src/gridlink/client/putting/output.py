@@ -12,6 +12,7 @@ from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.client.putting.mismatch import DIFFERS, MISMATCHES, REPLACES, explain
 from gridlink.config.spec import ComponentSpec
+from gridlink.config.times.periods import Interval, Period
 from gridlink.errors import DataLost, GridlinkError, NotSaved, ReplayMismatch, UsageError
 from gridlink.plan import codec
 from gridlink.plan.packing import Packer
@@ -36,8 +37,8 @@ class _Rows(NamedTuple):
     """What the near holder would rather have than the piece, for one coupling."""
 
     plan: int
-    every: int
-    lag: int
+    every: Period
+    lag: Interval
     capacity: int
     programs: list[Program]
 
@@ -257,7 +258,7 @@ class Output:
         self._slot_size = padded(max(needed, piece + piece // 2))
 
     def _check_order(self, time: int) -> None:
-        if time < (first := self._spec.outputs[self._name].begin) or time % self.period:
+        if time < (first := self._spec.outputs[self._name].first) or time % self.period:
             times = ", ".join(str(first + k * self.period) for k in range(3))
             raise UsageError(f"this output is put at {times} and so on.")
         if self.expected is not None and not (time == self.unsaved > self.expected):

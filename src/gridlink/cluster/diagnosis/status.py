@@ -7,6 +7,7 @@ from gridlink.cluster.membership import BrokerRecord, Membership, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
+from gridlink.config.times.periods import count_due
 from gridlink.wire.report import Health, ProgressSummary, RankReport
 from gridlink.wire.status import (
     BrokerStatus,
@@ -160,7 +161,7 @@ def _input(coupling: Coupling, ranks: dict[str, list[RankStatus]]) -> InputStatu
     unsaved = min(rank.outputs.get(spec.output, 0) for rank in ranks[coupling.producer])
     readers = [rank for rank in ranks[coupling.consumer] if rank.state != "closed"]
     unread = min((rank.inputs.get(coupling.name, coupling.first) for rank in readers), default=None)
-    behind = 0 if unread is None else -((unread - spec.lag - unsaved) // spec.every)
+    behind = 0 if unread is None else count_due(spec.every, unread, unsaved + spec.lag)
     return InputStatus(
         consumer=coupling.consumer,
         input=coupling.name,

@@ -158,7 +158,7 @@ class WaitForGraph:
 
     def _overdue(self, coupling: Coupling, time: int) -> bool:
         checkpoint = self._view.components[coupling.consumer].checkpoint
-        return coupling.checkpoint_every > 0 and coupling.overdue_from(checkpoint) <= time
+        return coupling.checkpoint_every != 0 and coupling.overdue_from(checkpoint) <= time
 
     def _missing(self, component: str) -> list[Rank]:
         if component not in self._unregistered:

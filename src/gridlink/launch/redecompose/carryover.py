@@ -19,6 +19,7 @@ from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.broker.state.shard_state import output_name
 from gridlink.cluster.rewinding import needed_ranks
 from gridlink.config.coupling import Coupling
+from gridlink.config.times.periods import count_due, due_times
 from gridlink.errors import ConfigError
 from gridlink.launch.redecompose.positions import Reading, position_of, slowest
 from gridlink.launch.redecompose.progress import next_puts
@@ -146,7 +147,7 @@ def _write(
         streams = {}
         for name, common in wanted.items():
             stream = member.streams[name]
-            dropped = (stream.next - common.next) // stream.period * len(UNCHECKED)
+            dropped = count_due(stream.period, common.next, stream.next) * len(UNCHECKED)
             digests = bytes(stream.digests[: -dropped or None])
             lost = _lost_puts(stored_run, component, rank, name)
             common.lost |= dict.fromkeys(lost, b"")
@@ -303,14 +304,14 @@ def _keep(
     if feed.total:
         totals[feed.through] = feed.total
     by_read = {coupling.read_of(through): through for through in totals}
-    for read in range(max(floor, feed.floor), coupling.first_from(end), coupling.input.every):
+    for read in due_times(coupling.input.every, max(floor, feed.floor), coupling.first_from(end)):
         first, last = coupling.window(read)
         stop, step = min(last, last_put), coupling.output.every
         through = by_read.get(read, first - step)
         block = stored_run.read(totals[through]) if read in by_read else None
         grafts = {t: stored_run.read(b) for t, b in feed.grafts.items() if through < t <= last}
         if through < stop:
-            times = range(through + step, stop + 1, step)
+            times = due_times(step, through + step, stop + 1)
             pieces = {time: stored_run.read(feed.unfolded[time]) for time in times}
             block = fold_grafting(coupling, block, pieces, grafts, feed.paired_from)
         assert block is not None

@@ -9,6 +9,7 @@ from gridlink.config.earlier_fields import Corrections, Progress, Reads
 from gridlink.config.edits import is_same_input
 from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
+from gridlink.config.times.periods import due_times, next_due, round_up
 from gridlink.launch.redecompose.earlier_plans import corrected_methods, unplannable_fields
 from gridlink.launch.redecompose.positions import needs_of, unfinished
 from gridlink.launch.redecompose.stored_run import StoredRun
@@ -42,8 +43,8 @@ def progress(stored_run: StoredRun, run: RunSpec) -> Progress:
     unput = {name: max(time, latest + 1) for name, time in unput.items()}
     period, cuts = cut_period(view.spec), list[int]()
     if period:
-        oldest = min(view.cuts(), default=run.begin - run.begin % period + period)
-        due = range(oldest + -oldest % period, max(unput.values(), default=0) + period, period)
+        oldest = min(view.cuts(), default=next_due(period, run.begin))
+        due = due_times(period, oldest, max(unput.values(), default=0) + period)
         cuts = sorted({*view.cuts(), *due})  # Some may be of an earlier `checkpoint_every`.
     archivers = {name for name in run.components if is_archiver(stored_run, run, name)}
     refused = dict(_refused_fields(stored_run, run))
@@ -130,7 +131,7 @@ def next_puts(stored_run: StoredRun, component: str) -> dict[str, list[int]]:
             time = carried.streams[name].next if kept else carried.beginning_of(spec, output)
             times = [carried.furthest.get(name, time), time] if kept else [time]
             times = [min([t, *view.run.rewinds[carried.standing.history :]]) for t in times]
-        found[name] += [time + -time % output.every for time in times]
+        found[name] += [round_up(output.every, time) for time in times]
     return found
 
 
