@@ -57,11 +57,22 @@ def test_a_close_keeps_the_place_among_the_initial_reads(early, made):
 @pytest.mark.parametrize("made", [1, 2])
 def test_a_crash_keeps_the_place_among_the_initial_reads(early, made):
     run, air = early
-    for t in range(0, 10 * made, 10):
-        air.get("ocean", t)
-    wait_until(lambda: air.restart_time == 0 and not air._session.calls)
-    air._end()  # As a kill, which says nothing more.
+    with air._lock:  # Its progress thread has no time to send the last receipt.
+        for t in range(0, 10 * made, 10):
+            air.get("ocean", t)
+        wait_until(lambda: air.restart_time == 0 and not air._session.calls)
+        air._end()  # As a kill, which says nothing more.
     assert run.link("air").next_time("ocean") == 10 * (made - 1)
+
+
+def test_an_initial_read_does_not_come_again_after_a_later_crash(early):
+    run, air = early
+    air.get("ocean", 0)
+    with air._lock:
+        air._between_calls()
+        wait_until(lambda: air.restart_time == 0 and not air._session.calls)
+        air._end()
+    assert run.link("air").next_time("ocean") == 10
 
 
 @pytest.mark.parametrize("leaving", ["abort", "_end"])
@@ -70,7 +81,7 @@ def test_an_interrupted_get_of_the_initial_file_is_unread(early, leaving):
     air.get("ocean", 0)
 
     def at_its_end(name, event, _):
-        return (name, event) == ("EarlyReads.commit", "return")
+        return (name, event) == ("InitialReads.commit", "return")
 
     signalling(at_its_end, raising(KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):

@@ -174,7 +174,7 @@ def a_failover_forgets_the_note(real, cursor):
     cursor.carrier = None
 
 
-@around(Input, "__init__")
+@around(ReadCursor, "__init__")
 def a_new_life_s_word_vouches_for_old_reads(real, *arguments):
     tell = ReadCursor.tell
     with patch.object(ReadCursor, "tell", lambda cursor, unread: tell(cursor, unread, True)):

@@ -117,7 +117,7 @@ def a_successor_joins(world, zombie):
     expect(lambda: told)
     zombie.resume()
     sleep(1)
-    offered = world.ranks[AIR].link._inputs[INPUT].offered
+    offered = world.ranks[AIR].link._inputs[INPUT].cursor.offered
     if told[0] in world.referee.made[reader] and told[0] >= offered:
         raise Breach("zombie", f"{zombie} has read {told[0]} after its successor joined")
     world.ranks[AIR].resume()

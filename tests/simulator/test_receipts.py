@@ -25,7 +25,7 @@ def resumed(fault, away=False, durability="auto"):
 
     def note(rank, call, time):
         if (rank.key, call) == (AIR, "resumes"):
-            told.append((time, time < rank.link._inputs[INPUT].offered))
+            told.append((time, time < rank.link._inputs[INPUT].cursor.offered))
 
     def story(world):
         with waiting_in_mpi(world, AIR, "get", 3) as waiting:

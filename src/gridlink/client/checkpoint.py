@@ -27,7 +27,7 @@ def check(
     reads = (read for other in run.components.values() for read in other.inputs.values())
     needed = {read.output for read in reads if read.producer == component}
     owed = [(outputs[name].unsaved, "put", name) for name in needed]
-    owed += [(flow.made_before, "get", name) for name, flow in inputs.items()]
+    owed += [(c.made_before, "get", name) for name, flow in inputs.items() for c in flow.cursors]
     if owed and min(owed)[0] < time:
         first, call, name = min(owed)
         raise UsageError(f'{call}("{name}", t={first}) has to come first.')

@@ -16,6 +16,7 @@ from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame
 from gridlink.client.getting.input import Input
 from gridlink.client.getting.merged_input import MergedInput, PartInput
+from gridlink.client.getting.read_cursor import ReadCursor
 from gridlink.client.joining.carryover import inherit
 from gridlink.client.joining.mask_gate import open_own_gate
 from gridlink.client.joining.mpi_world import check_world
@@ -283,7 +284,7 @@ def enter(
     def opened(kind: type[AnInput], coupling: Coupling) -> AnInput:
         word = read_word(spec.inputs, coupling.name)
         begin = None if begins is None else begins.get(coupling.key, 0)
-        return kind(session, coupling, registration, joined, word, begin)
+        return kind(session, ReadCursor(session, coupling, joined, word, begin), registration)
 
     inputs: dict[str, Input | MergedInput] = {}
     present = inputs_of({**run.components, component: spec}, component)

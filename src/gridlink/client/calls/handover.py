@@ -8,14 +8,14 @@ from threading import get_ident
 from typing import Protocol
 
 from gridlink.client.frame import Frame
-from gridlink.client.getting.read_cursor import ReadReceipt
+from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
 from gridlink.errors import UsageError
 
 
 class Reads(Protocol):
-    def commit(self, time: int) -> ReadReceipt: ...
+    cursors: list[ReadCursor]
 
-    def take_back(self, time: int) -> None: ...
+    def commit(self, time: int) -> ReadReceipt: ...
 
 
 class Handover:
@@ -39,5 +39,6 @@ class Handover:
 
     def take_back(self) -> None:
         self.broken_off = True
-        self._reads.take_back(self._time)
+        for cursor in self._reads.cursors:
+            cursor.take_back(self._time)
         del self._under_way[self]

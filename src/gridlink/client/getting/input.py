@@ -19,8 +19,7 @@ from gridlink.client.getting.unit_conversion import assembler_for
 from gridlink.client.getting.versions import of_its_time
 from gridlink.client.net.poll import Delivered, Poll
 from gridlink.client.net.session import Session
-from gridlink.config.coupling import Coupling
-from gridlink.errors import ConfigError, StepReleased, UsageError
+from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools
 from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
@@ -36,35 +35,18 @@ LEAST_TIMEOUT = 0.1
 """Time to ask the holders, without which polling with no timeout would never find a read."""
 
 
+def deadline_of(began: float, timeout: float | None) -> float:
+    return inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
+
+
 class Input:
     _is_whole = True
     """It is no part of a merged input."""
 
-    def __init__(
-        self,
-        session: Session,
-        coupling: Coupling,
-        registration: Registration,
-        joined: m.Joined,
-        word: int,
-        guest_begin: int | None,
-    ) -> None:
-        """A guest has no read before `guest_begin`, even on a rank that has no sources."""
-        self._session, self.coupling, self._registration = session, coupling, registration
-        self._name, self._now = coupling.name, session.poller.now
-        self.cursor = ReadCursor(session, coupling, word)
-        detached = coupling.first, coupling.first, coupling.first
-        self._kept, self._unread, self._reach = joined.inputs.get(coupling.name, detached)
-        self._detached = coupling.name not in joined.inputs
-        self.skipped_to = 0
-        self.early_unread = joined.early.get(coupling.name, 0)
-        self.finished = joined.finished.get(coupling.name, 0)
-        made = self._unread if self._unread > coupling.first else self.early_unread
-        self.offered = max(made, joined.offered.get(coupling.name, 0))
-        """Earlier lives may have got the reads before this."""
-        self._begin = guest_begin or 0
-        self._may_have_gaps = guest_begin is not None or joined.resumed or self._reach == m.ANY
-        """Whether reads after its cursor may have been released."""
+    def __init__(self, session: Session, cursor: ReadCursor, registration: Registration) -> None:
+        self._session, self.coupling, self._registration = session, cursor.coupling, registration
+        self._name, self._now = self.coupling.name, session.poller.now
+        self.cursor, self.cursors, self.next_time = cursor, [cursor], cursor.next_time
         self._assembler: FrameAssembler | None = None
         self._served: tuple[int, int] | None = None
         """As `RankSchedule.reads`."""
@@ -83,18 +65,6 @@ class Input:
         self.waited = 0.0
         self.has_sources: bool | None = None
         self._finishes: list[AssemblyPlan] = []
-        if coupling.first < self._unread <= self._reach < m.ANY:  # Far may not know yet.
-            self.cursor.tell(self._unread)
-        if self._kept == self._unread < self._reach:  # The last life may have died in that get.
-            self.cursor.take_back(self._unread)
-            self.cursor.tell_taken_back(sure=self.offered <= self._unread)
-
-    @property
-    def made_before(self) -> int:
-        """Reads before this time are known to have been made."""
-        if self._detached:
-            return m.ANY
-        return self._reach if self.cursor.next is None else max(self.cursor.next, self._unread)
 
     def reached(self) -> Bools:
         """For each of the rank's cells, whether it has a source. Once a get has had its frame."""
@@ -102,33 +72,14 @@ class Input:
         rows = [np.diff(finish.operator.starts) for group, finish in groups if not group.budget]
         return np.asarray(np.any(rows, axis=0))
 
-    def next_time(self) -> int:
-        if self.cursor.next is not None:
-            return self.cursor.next
-        if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
-            self.skip_to(oldest)
-        return self._unread
-
-    def skip_to(self, time: int) -> None:
-        self.cursor.skip_to(time)
-        self._kept = self._unread = self.skipped_to = time
-        self._reach = max(self._reach, time)  # A power cut may bring older reads back.
-
-    @property
-    def oldest_kept(self) -> int:
-        """For a life's first get."""
-        coupling, restart_time = self.coupling, self._session.restart_time
-        oldest = coupling.round_up(restart_time) if coupling.checkpoint_every else m.ANY
-        return min(oldest, self._kept)
-
     def fetch(self, time: int, began: float, timeout: float | None) -> Frame:
         """The read is still unread, until `commit`."""
         if self._served and not self._served[0] <= time < self._served[1]:
             self._forget_schedule()
         session, source, frame = self._session, self._source, None
-        deadline = inf if timeout is None else began + max(timeout, LEAST_TIMEOUT)
-        if time != self.cursor.next:
-            self._check_order(time, deadline)
+        deadline = deadline_of(began, timeout)
+        if time != self.cursor.next or self.cursor.is_initial:
+            self.cursor.check(time, deadline)
         self._confirmation.ask(self._name, time)
         if self._unconfirmed is not None:
             (attachment, built), self._unconfirmed = self._unconfirmed, None
@@ -163,9 +114,6 @@ class Input:
         session.polls.pop(self._name, None)
         self.wants_building = self._builds_ahead
         return cursor.receipt
-
-    def take_back(self, time: int) -> None:
-        self.cursor.take_back(time)
 
     def build_ahead(self) -> None:
         assembler, source, time = self._assembler, self._source, self.cursor.next
@@ -313,29 +261,3 @@ class Input:
 
     def _assembler_type(self) -> type[FrameAssembler]:
         return assembler_for(self.coupling.input)
-
-    def _oldest(self, deadline: float, poll: Poll | None = None) -> int:
-        call = self._session.submit(m.GetOldestRead(self._name), m.OldestRead)
-        return max(self._begin, self._session.wait(call, deadline, poll=poll).time)
-
-    def _check_order(self, time: int, deadline: float) -> None:
-        coupling, session = self.coupling, self._session
-        if not coupling.exists(time):
-            if time >= coupling.first and not time % coupling.input.every:
-                raise UsageError(f"it needs a put at or after run.end, t={coupling.output.end}.")
-            first, every = coupling.first, coupling.input.every
-            raise UsageError(
-                f"this input is read at {first}, {first + every}, {first + 2 * every} and so on. "
-                "link.due(input, t) says when."
-            )
-        if self._detached:
-            return  # The holders refuse any read, and say why.
-        if self.cursor.next is not None:
-            raise UsageError(f"gets go in order, and the next is at t={self.cursor.next}.")
-        if time < (oldest := self.oldest_kept):
-            text = f"this read is no longer kept; the oldest is at t={oldest}."
-            raise StepReleased(text, session.component, session.rank, time)
-        if time > self._reach and not (
-            self._may_have_gaps and time <= self._oldest(deadline, session.poll(self._name, time))
-        ):
-            raise UsageError(f"it would skip the read at t={self._unread}, which is not made yet.")

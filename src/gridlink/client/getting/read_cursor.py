@@ -1,14 +1,17 @@
-"""How far a rank has read one input, and how its holders come to know that.
+"""How far a rank has read one input, which read may come next, and how its holders learn of it.
 
-A get may return without an answer only if both holders have the cursor of the read before. Each get
-sends its cursor as it ends, since the model may then compute for hours, or die with its machine.
+Nothing else in the rank keeps a position. `broker.state.cursor` is the holders' side. Each part of
+a merge has a cursor, and the last part's is also the merge's own.
 """
 
+from math import inf
 from typing import Any
 
 from gridlink.client.net.pending_call import PendingCall
+from gridlink.client.net.poll import Poll
 from gridlink.client.net.session import Session
 from gridlink.config.coupling import Coupling
+from gridlink.errors import StepReleased, UsageError
 from gridlink.wire import messages as m
 from gridlink.wire.segment import RETURNED
 
@@ -17,18 +20,110 @@ ReadReceipt = tuple[Any, int, int]
 
 
 class ReadCursor:
-    def __init__(self, session: Session, coupling: Coupling, word: int) -> None:
-        self._session, self.word = session, word
-        self.name, self._every = coupling.name, coupling.input.every
+    """A life begins at any read from `kept` to `reach`, or at one of the `initial` file. From then
+    on it may make only the read at `next`.
+
+        kept <= unread <= reach
+
+    A get may return without an answer from near only if both holders have `next`.
+    """
+
+    def __init__(
+        self,
+        session: Session,
+        coupling: Coupling,
+        joined: m.Joined,
+        word: int,
+        guest_begin: int | None,
+    ) -> None:
+        """A guest has no read before `guest_begin`, even on a rank that has no sources."""
+        self._session, self.coupling, self.word = session, coupling, word
+        name, first = coupling.name, coupling.first
+        self._name, self._every = name, coupling.input.every
         self.next: int | None = None
         """This life's next read, once it has made one."""
+        self._kept, self._unread, self._reach = joined.inputs.get(name, (first, first, first))
+        self.early = joined.early.get(name, 0)
+        """Earlier lives have made the `initial` file's reads before this."""
+        made = self._unread if self._unread > first else self.early
+        self.offered = max(made, joined.offered.get(name, 0))
+        """Earlier lives may have got the reads before this."""
+        self.finished = joined.finished.get(name, 0)
+        self.skipped_to = 0
+        self._detached = name not in joined.inputs
+        self._begin = guest_begin or 0
+        self._may_have_gaps = guest_begin is not None or joined.resumed or self._reach == m.ANY
+        """Whether reads after `unread` may have been released."""
+        self.is_initial = True
+        """This life has made no read, or only those of the `initial` file."""
         self.carrier: PendingCall[Any] | None = None
         """The call of this attachment that tells the holders of `next`."""
         self.receipt: ReadReceipt = [0], 0, 0
-        self._taken_back: int | None = None
         self._unseen = False
         """Whether the holders cannot see that receipt, and have yet to be told of it."""
+        self._taken_back: int | None = None
         session.on_attach.append(self._attached)
+        if first < self._unread <= self._reach < m.ANY:  # Far may not know yet.
+            self.tell(self._unread)
+        if self._kept == self._unread < self._reach:  # The last life may have died in that get.
+            self._taken_back = self._unread
+            self._tell_taken_back(sure=self.offered <= self._unread)
+
+    @property
+    def made_before(self) -> int:
+        """Reads before this time are known to have been made."""
+        if self._detached:
+            return m.ANY
+        return self._reach if self.is_initial else max(self.next or 0, self._unread)
+
+    @property
+    def oldest_kept(self) -> int:
+        coupling, restart_time = self.coupling, self._session.restart_time
+        oldest = coupling.round_up(restart_time) if coupling.checkpoint_every else m.ANY
+        return min(oldest, self._kept)
+
+    def next_time(self) -> int:
+        """Until this life has made a read: the first of a put that is unread and still kept."""
+        if self.next is not None:
+            return self.next
+        if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
+            self.skip_to(oldest)
+        return self._unread
+
+    def can_repeat(self, time: int) -> bool:
+        """Whether that is the last read of an earlier life, and is still kept."""
+        return self.next is None and self._kept <= time == self._unread - self._every
+
+    def check_next(self, time: int) -> None:
+        if self.next not in (None, time):
+            raise UsageError(f"gets go in order, and the next is at t={self.next}.")
+
+    def check(self, time: int, deadline: float) -> None:
+        """Raises unless this life may now make that read of a put."""
+        coupling, session = self.coupling, self._session
+        if not coupling.exists(time):
+            if time >= coupling.first and not time % coupling.input.every:
+                raise UsageError(f"it needs a put at or after run.end, t={coupling.output.end}.")
+            first, every = coupling.first, coupling.input.every
+            raise UsageError(
+                f"this input is read at {first}, {first + every}, {first + every + every} and so "
+                "on. link.due(input, t) says when."
+            )
+        if self._detached:
+            return  # The holders refuse any read, and say why.
+        self.check_next(time)
+        if time < (oldest := self.oldest_kept):
+            text = f"this read is no longer kept; the oldest is at t={oldest}."
+            raise StepReleased(text, session.component, session.rank, time)
+        if time > self._reach and not (
+            self._may_have_gaps and time <= self._oldest(deadline, session.poll(self._name, time))
+        ):
+            raise UsageError(f"it would skip the read at t={self._unread}, which is not made yet.")
+        self.tell_receipt()
+
+    def _oldest(self, deadline: float, poll: Poll | None = None) -> int:
+        call = self._session.submit(m.GetOldestRead(self._name), m.OldestRead)
+        return max(self._begin, self._session.wait(call, deadline, poll=poll).time)
 
     def is_saved(self) -> bool:
         carrier, session = self.carrier, self._session
@@ -50,9 +145,46 @@ class ReadCursor:
             return False
         return True
 
+    def passed(self, time: int) -> None:
+        """The cursor goes now, as the model may compute for hours, or die with its machine."""
+        self.next, self.carrier, self.is_initial = time + self._every, None, False
+        self.send()
+
+    def passed_initial(self, receipt: ReadReceipt) -> None:
+        if self.is_initial:  # A merge's get that failed may have taken this part further.
+            self.next, self.receipt, self._unseen = receipt[2], receipt, True
+
+    def skip_to(self, time: int) -> None:
+        """No producer is to wait for reads that cannot be made."""
+        if self.next is not None:
+            self.next, self.carrier = time, None
+        self._kept = self._unread = self.skipped_to = time
+        self._reach = max(self._reach, time)  # A power cut may bring older reads back.
+        self._session.submit(m.ReadDone(self._name, time, False, skips=True), m.Okay)
+
+    def take_back(self, time: int) -> None:
+        """Its get was broken off. The holders still keep the read."""
+        if time >= self.coupling.first:
+            self._taken_back = time
+        elif not self.is_initial:
+            return
+        if self.next is not None and self.next > time:
+            if self.carrier:  # The next attachment would repeat it, after the taking back.
+                self._session.calls.pop(self.carrier.message.ticket, None)
+            self.next, self.carrier = time, None
+
+    def send(self) -> None:
+        if self.carrier is None and not self.is_initial and self._session.attached:
+            assert self.next is not None
+            self.carrier = self.tell(self.next, notes=self._session.segment is not None)
+
+    def tell(self, unread: int, notes: bool = False, early: bool = False) -> PendingCall[m.Okay]:
+        told = m.ReadDone(self._name, unread, notes, early=early, sure=self._has_returned())
+        return self._session.submit(told, m.Okay)
+
     def tell_receipt(self) -> None:
         if self._unseen and self.next is not None and self._has_returned():
-            self.tell(self.next)
+            self.tell(self.next, early=self.is_initial)
             self._unseen = False
 
     def _has_returned(self) -> bool:
@@ -60,43 +192,14 @@ class ReadCursor:
         words, at, unread = self.receipt
         return unread != self.next or bool(words[at] >= unread)
 
-    def passed(self, time: int) -> None:
-        """The read is made."""
-        self.next, self.carrier = time + self._every, None
-        self.send()
-
-    def send(self) -> None:
-        if self.carrier is None and self.next is not None and self._session.attached:
-            self.carrier = self.tell(self.next, notes=self._session.segment is not None)
-
-    def tell(self, unread: int, notes: bool = False) -> PendingCall[m.Okay]:
-        told = m.ReadDone(self.name, unread, notes, sure=self._has_returned())
-        return self._session.submit(told, m.Okay)
-
-    def tell_early(self, unread: int) -> None:
-        self._session.submit(m.ReadDone(self.name, unread, False, early=True), m.Okay)
-
-    def skip_to(self, unread: int) -> None:
-        """No producer is to wait for reads that cannot be made."""
-        if self.next is not None:
-            self.next, self.carrier = unread, None
-        self._session.submit(m.ReadDone(self.name, unread, False, skips=True), m.Okay)
-
-    def take_back(self, time: int) -> None:
-        """Its get was broken off. The holders still keep the read."""
-        self._taken_back = time
-        if self.next is not None and self.next > time:
-            if self.carrier:  # The next attachment would repeat it, after the taking back.
-                self._session.calls.pop(self.carrier.message.ticket, None)
-            self.next, self.carrier = time, None
-
-    def tell_taken_back(self, sure: bool = False) -> None:
+    def _tell_taken_back(self, sure: bool = False) -> None:
         """It is `sure` if no earlier life has got that read either."""
-        if (time := self._taken_back) is not None and self.next in (None, time):
-            told = m.ReadDone(self.name, time, False, takes_back=True, sure=sure)
+        if (time := self._taken_back) is not None and (self.is_initial or self.next == time):
+            told = m.ReadDone(self._name, time, False, takes_back=True, sure=sure)
             self._session.submit(told, m.Okay)
 
     def _attached(self) -> None:
-        self.tell_taken_back()
-        self.carrier, self._unseen = None, not self._has_returned()
-        self.send()
+        self._tell_taken_back()
+        if not self.is_initial:
+            self.carrier, self._unseen = None, not self._has_returned()
+            self.send()
