@@ -74,7 +74,7 @@ fractions of 1 ± 2e-6. ORCA2's 294 slivers against whole degrees, and POP's 7, 
 | Ask the shards beside this one for their cells, as a budget does | Chosen. A corner moves onto one of the same latitude that is a turn to its west but for rounding |
 
 A total of 1000 had arrived as 1000.0003 on a ring, and 1000.0006 on a reduced grid; now both hold to 1e-13. Only extensive fields see the closed ring. The same test showed that a
-rectilinear ring was still open against a reduced grid's boxes, by up to 1.5e-5 of a source. `gridlink weights` leaves a ring of polygons as it is.
+rectilinear ring was still open against a reduced grid's boxes, by up to 1.5e-5 of a source. `gridlink weights` closes its target likewise; its maps had delivered 1.000003 of a total.
 
 ## Polygons of two sizes
 

@@ -5,6 +5,7 @@ import pytest
 
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.grids.grid import Grid
+from gridlink.regrid.export import write_map
 from gridlink.regrid.weights import weights
 from tests.grids.gridfiles import quads
 from tests.grids.shapes import delivered
@@ -103,3 +104,12 @@ def test_no_fine_cell_gains_or_loses_over_a_thousandth_at_an_edge(kind, apart):
     source = Grid.rectilinear(np.arange(8, 13), [45, 46])
     found, _ = read(couple(normalize="cell"), source, target, np.ones(4))
     np.testing.assert_allclose(found, 1, 1e-3)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_written_map_delivers_a_total_once_at_a_rounded_seam(kind, tmp_path):
+    source = Grid.rectilinear([-1, 1], [0.5, 1.5])
+    ring, path = KINDS[kind](LON.astype("f4"), [0, 2], mask=None), tmp_path / "map.nc"
+    write_map(path, "conservative", source.cells(), ring.cells(), 1)
+    coupling = couple({"f": FieldSpec(extensive=True)}, weights=str(path))
+    assert read(coupling, source, ring, np.ones(1))[0].sum() == pytest.approx(1, 1e-12)

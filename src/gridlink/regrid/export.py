@@ -15,6 +15,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import sums
 from gridlink.grids.batches import on_cores
 from gridlink.grids.cells import Cells
+from gridlink.regrid.alignment import closed
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.strays import with_strays
@@ -48,6 +49,7 @@ def write_map(
     path: Path, method: Method, source: Cells, target: Cells, cores: int, strays: float = 0
 ) -> Summary:
     """The file appears whole or not at all. Strays are moved by up to `strays` metres."""
+    target = closed(target, target) if method == "conservative" else target
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
         raise ConfigError(f"{path}: the map must be a regular file in a folder that exists.")
     unfinished = path.absolute().with_name(f".{path.name}.{os.getpid()}")
