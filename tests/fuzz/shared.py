@@ -16,7 +16,8 @@ import numpy as np
 
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.state.blob import MemoryBudget
-from gridlink.broker.state.rank_state import Cursor, OutputState, RankState, Retention
+from gridlink.broker.state.cursor import Cursor
+from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.client.getting.bundled import BoardSource
 from gridlink.wire import messages as m

@@ -8,7 +8,7 @@ from gridlink.broker.exchange.flow_control import FlowControl
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Joiner
-from gridlink.broker.state.rank_state import Cursor
+from gridlink.broker.state.cursor import Cursor
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.client.getting.bundled import BoardSource
 from gridlink.client.getting.confirmation import Confirmation

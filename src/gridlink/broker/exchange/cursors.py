@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning.plan_loader import Loaded
 from gridlink.broker.sessions import RankSession
-from gridlink.broker.state.rank_state import Cursor, RankState
+from gridlink.broker.state.cursor import Cursor
+from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.plan.succession import needs_in, needs_of_all
 from gridlink.wire import messages as m
@@ -265,6 +266,4 @@ class CursorReporter:
             own = self.members[rank].cursors[self._coupling.name]
             own.offer(noted - own.every, self._heard[rank])
             self._epoch.store.changes.touch(self._coupling.consumer, rank)
-        cursor = self._with_words(rank)
-        cursor.reach = cursor.last_start(watched=time == cursor.advance)
-        return cursor
+        return self._with_words(rank).for_new_life(time)

@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from gridlink.broker.epoch import ShardEpoch
-from gridlink.broker.state.rank_state import Cursor
+from gridlink.broker.state.cursor import Cursor
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.plan.schedule import Change, ShardSchedule

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 
 from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.cursor import Cursor
 from gridlink.broker.state.rank_state import RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.wire import carryover
@@ -37,11 +38,13 @@ class Carryover:
         member.time, member.has_closed = position.time, position.has_closed
         member.recovered = position.recovered
         for name in member.cursors.keys() & position.cursors.keys():
-            cursor = member.cursors[name]
-            cursor.kept, cursor.unread, cursor.reach = position.cursors[name]
-            cursor.early = position.early.get(name, 0)
-            cursor.finished = position.finished.get(name, 0)
-            cursor.offered = position.offered.get(name, 0)
+            member.cursors[name] = Cursor(
+                member.cursors[name].every,
+                *position.cursors[name],
+                early=position.early.get(name, 0),
+                finished=position.finished.get(name, 0),
+                offered=position.offered.get(name, 0),
+            )
         for name, stream in member.streams.items():
             if kept := self._carried.streams.get(name):
                 stream.next, stream.digests = kept.next, bytearray(kept.digests)

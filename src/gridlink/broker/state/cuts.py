@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from gridlink.broker.state.rank_state import Cursor, OutputState, RankState, Retention
+from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import PENDING, pending_cuts
 from gridlink.config.times.periods import Interval, count_due, next_due, round_up
@@ -110,10 +110,7 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
             stream.feeds[key] = rewound(feed, couplings[key], cut)
     for name, cursor in member.cursors.items():
         if coupling := couplings.get(f"{component}.{name}"):
-            _set_back(cursor, coupling.first_after(cut))
-            cursor.early = min(cursor.early, cut)
-            if cut < coupling.first:  # The `initial` file's reads are made anew too.
-                cursor.offered = min(cursor.offered, cut)
+            cursor.rewind(coupling, cut)
 
 
 def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
@@ -133,15 +130,3 @@ def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
     new.paired_from = {k: min(t, coupling.first_from(cut)) for k, t in feed.paired_from.items()}
     new.cuts = {put: copy for put, copy in feed.cuts.items() if put <= first_put(coupling, cut)}
     return new
-
-
-def _set_back(cursor: Cursor, read: int) -> None:
-    if cursor.unread >= read or cursor.reach != ANY:
-        cursor.reach = min(cursor.reach, read)
-    cursor.in_doubt &= cursor.unread <= read
-    cursor.offered, cursor.offered_to = min(cursor.offered, read), 0
-    cursor.kept, cursor.unread = min(cursor.kept, read), min(cursor.unread, read)
-    cursor.finished, cursor.reached = min(cursor.finished, read), min(cursor.reached, read)
-    cursor.inherited = min(cursor.inherited, read)
-    if cursor.advance >= read:
-        cursor.advance = 0

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from gridlink.broker.state.blob import Blob
+from gridlink.broker.state.cursor import Cursor
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import Period, count_due
 from gridlink.wire import messages as m
@@ -74,97 +75,6 @@ class OutputState(Struct):
         return "same" if self.digests[start : start + DIGEST] == digest[:DIGEST] else "differs"
 
 
-class Cursor(Struct):
-    """One input of one rank. `kept` is `unread`, or the read before it."""
-
-    every: Period
-    kept: int
-    """The latest read asked for. Without checkpoints, those before it may go."""
-    unread: int
-    reach: int
-    """The last read at which a new life may begin; ANY if later reads may have been forgotten."""
-    advance: int = 0
-    """A read that the rank may have made with no further write."""
-    early: int = 0
-    """The read after the last that the `initial` file answered."""
-    finished: int = 0
-    """The first unread read when the rank last closed."""
-    reached: int = 0
-    """Earlier generations have made, or may have made, the read before this."""
-    inherited: int = 0
-    """The first read that cannot have had earlier weights; ANY if reads were forgotten."""
-    in_doubt: bool = False
-    """The get of the read before `unread` is not known to have returned."""
-    offered: int = 0
-    """Some life may have got the reads before this."""
-    offered_to: int = 0
-    """The only life that may have got the last of those, or 0."""
-
-    @property
-    def next_read(self) -> int:
-        """Where a new life is told to begin."""
-        return self.kept if self.in_doubt else self.unread
-
-    def ask(self, time: int) -> None:
-        """The last read, if it is asked for again, is unread again."""
-        if time >= self.kept:
-            self.kept, self.unread, self.in_doubt = time, time, False
-        self.reach = self.kept + self.every
-
-    def offer(self, time: int, life: int) -> None:
-        """That life may get this read, with no further word to the holders."""
-        if time + self.every > self.offered:
-            self.offered, self.offered_to = time + self.every, life
-        elif time + self.every == self.offered and life != self.offered_to:
-            self.offered_to = 0
-
-    def withdraw(self, time: int, life: int) -> None:
-        """That life has not got this read, and cannot now."""
-        if (self.offered, self.offered_to) == (time + self.every, life):
-            self.offered, self.offered_to = time, 0
-
-    def returned(self, unread: int) -> None:
-        """The gets before `unread` have returned."""
-        if unread >= self.unread:
-            self.in_doubt = False
-
-    def has_asked(self, time: int) -> bool:
-        """Whether asking for this read would change nothing."""
-        is_past = time < self.kept or time == self.kept == self.unread
-        return is_past and self.reach == self.kept + self.every
-
-    def passed(self, unread: int, notes: bool = True) -> None:
-        """The rank has made the reads before `unread`. If it `notes`, it may make that one too."""
-        if notes and unread > self.advance:
-            self.advance = unread
-        if unread > self.unread:
-            self.unread, self.in_doubt = unread, True
-            if unread - self.every > self.kept:
-                self.kept = unread - self.every
-            self.reach = self.kept + self.every
-
-    def skip_to(self, unread: int) -> None:
-        if unread > self.unread:
-            self.kept = self.unread = self.reach = unread
-            self.in_doubt = False
-
-    def take_back(self, time: int) -> None:
-        """The last get did not return. Its read is still kept."""
-        if self.kept <= time < self.unread:
-            self.unread, self.in_doubt = time, False
-
-    def close(self, life: int) -> None:
-        self.withdraw(self.unread, life)
-        self.advance, self.finished, self.in_doubt = 0, self.unread, False
-        if self.reach != m.ANY:  # A read that is in doubt from an earlier life stays so.
-            self.reach = self.unread + self.every * (self.offered > self.unread)
-
-    def last_start(self, watched: bool = False) -> int:
-        """The last read at which a new life may begin, if the rank's word is `watched` or not."""
-        past_advance = self.advance + self.every if self.advance and not watched else 0
-        return max(self.reach, self.unread, past_advance)
-
-
 class RankState(Struct):
     registration: Blob
     streams: dict[str, OutputState]
@@ -192,11 +102,10 @@ class RankState(Struct):
         for stream in self.streams.values():
             stream.inherited = stream.next
         for cursor in self.cursors.values():
-            unrecorded = cursor.every * (cursor.finished != cursor.reached)
-            cursor.inherited = m.ANY if cursor.reach == m.ANY else cursor.reached + unrecorded
+            cursor.note_inherited()
 
     def end_job(self) -> None:
         """Its close counts no more. It may live on, in another history."""
         for cursor in self.cursors.values() if self.closed else ():
-            cursor.finished = cursor.unread
+            cursor.finish()
         self.closed, self.address = False, ""

@@ -15,7 +15,8 @@ from msgspec import Struct
 from gridlink.broker.state import cuts
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.carryover import Carryover
-from gridlink.broker.state.rank_state import DIGEST, Cursor, OutputState, RankState, Retention
+from gridlink.broker.state.cursor import Cursor
+from gridlink.broker.state.rank_state import DIGEST, OutputState, RankState, Retention
 from gridlink.cluster.rewinding import Gap
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
@@ -93,21 +94,15 @@ class ShardState(Struct):
                 outcome = self.put(member, write, blob)
                 if self._replaces(entry, write.output, write.time, blob):
                     outcome = "replaces"
-            elif isinstance(write, m.Get):
-                member.time = write.time
-                member.cursors[write.input].ask(write.time)
-                member.cursors[write.input].offer(write.time, member.life)
-            elif isinstance(write, m.ReadDone):
-                _move(member.cursors[write.input], write, member.life)
-            elif isinstance(write, m.ConfirmLife):
-                member.cursors[write.input].offer(write.time, member.life)
+            elif isinstance(write, m.Get | m.ConfirmLife | m.ReadDone):
+                member.cursors[write.input].apply(write, member.life)
+                if isinstance(write, m.Get):
+                    member.time = write.time
             elif isinstance(write, m.Checkpoint):
                 self.checkpoint(member, write.time, write.complete)
                 for cursor in member.cursors.values():
-                    cursor.in_doubt = False
+                    cursor.returned(cursor.unread)
             elif isinstance(write, m.Close):
-                for name in write.early.keys() & member.cursors.keys():
-                    member.cursors[name].early = write.early[name]
                 self.close(member)
                 member.unwinding = write.unwinding
         elif isinstance(write, m.SetCouplings):
@@ -346,15 +341,8 @@ class ShardState(Struct):
         """Carry the shard into a later generation. Unless `exact`, it may have lost writes."""
         for _, _, member in self.everyone():
             member.recovered |= not exact
-            if not has_reads:
-                for cursor in member.cursors.values():
-                    cursor.reach = m.ANY
             for cursor in member.cursors.values():
-                forgotten = cursor.every * (cursor.reach == m.ANY)
-                cursor.reached = max(cursor.reached, cursor.unread + forgotten)
-            for cursor in () if exact else member.cursors.values():
-                if cursor.advance:  # No disk hears that a get has begun.
-                    cursor.offer(cursor.advance, 0)
+                cursor.resume(exact, has_reads)
             if member.generation < fence:
                 member.end_job()
         if exact and self.untraced != "unkept":  # `down` has told of it.
@@ -447,22 +435,6 @@ class ShardState(Struct):
                 reach = m.ANY if member.recovered else first
                 cursor = Cursor(coupling.input.every, first, first, reach)
                 member.cursors.setdefault(coupling.name, cursor)
-
-
-def _move(cursor: Cursor, told: m.ReadDone, life: int) -> None:
-    if told.takes_back:
-        cursor.take_back(told.unread)
-        if told.sure:
-            cursor.withdraw(told.unread, cursor.offered_to)
-    elif told.early:
-        cursor.early = told.unread
-    elif told.skips:
-        cursor.skip_to(told.unread)
-    else:
-        cursor.offer(told.unread - cursor.every, life)
-        cursor.passed(told.unread, told.notes)
-        if told.sure:
-            cursor.returned(told.unread)
 
 
 def freeze(state: ShardState) -> tuple[bytes, list[Blob]]:

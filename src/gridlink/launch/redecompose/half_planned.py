@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from gridlink.broker.planning.weights_report import first_wanted, keeps_its_weights
-from gridlink.broker.state.rank_state import Cursor
+from gridlink.broker.state.cursor import Cursor
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError

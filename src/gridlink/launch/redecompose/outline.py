@@ -5,7 +5,8 @@ from collections.abc import Mapping, Sequence
 from gridlink.broker.state import cuts
 from gridlink.broker.state.blob import Blob, MemoryBudget
 from gridlink.broker.state.carryover import retention
-from gridlink.broker.state.rank_state import Cursor, OutputState, RankState
+from gridlink.broker.state.cursor import Cursor
+from gridlink.broker.state.rank_state import OutputState, RankState
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits import is_same_input
 from gridlink.wire.carryover import ComponentCarryover, Position
