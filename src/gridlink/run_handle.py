@@ -1,7 +1,7 @@
 """A run, as a program outside it sees it. `gridlink.RunHandle` is public."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import AbstractContextManager
 from math import inf
 from pathlib import Path
@@ -28,6 +28,7 @@ from gridlink.grids.earlier_release import as_in_0_4, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.launch.supervision import staying
 from gridlink.plan.vectors_and_totals import why_no_shares
+from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
@@ -215,6 +216,10 @@ class RunHandle:
     def as_archiver(self) -> AbstractContextManager[None]:
         """A link that is made within it gets each saved step in the units that the step had."""
         return as_archiver()
+
+    def stored_drafts(self, work: Path, changed: Callable[[str], Collection[str]]) -> StoredDrafts:
+        """What an earlier release's archiver left half written in that work folder."""
+        return StoredDrafts(work, changed)
 
     def declare_staying(self, component: str) -> None:
         """Asks `gridlink run` to leave this consumer running if the run fails."""
