@@ -35,7 +35,7 @@ _FAILING = 3.0
 _LONGEST_FAILING = 24.0
 _MOST_SPENT_FILES = 7
 _BLOBS_A_SECOND = 1000
-"""The pace at which a shard is searched for small files that are spent."""
+"""The pace at which a shard is searched for files that are spent."""
 
 
 class Unreadable(Exception):
@@ -237,8 +237,8 @@ class ShardStore:
 
     def shed(self, state: ShardState) -> None:
         """Give back the files of a backlog that has been read, which no later write may do."""
-        many = len(self._files) > _MOST_SPENT_FILES and self._env.now() >= self._count_files_at
-        if not self.busy and (many or self.size > self._memory.budget):
+        large = len(self._files) > _MOST_SPENT_FILES or self.size > self._memory.budget
+        if large and not self.busy and self._env.now() >= self._count_files_at:
             blobs = freeze(state)[1]
             self._count_files_at = self._env.now() + len(blobs) / _BLOBS_A_SECOND
             needed = {blob.place.file for blob in blobs if blob.place} | {self._end.file}
