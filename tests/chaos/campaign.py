@@ -29,15 +29,19 @@ STORIES = [
     "ambushes equal_pieces merges_under_faults",
     "lost_notes untold_checkpoint disk_use limits_and_threads stuck_disk interrupts absent_holders",
 ]
+LOSSES = "slurm_losses lost_shares"
 
 
 def commands(seed, seconds):
     for names in STORIES:
         yield ["pytest", "-q", "-n", "2", *(f"tests/runs/test_{n}.py" for n in names.split())]
+    yield ["pytest", "-q", "-n", "2", *(f"tests/launch/test_{n}.py" for n in LOSSES.split())]
     for offset, options in enumerate(CHAOS):
         yield f"tests.chaos --seed {seed + offset} --seconds {seconds} {options}".split()
     yield f"tests.chaos.supervised --seed {seed} --faults 8".split()
     yield f"tests.chaos.rewinds --seed {seed} --faults 8 --days 150".split()
+    for options in "--pairs", "--pairs --together":
+        yield f"tests.chaos.supervised --seed {seed} --faults 4 --shares 6 {options}".split()
     for options in "--together", "--together --shares 4":
         yield f"tests.chaos.supervised --seed {seed} --faults 8 {options}".split()
         yield f"tests.chaos.rewinds --seed {seed} --faults 8 --days 300 {options}".split()

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import psutil
 
+from gridlink.client import admin
 from gridlink.launch.strays import is_alive, send
 from gridlink.wire.folder import RunFolder
 from tests.harness import gridlink_command
@@ -119,7 +120,16 @@ def strike(job, chance):
     time.sleep(6 * ("broker" in kind))  # A broker is restarted ten times a minute at most.
 
 
-def go_on(job, chance, faults, text):
+def strike_a_pair(job, chance):
+    ranks = admin.status(RunFolder(job.path / "disk0"), _PATIENCE).ranks
+    names = chance.choice(ranks).holders
+    print(time.strftime("%H:%M:%S"), "both holders:", *names, flush=True)
+    cards = (RunFolder(job.path / f"disk{name[1:]}").card(name) for name in names)
+    send(brokers := [psutil.Process(card.pid) for card in cards], signal.SIGSTOP)
+    _kill(brokers)
+
+
+def go_on(job, chance, faults, text, strike=strike):
     job.file.write_text(text.replace(f' {runs.STEPS}"', ' 100000000"'))
     job.begin()
     job.await_progress()
@@ -187,6 +197,7 @@ def main():
     parser.add_argument("--restarts", type=int, default=1000, help="for the supervisors")
     parser.add_argument("--endings", action="store_true", help="each fault strikes a run's end")
     parser.add_argument("--together", action="store_true", help='with recover = "together"')
+    parser.add_argument("--pairs", action="store_true", help="with --shares: kill both holders")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     chance = random.Random(options.seed)
@@ -196,7 +207,8 @@ def main():
             check(options, lambda job: end(job, chance, text), runs.STEPS)
         print(f"All {options.faults} runs ended in good order.")
     else:
-        last = check(options, lambda job: go_on(job, chance, options.faults, text))
+        blow = strike_a_pair if options.pairs else strike
+        last = check(options, lambda job: go_on(job, chance, options.faults, text, blow))
         print(f"The run went on through {options.faults} faults, to step {last}.")
 
 

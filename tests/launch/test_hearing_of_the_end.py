@@ -159,3 +159,14 @@ def test_a_machine_whose_broker_has_heard_of_the_end_but_cannot_exit(held):
     (run.path / "disk3.slow-exit").touch()
     (run.path / "hold-ocean-6").unlink()
     results(machines)
+
+
+def test_a_machine_whose_broker_is_away_as_the_run_finishes_exits_with_0(held):
+    run, _, (*others, late) = held
+    status = partial(admin.status, RunFolder(run.path / "disk0"), PATIENCE)
+    wait_until(lambda: {b.name for b in status().brokers if b.unfinished} == {"m1", "m2"})
+    late.pause(), os.kill(RunFolder(run.path / "disk3").card("m3").pid, signal.SIGKILL)
+    (run.path / "hold-ocean-6").unlink()
+    results(others)
+    late.resume()
+    assert late.wait() == 0, late.output

@@ -3,6 +3,7 @@
 import shutil
 import socket
 import time
+from functools import partial
 
 import msgspec
 import psutil
@@ -212,11 +213,22 @@ def test_a_spare_takes_over_a_lost_machine_and_its_component_restarts(start_run)
     assert reads(run, "atmosphere", 1) == [*range(6), *EVERY_STEP[4:]]
 
 
+_NO_NEWS_OF_THE_END = """
+import sys, time
+
+if "--share" in sys.orig_argv:
+    from gridlink.client import admin
+    admin.await_end = lambda *_: time.sleep(1000)
+"""
+
+
 @pytest.mark.parametrize("late", [2, 3], ids=["seed", "other"])
-def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, late):
+def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, tmp_path, late):
     text = coupled(ranks=1).replace('lost = "60s"', 'lost = "10s"')
     run, seeds = start_run(text, up=False), free_seeds()
     (hold := run.path / "hold-ocean-6").touch()
+    (tmp_path / "sitecustomize.py").write_text(_NO_NEWS_OF_THE_END)
+    run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
     shares = ["1/4", "3/4", "0/4", "2/4"]  # The last two have no ranks.
     machines = [start_machine(run, seeds, index, share) for index, share in enumerate(shares)]
     wait_until((run.path / "ocean.0.held").exists)

@@ -32,10 +32,12 @@ def submit():
     if subprocess.run(["unshare", "--net", "--mount", "--pid", "--fork", "true"]).returncode:
         pytest.skip("needs the right to make namespaces")
 
-    def start(run, *options, steer="", within="", nodes=3, spares=0, no_kill=False):
+    def start(run, *options, steer="", within="", nodes=3, spares=0, no_kill=False, full=False):
+        """If the nodes' memory is `full`, no ranks can double up."""
         script = (REPOSITORY / "examples/slurm/chain.sbatch").read_text()
         script = script.replace("--spares 1", f"--spares {spares}")
         script = script if spares or no_kill else script.replace("--no-kill ", "")
+        script = script.replace("--requeue", "--requeue" + " --mem=50M" * full)
         for key, value in {"nodes": nodes, "ntasks-per-node": 4, "time": "10:00"}.items():
             script = re.sub(rf"--{key}=.*", f"--{key}={value}", script)
         (run.path / "chain.sbatch").write_text(script)
@@ -193,12 +195,10 @@ def test_so_does_one_that_was_given_redecompose(start_run, submit):
 def test_a_job_that_outlives_a_node_leaves_the_rest_to_the_next(start_run, submit):
     run = start_run(coupled(checkpoints=True, ranks=5), up=False)
     (run.path / "hold-ocean-6").touch()
-    submit(run, steer=losing("node2", "slurm-2.out"), no_kill=True).result()
+    submit(run, steer=losing("node2", "slurm-2.out"), no_kill=True, full=True).result()
     assert "Stopping since the job has lost a node" in (run.path / "slurm-1.out").read_text()
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
-    # The two nodes left have room for either component to start again in the first job.
-    again = [4, 5] if "ocean 0 begins at 4" in (run.path / "slurm-1.out").read_text() else []
-    assert all(reads(run, "ocean", rank) == [*range(6), *again, *range(4, 12)] for rank in range(5))
+    assert all(reads(run, "ocean", rank) == [*range(6), *range(4, 12)] for rank in range(5))
 
 
 def test_a_job_that_was_submitted_from_a_step_uses_all_its_nodes(start_run, submit):

@@ -72,7 +72,7 @@ def test_a_crash_while_a_node_is_missing_leaves_the_run_to_the_next_job(
         rm hold-viewer-1
         scontrol update nodename=node2 state=down reason=test
     """
-    submit(run, "--restarts=0", no_kill=True, nodes=nodes, steer=steer).result()
+    submit(run, "--restarts=0", no_kill=True, full=True, nodes=nodes, steer=steer).result()
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
 
 

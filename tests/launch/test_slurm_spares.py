@@ -83,7 +83,7 @@ def test_a_job_without_a_spare_does_not_wait_for_slurm_to_notice(
         rm hold-ocean-6
         scontrol update nodename=node2 state=down reason=test
     """
-    submit(run, no_kill=True, steer=steer).result()
+    submit(run, no_kill=True, full=True, steer=steer).result()
     assert "node2, that no spare can replace" in (run.path / "slurm-1.out").read_text()
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
     assert all(reads(run, "atmosphere", rank) == [*range(6), *range(4, 12)] for rank in range(4))

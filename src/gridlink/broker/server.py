@@ -61,6 +61,7 @@ def serve(
     advertise: str = "",
     store: Store | None = None,
     share: str = "",
+    domain: str = "",
     terms: Mapping[str, str] | None = None,
 ) -> RunRecord:
     """Be a broker until the run stops or SIGTERM comes, and give what it last knew of the run.
@@ -84,6 +85,7 @@ def serve(
         cores=len(os.sched_getaffinity(0)) / max(1, len(folder.manifest().local)),
         seed=store is not None,
         share=share,
+        domain=domain,
         started=time.time(),
         job=slurm_job(),
         identity=identity,

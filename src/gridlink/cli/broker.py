@@ -38,6 +38,9 @@ def command(
             show_default="the host's name",
         ),
     ] = "",
+    domain: Annotated[
+        str, typer.Option(help="Its rack or blade. The two copies go to different ones.")
+    ] = "",
     etcd: Annotated[
         str, typer.Option(metavar="URL,...", help="Use this etcd, and start none on the seeds.")
     ] = "",
@@ -80,13 +83,15 @@ def command(
         advertise=advertise,
         etcd=etcd.replace(",", " ").split(),
         share=share,
+        domain=domain,
     )
     addresses = seeds.replace(",", " ").split()
+    unused = not place.manifest_file.exists()
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
     while share:
-        if not (own := stand_by(run, place, config) if share == SPARE else config):
+        if not (own := stand_by(run, place, config, unused) if share == SPARE else (config, False)):
             return
-        launcher = PerMachineLauncher(run, place, own, heir=share == SPARE)
+        launcher = PerMachineLauncher(run, place, *own)
         echo = None if quiet else typer.echo
         with suppress(NameTaken):
             raise typer.Exit(

@@ -63,6 +63,15 @@ def command(
             rich_help_panel=SLURM,
         ),
     ] = "",
+    domains: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE",
+            help="The racks or blades, as one list of nodes on each line.",
+            show_default="Slurm's switches",
+            rich_help_panel=SLURM,
+        ),
+    ] = None,
     local: Annotated[
         bool, typer.Option("--local", help="Use this machine alone.", rich_help_panel=SLURM)
     ] = False,
@@ -97,7 +106,7 @@ def command(
     def job(redecompose: bool, repeatable: bool) -> int:
         launcher: Launcher
         if in_allocation() and not (local or brokers or simulate_machines):
-            launcher = Allocation(run, place, margin, port, redecompose, spares, network)
+            launcher = Allocation(run, place, margin, port, redecompose, spares, network, domains)
         else:
             launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose)
         typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)

@@ -3,7 +3,7 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from math import inf
 from typing import Any, Literal
@@ -149,17 +149,29 @@ def finish(
     _ask(folder, m.Finish(1, card.name, card.life, restarts), timeout)
 
 
-def standby(folder: RunFolder, spare: int, timeout: float) -> m.SpareAssignment | None:
+def losses(folder: RunFolder, timeout: float, via: BrokerInfo | None = None) -> m.Losses:
+    found: m.Losses = _ask(folder, m.GetLosses(1), timeout, via)
+    return found
+
+
+def roll_back(folder: RunFolder, generation: int, timeout: float) -> None:
+    _ask(folder, m.RollBack(1, generation), timeout)
+
+
+def standby(
+    folder: RunFolder, spare: int, timeout: float, dead: Iterable[int] = (), unused: bool = False
+) -> m.SpareAssignment | None:
     """The lost machine that this spare is to replace, if there is one."""
-    reply = _ask(folder, m.OfferSpare(1, spare), timeout)
+    reply = _ask(folder, m.OfferSpare(1, spare, list(dead), unused), timeout)
     return reply if isinstance(reply, m.SpareAssignment) else None
 
 
-def await_end(folder: RunFolder, seed: str, asker: int, timeout: float) -> bool:
+def await_end(folder: RunFolder, seed: str, asker: int, timeout: float, life: int = 0) -> bool:
     """Whether the run, once it stops, has finished. Only an asker's last question is answered."""
     with calling(folder) as caller:
         for _ in caller.attempts(timeout, timeout, pause=_SECOND_OPINION / 5):
-            caller.send(seed, m.AwaitEnd(1, asker))
+            caller.send(seed, m.AwaitEnd(1, asker, life))
+        caller.wait(0)  # The answer may have come while this process was frozen.
     if isinstance(caller.reply, m.Ended):
         return caller.reply.finished
     raise Timeout(f"The run has not stopped in {timeout:g} s.")

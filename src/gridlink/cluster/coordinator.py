@@ -36,11 +36,12 @@ from gridlink.cluster.guest_starts import GuestStarts
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds, is_full
 from gridlink.cluster.metadata import ClusterMetadata, public
 from gridlink.cluster.namesakes import Namesakes
-from gridlink.cluster.placement import Placer, can_replace
+from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.cluster.stopping import Stopping
 from gridlink.cluster.store.interface import RECOVERED
+from gridlink.cluster.vacancies import Vacancies
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.fingerprint import fingerprint
 from gridlink.config.spec import RunSpec
@@ -52,8 +53,6 @@ from gridlink.wire.report import Failure
 
 log = logging.getLogger(__name__)
 
-_VACANT = 0.1
-"""The share of `timeouts.lost` for which a spare waits, if the broker's machine may still be up."""
 _NOTICE = 0.5
 _REST_A_BROKER = 0.0003
 """Between reviews, each of which looks at every shard."""
@@ -85,6 +84,7 @@ class Coordinator:
             env, self.view, self._brokers, self._registry, self._publish
         )
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
+        self._vacancies = Vacancies(self.view, self._brokers, self._registry, self._apart)
         self._backlogs = Backlogs(self._brokers)
         self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
@@ -297,6 +297,8 @@ class Coordinator:
         if later := self._catch_up(enlist):
             self._publish("run", self.view.run)  # It fails if this coordinator was replaced.
             return self._records.after(partial(peer.send, m.Shutdown(refusal=later)))
+        if taken := self._vacancies.why_taken(enlist.card):
+            return peer.send(m.Shutdown(refusal=taken))
         if self._brokers.overtaken(enlist.card):
             return peer.close()
         run = self.view.run
@@ -331,11 +333,15 @@ class Coordinator:
             return broker.peer.send(
                 m.GetProgressReply(request.ticket, progress(self.view, self._brokers))
             )
+        if isinstance(request, m.GetLosses):
+            absent, replayable = self._vacancies.absences(), self._generations.is_replayable()
+            return broker.peer.send(m.Losses(request.ticket, absent, run.generation, replayable))
         if isinstance(request, m.Drain) and request.lost and not run.stopping:
             return self._give_up(broker, request)
         if self._is_early(request):
             return self._early.append((self._brokers.ticks, broker, request))
         if isinstance(request, m.AwaitEnd):
+            self._brokers.begin_silence(request.life)
             self._awaiting_end[request.machine] = broker, request.ticket
             return self._tell_of_end()
         if isinstance(request, m.Stop):
@@ -361,6 +367,9 @@ class Coordinator:
             reply = registry.restart(request)
         elif isinstance(request, m.Rewind):
             reply = self._rewind(request)
+        elif isinstance(request, m.RollBack):
+            self._generations.roll_back(request.generation)
+            reply = m.Okay(request.ticket)
         elif isinstance(request, m.DeclareRole | m.DeclareEastward):
             reply = registry.declare(request)
         elif isinstance(request, m.Relaunch | m.Exited):
@@ -368,11 +377,10 @@ class Coordinator:
         elif isinstance(request, m.Finish):
             reply = self._finish(request)
         elif isinstance(request, m.OfferSpare):
-            patience, ticket = self.view.spec.lost * _VACANT, request.ticket
-            card = self._brokers.vacancy(request.spare, run.generation, patience, self._replaceable)
-            if not (self._brokers.has_vacancies or self._stopping.request):
-                return self._spares.append((broker, ticket))
-            reply = m.SpareAssignment(ticket, card.name, card.share) if card else m.Okay(ticket)
+            assignment = self._vacancies.offer(request)
+            if not (assignment or self._brokers.has_vacancies or self._stopping.request):
+                return self._spares.append((broker, request.ticket))
+            reply = assignment or m.Okay(request.ticket)
         elif isinstance(request, m.Drain):
             if self._brokers.needs(request.broker) and self._brokers.awaits_any():
                 return self._deferred.append((broker, request))
@@ -393,9 +401,6 @@ class Coordinator:
         if not (failure or self._brokers.finish(finish)):
             failure = Failure("Timeout", "its broker has not enlisted yet.")
         return m.Failed(finish.ticket, failure) if failure else m.Okay(finish.ticket)
-
-    def _replaceable(self, name: str) -> bool:
-        return self._registry.replaceable(name) and can_replace(self.view, self._brokers, name)
 
     def _rewind(self, rewind: m.Rewind) -> m.Reply:
         """It begins a generation, so every shard gets a new epoch, and no earlier rank goes on."""

@@ -82,6 +82,28 @@ class Generations:
                     self._registry.detach(m.Detach(0, name))  # Nothing will start it again.
         self._publish("run", new)
 
+    def is_replayable(self) -> bool:
+        """Whether shards are lost, but their disks and the components can make all good again."""
+        view = self._view
+        placements = (p for p in view.placements.values() if p.generation == view.run.generation)
+        lost = [placement for placement in placements if placement.lost]
+        return (
+            bool(lost)
+            and not (view.spec.recovers_together or view.run.stopping)
+            and all(each.traced and each.complete_in == each.generation for each in lost)
+            and all(spec.command and spec.can_restart for spec in view.spec.components.values())
+        )
+
+    def roll_back(self, generation: int) -> None:
+        """To the ranks and the lost shards it is a power cut. The other shards forget nothing."""
+        if generation == self._view.run.generation and self.is_replayable():
+            log.warning("every component goes back to its checkpoint")
+            self.begin()
+            self._brokers.carry_on(generation)
+            for name in self._view.spec.components:
+                seen = self._view.components[name].restarts
+                self._registry.restart(m.Restart(0, name, seen, "", "", whole=True))
+
     def inquire(self) -> None:
         """Now and then, look for proof that the awaited brokers are dead."""
         brokers = self._brokers

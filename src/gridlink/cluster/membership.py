@@ -101,6 +101,7 @@ class Membership:
         self._probed: list[Broker] = []
         self._missed: set[int] = set()
         self._dead: set[int] = set()
+        self._silent_since: dict[int, int] = {}
         self.hung_up: set[int] = set()
         """The lives whose connections to this coordinator have ended."""
         self.shunned: set[int] = set()
@@ -146,6 +147,7 @@ class Membership:
         broker.gains = enlist.gains
         self.by_peer[peer] = self.by_name[card.name] = broker
         self._unreachable.discard(card.life)
+        self.begin_silence(card.life)
         self.changed = True
         return broker
 
@@ -194,6 +196,8 @@ class Membership:
             del self.by_name[broker.holder.name]
             self._missed.add(broker.holder.life)
             self.hung_up.add(broker.holder.life)
+            if not broker.silent:
+                self.begin_silence(broker.holder.life)
             self.changed = True
 
     def hear(self, broker: Broker) -> None:
@@ -201,6 +205,13 @@ class Membership:
             self.changed = True
             self._unreachable.discard(broker.holder.life)
         broker.heard, broker.probed, broker.silent = self.ticks, None, False
+
+    def begin_silence(self, life: int) -> None:
+        self._silent_since[life] = self.ticks
+
+    def silence(self, life: int) -> float:
+        """The seconds for which an absent broker's machine has given no sign."""
+        return (self.ticks - self._silent_since.get(life, 0)) * TICK
 
     def suspect(self, accuser: Broker, life: int) -> None:
         accused = next((b for b in self.by_name.values() if b.holder.life == life), None)
@@ -354,6 +365,7 @@ class Membership:
             if not broker.silent and (unanswered or unheard):
                 log.warning("broker %s has gone silent", broker.holder.name)
                 broker.silent = self.changed = True
+                self.begin_silence(broker.holder.life)
         self._review_heirs()
         self.marks.tick(ticks)
         if self._quarrels:

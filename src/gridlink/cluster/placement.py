@@ -22,10 +22,12 @@ from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement, S
 MOVES_AT_ONCE = 4
 """The most shards that are moved at a time when nothing has failed."""
 
+_START_AGAIN = (
+    "To go back to the checkpoints, stop the run with `gridlink down`, and start it again"
+)
 _GO_BACK = (
-    "To go back to the checkpoints, stop the run with `gridlink down`, and start it again. The "
-    "lost steps cannot be compared with their replay, so unless the models restart to the same "
-    "bits, also use `gridlink rewind`"
+    f"{_START_AGAIN}. The lost steps cannot be compared with their replay, so unless the models "
+    "restart to the same bits, also use `gridlink rewind`"
 )
 _RESTORE = (
     "No disk has anything to go back to. Stop the run with `gridlink down`, and put one of their "
@@ -60,7 +62,8 @@ class Placer:
             return None
         start, sources = self._sources(old)
         if isinstance(sources, str):
-            return replace(self._without_holders(old), lost=sources, traced=False)
+            traced = old.traced and start == "rollback"
+            return replace(self._without_holders(old), lost=sources, traced=traced)
         if not sources and (waiting := self.suspend(old)):
             return waiting
         # Only the last holders have the digests of the steps that are lost.
@@ -87,7 +90,7 @@ class Placer:
                 return self._next(old, source, partner, start)
         # A shard without holders has nothing to lose by trying whether a quarrel is over.
         for source, partner in product(() if old.holders else sources, self._fit):
-            if source.machine != partner.machine:
+            if self._apart(source, partner):
                 return self._next(old, source, partner, start)
         return None
 
@@ -178,7 +181,7 @@ class Placer:
         if avoided := [h.name for h in _guests(placement) if h.name in self._avoided]:
             return f"{avoided[0]} {self._avoided[avoided[0]]}"
         if not self._suit(*placement.holders):
-            return "its holders share a machine"
+            return "its holders share a machine or a failure domain"
         if (home := self._home(placement)) is None:
             return ""
         if home not in placement.holders:
@@ -247,12 +250,25 @@ class Placer:
         known = self._brokers.known.values()
         return len({record.card.machine for record in known if not record.draining}) <= 1
 
+    @cached_property
+    def _domains(self) -> dict[str, str]:
+        """By broker. Once all the fit ones are in one, two of its machines have to do."""
+        brokers = self._brokers
+        domains = {name: r.card.domain for name, r in brokers.known.items() if r.card.domain}
+        fit = (b.holder for b in brokers.live() if domains and brokers.fit(b.holder))
+        return domains if len({domains.get(holder.name) for holder in fit}) > 1 else {}
+
+    def _apart(self, one: Holder, other: Holder) -> bool:
+        domain = self._domains.get(one.name)
+        together = domain and domain == self._domains.get(other.name)
+        return one.machine != other.machine and not together
+
     def _home(self, placement: Placement) -> Holder | None:
         broker = self._brokers.named(placement.shard)
         return broker.holder if broker and self._brokers.fit(broker.holder) else None
 
     def _suit(self, one: Holder, other: Holder) -> bool:
-        apart = one.machine != other.machine or self._one_machine
+        apart = self._apart(one, other) or self._one_machine
         return one != other and apart and not self._brokers.estranged(one, other)
 
     def _sources(self, old: Placement) -> tuple[Start, list[Holder] | str]:
@@ -315,8 +331,10 @@ class Placer:
         if not back:  # One that is only slow to return may still have its copy.
             return "disk", []
         names = " and ".join(holder.name for holder in old.complete)
-        advice = _GO_BACK if copies or needs_no_disk else _RESTORE
-        return "disk", f"both of its holders, {names}, lost their copies. {advice}"
+        loss = f"both of its holders, {names}, lost their copies"
+        if copies or needs_no_disk:
+            return "rollback", f"{loss}. {_START_AGAIN if old.traced else _GO_BACK}"
+        return "disk", f"{loss}. {_RESTORE}"
 
     def _without_former_holders(
         self, old: Placement, copies: dict[Holder, Stamp]

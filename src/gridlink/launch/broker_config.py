@@ -44,6 +44,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
     etcd: Sequence[str] = ()
     """The user's etcd, if any."""
     share: str = ""
+    domain: str = ""
     keeper: int = 0
     """Its parent's pid, if that is to stop it when their standard input ends."""
 
@@ -77,6 +78,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 advertise=self.advertise,
                 store=store,
                 share=self.share,
+                domain=self.domain,
                 terms=_terms(folder),
                 ended=ended,
             )
@@ -224,6 +226,18 @@ def address_facing(host: str, port: int) -> str:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.connect((host, port))
         return str(probe.getsockname()[0])
+
+
+def is_silent(address: str, seconds: float) -> bool:
+    """Whether its machine neither takes nor refuses a connection. If so, this takes `seconds`."""
+    deadline = time.monotonic() + seconds
+    try:
+        with suppress(ConnectionError):
+            socket.create_connection(split_address(address), seconds).close()
+    except OSError:
+        time.sleep(max(0, deadline - time.monotonic()))
+        return True
+    return False
 
 
 def _end_if_forsaken(keeper: int) -> None:

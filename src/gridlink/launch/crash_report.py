@@ -22,6 +22,10 @@ class RunFailed(GridlinkError):
     """A component or broker crashed, and could not be restarted."""
 
 
+class MachineLost(GridlinkError):
+    """The job cannot do without a machine that it has lost, but a next job can go on."""
+
+
 @dataclass(frozen=True)
 class Crash:
     task: Task

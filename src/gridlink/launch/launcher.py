@@ -117,6 +117,9 @@ class Launcher(ABC):
     def look_for_losses(self) -> None:  # noqa: B027
         """Find out whether a task that has just ended did so with its node. Raises if it cannot."""
 
+    def await_machines(self) -> None:  # noqa: B027
+        """Return once no task would start on a missing machine. `why_leave` is called meanwhile."""
+
     def ask_to_end(self, tasks: Collection[Task]) -> list[Task]:
         """Send SIGTERM to the ranks that a signal to their task would not reach. Gives those."""
         return []
@@ -131,6 +134,10 @@ class Launcher(ABC):
         if needed:
             return admin.rewind(self.folder, None)[0]
         return admin.browse(self.folder, self.run.lost).run.rewinds[-1]
+
+    def roll_back(self, generation: int, timeout: float) -> None:
+        """Have every component go back to its checkpoint, unless another launcher just has."""
+        admin.roll_back(self.folder, generation, timeout)
 
     def models_past_cut(self, timeout: float) -> set[str]:
         """Those whose ranks here could join only after a rewind."""

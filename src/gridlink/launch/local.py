@@ -238,7 +238,8 @@ def brokers_before(folder: RunFolder) -> int:
             f"{folder.store_file} is empty or gone, and without it the brokers would overwrite the "
             "steps that they hold. Restore it from a copy, or start the run in a new folder."
         )
-    return len(manifest.local or cards)
+    numbers = (int(card.name[1:]) + 1 for card in cards if card.name[1:].isdecimal())
+    return len(manifest.local) or max([len(cards), *numbers])
 
 
 def await_brokers(

@@ -24,6 +24,7 @@ from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
 from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
+from gridlink.wire.messages import Absence
 from gridlink.wire.records import REWINDS
 from gridlink.wire.status import Status
 
@@ -61,9 +62,13 @@ def parse_share(text: str) -> tuple[int, int]:
     return int(match[1]), int(match[2])
 
 
-def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerConfig | None:
-    """Wait until a machine is lost, and give the configuration that replaces it, or the run
-    finishes. Raises if it ends in another way."""
+def stand_by(
+    run: RunSpec, folder: RunFolder, config: BrokerConfig, unused: bool
+) -> tuple[BrokerConfig, bool] | None:
+    """Wait until a machine is lost, or the run finishes. Raises if it ends in another way.
+
+    Gives the configuration that replaces the machine, and whether that had come to this job.
+    """
     if config.seed is not None or not folder.manifest().seeds:
         raise ConfigError("A spare needs --seeds, and cannot be one of them.")
     launched = {name: spec for name, spec in run.components.items() if spec.command}
@@ -75,11 +80,11 @@ def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerCon
     me, end, vacancy = 1 + secrets.randbits(62), EndWatch(folder), None
     end.start()
     with suppress(RunStopped):
-        vacancy = admin.standby(folder, me, START_TIMEOUT + run.lost)
+        vacancy = admin.standby(folder, me, START_TIMEOUT + run.lost, unused=unused)
         log.info("Standing by.")
         while not vacancy and end.wait(_STANDBY_SECONDS) is None:
             try:
-                vacancy = admin.standby(folder, me, run.lost)
+                vacancy = admin.standby(folder, me, run.lost, unused=unused)
             except Timeout as error:
                 if not any(map(_listens, folder.manifest().seeds)):
                     break
@@ -92,8 +97,11 @@ def stand_by(run: RunSpec, folder: RunFolder, config: BrokerConfig) -> BrokerCon
         if end.unsaved:
             raise end.unsaved
         return None
-    log.warning("Taking over share %s from %s, which is lost.", vacancy.share, vacancy.broker)
-    return replace(config, name=vacancy.broker, share=vacancy.share)
+    fate = "has not come" if vacancy.unstarted else "is lost"
+    owner = vacancy.broker or "its machine"
+    log.warning("Taking over share %s from %s, which %s.", vacancy.share, owner, fate)
+    config = replace(config, name=vacancy.broker or config.name, share=vacancy.share)
+    return config, not vacancy.unstarted
 
 
 class PerMachineLauncher(Launcher):
@@ -104,7 +112,8 @@ class PerMachineLauncher(Launcher):
         """An heir has taken the share over from a lost machine."""
         super().__init__(run, folder)
         self._config, self.heir = config, heir
-        self._index, self._count = parse_share(config.share)
+        self._index, _ = parse_share(config.share)
+        self._blamed = config.machine
         self._restarts: dict[str, int] = {}
         self._components = {task.component for task in self.tasks()}
         self._heard_restarts: dict[str, int] = {}
@@ -119,6 +128,9 @@ class PerMachineLauncher(Launcher):
         self._unanswered_knocks: list[float] = []
 
     def tasks(self) -> list[Task]:
+        return self._tasks_of(self._config.share)
+
+    def _tasks_of(self, share: str) -> list[Task]:
         """Producers fill the machines in blocks. Each pure consumer is spread over all of them."""
         blocks: dict[str, list[Task]] = {}
         for task in super().tasks():
@@ -130,7 +142,7 @@ class PerMachineLauncher(Launcher):
             task.variables = {"GRIDLINK_BROKER": self._config.name}
             produces = self.run.components[task.component].outputs
             blocks.setdefault("" if produces else task.component, []).append(task)
-        index, count = self._index, self._count
+        index, count = parse_share(share)
         return [
             task
             for block in blocks.values()
@@ -152,6 +164,36 @@ class PerMachineLauncher(Launcher):
         self._broker_process.watch()
         if self._broker_process.has_died:  # Its next life may come too late to hear of the end.
             self._end.start()
+        if self._broker_process.has_left and not self.folder.stopped_file.exists():
+            self._end.start(self._card.life)
+
+    def await_machines(self) -> None:
+        """Ranks that started again would only wait for it once more."""
+        while absence := self._missed():
+            if absence.seconds >= self.run.lost:
+                self._blamed = absence.card.machine
+                raise RunFailed(
+                    f"Machine {self._blamed}, with --share {absence.card.share}, has not answered "
+                    f"for {absence.seconds:.0f} s, and no spare has taken its place."
+                )
+            time.sleep(_LOOK_SECONDS)
+
+    def _missed(self) -> Absence | None:
+        """A machine that has long been silent with its ranks, unless a power cut is the cause."""
+        absent = admin.losses(self.folder, self.run.lost).absent
+        silent = [each for each in absent if each.card.share and each.seconds > self.run.lost / 2]
+        if not silent or any(each.awaited for each in absent):
+            return None
+        status = admin.status(self.folder, self.run.lost)
+        detached = {component.name for component in status.components if component.detached}
+        away = (rank for rank in status.ranks if rank.state in ("absent", "lost"))
+        missed = {(rank.component, rank.rank) for rank in away if rank.component not in detached}
+        for each in silent:
+            if any(
+                (task.component, task.rank) in missed for task in self._tasks_of(each.card.share)
+            ):
+                return each
+        return None
 
     def announce_restart(self, component: str, whole: bool = False) -> None:
         """A count that another machine has raised is left for `restarted_elsewhere` to find."""
@@ -187,6 +229,10 @@ class PerMachineLauncher(Launcher):
         self._restarts = view.restarts()
         return view.run.rewinds[-1]
 
+    def roll_back(self, generation: int, timeout: float) -> None:
+        super().roll_back(generation, timeout)
+        self._restarts = admin.browse(self.folder, timeout).restarts()
+
     def models_past_cut(self, timeout: float) -> set[str]:
         """The history is noted first, so that machines which start together rewind once."""
         self._restarts.setdefault(REWINDS, admin.browse(self.folder, timeout).run.history)
@@ -201,6 +247,7 @@ class PerMachineLauncher(Launcher):
 
         The seeds look, and so do the first few machines, since no seed need have a share.
         """
+        self._end.start()
         self._tell_finished()
         looks = self._config.seed is not None or self._index < _LOOKERS
         if looks and time.monotonic() > self._next_look:
@@ -228,11 +275,10 @@ class PerMachineLauncher(Launcher):
                 return
 
     def stop(self, failed: bool) -> None:
-        machine = self._config.machine
         self._ended.set()
         try:
             if failed and self._broker_process.watch():
-                self._stop_run(keep_status=self._index < _WITNESSES, failed=machine)
+                self._stop_run(keep_status=self._index < _WITNESSES, failed=self._blamed)
         except RunFailed:
             pass  # The broker cannot run, which is the failure or comes second to it.
         except GridlinkError as error:
@@ -241,7 +287,7 @@ class PerMachineLauncher(Launcher):
         finally:
             whole = self._broker_process.stop()
         note = stop_note.read(self.folder)
-        if (culprit := note.failed) not in ("", machine):
+        if (culprit := note.failed) not in ("", self._blamed):
             log.warning(
                 "The run failed on machine %s, whose command says why, or is lost.", culprit
             )
@@ -321,7 +367,8 @@ class PerMachineLauncher(Launcher):
     def _may_yet_be_told(self) -> bool:
         """A frozen seed's port stays open, so once the run has ended only an answer counts."""
         seeds = enumerate(self.folder.manifest().seeds)
-        return any(_listens(seed) for at, seed in seeds if at != self._config.seed) and (
+        own = None if self._end.finished is False else self._config.seed  # It may lead the stop.
+        return any(_listens(seed) for at, seed in seeds if at != own) and (
             self._end.finished is None or admin.is_stopping(self.folder, self.run.lost, self._card)
         )
 
@@ -334,8 +381,11 @@ class PerMachineLauncher(Launcher):
             self._idle_since = inf
             return
         self._idle_since = min(self._idle_since, now := time.monotonic())
-        # A machine whose broker was given up may still be there to report its ranks' exits.
-        if not (lost or "lost" in states) or now - self._idle_since > self.run.lost:
+        if (lost or "lost" in states) and now - self._idle_since <= self.run.lost:
+            return
+        # A machine whose broker has left may still be there to report its ranks' exits.
+        absent = admin.losses(self.folder, self.run.lost, self._card).absent if lost else []
+        if all(each.seconds >= self.run.lost for each in absent if each.card.machine == lost):
             self._stop_run(keep_status=False, failed=lost, finished=not lost)
 
     def _stop_run(self, keep_status: bool, failed: str, finished: bool = False) -> None:

@@ -18,7 +18,14 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
 from gridlink.launch import locks
-from gridlink.launch.crash_report import Crash, RunFailed, diagnosed, failure, root_cause
+from gridlink.launch.crash_report import (
+    Crash,
+    MachineLost,
+    RunFailed,
+    diagnosed,
+    failure,
+    root_cause,
+)
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.strays import kill_orphans
 from gridlink.launch.supervision import staying
@@ -83,7 +90,11 @@ def run(
         if current_thread() is main_thread():
             before = signal.signal(signal.SIGCHLD, lambda *_: launcher.news.put(None))
             last.callback(signal.signal, signal.SIGCHLD, before)
-        return supervisor.run()
+        try:
+            return supervisor.run()
+        except MachineLost as error:
+            log.warning("%s The next job can resume.", error)
+            return OUT_OF_TIME
 
 
 @contextmanager
@@ -424,11 +435,26 @@ class _Supervisor:
         for component in self._launcher.restarted_elsewhere():
             log.warning("Restarting %s, whose ranks on another machine start again.", component)
             restarting |= dict.fromkeys(self._tasks_of(component))
+        if not (restarting or crashes):
+            return
+        self._ask(self._launcher.await_machines)
         specs = (self._launcher.run.components[task.component] for task in restarting)
         if any(s.restarts_at_cut for s in specs) or any(map(self._tries.needs_rewind, crashes)):
             self._go_back("The run recovers together. Rewound", needed=True)
-        else:
+        elif not self._roll_back():
             self._restart(list(restarting))
+
+    def _roll_back(self) -> bool:
+        """If both copies of some steps are gone. Even tasks that had finished put theirs again."""
+        losses = self._ask(partial(admin.losses, self._launcher.folder, self._patience))
+        if losses.replayable:
+            with self._beginning_again():
+                self._ask(partial(self._launcher.roll_back, losses.generation, self._patience))
+                log.warning(
+                    "Both copies of some steps are lost. Every component starts again from its "
+                    "checkpoint."
+                )
+        return losses.replayable
 
     def _is_dispensable(self, crash: Crash) -> bool:
         """One that has detached itself must still finish, unless it only finds its reads gone."""
@@ -502,11 +528,16 @@ class _Supervisor:
         return True
 
     def _go_back(self, why: str, needed: bool) -> None:
-        """Tasks are ended first, since one that is still starting would join the new history."""
+        with self._beginning_again():
+            cut = self._ask(partial(self._launcher.rewind, needed))
+            log.warning("%s to %s. Every component starts again.", why, time_text(cut))
+
+    @contextmanager
+    def _beginning_again(self) -> Iterator[None]:
+        """Tasks are ended first, since one that is still starting would join the new generation."""
         self._relaunch(self._lives)
         self._end(list(self._lives))
-        cut = self._ask(partial(self._launcher.rewind, needed))
-        log.warning("%s to %s. Every component starts again.", why, time_text(cut))
+        yield
         self._relaunch(self._tasks, job=True)
         self._start(self._tasks)
 

@@ -86,6 +86,8 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """As its disk was stamped when it started."""
     protocol: int = 0
     """That of its messages. Up to 0.5.0, it did not say."""
+    domain: str = ""
+    """The rack or blade with which its machine may fail, if that is known."""
 
     @property
     def holder(self) -> Holder:

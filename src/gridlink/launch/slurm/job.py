@@ -11,7 +11,7 @@ import shlex
 import subprocess
 import sys
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import cached_property
 
@@ -64,7 +64,8 @@ class Job:
             for name in [name for name in os.environ if name.startswith("SLURM_CPU_BIND")]:
                 del os.environ[name]
         self._id = os.environ["SLURM_JOB_ID"]
-        self.nodes = _hostnames(os.environ["SLURM_JOB_NODELIST"])
+        self.nodes = self._given = _hostnames(os.environ["SLURM_JOB_NODELIST"])
+        """Without those that were dead from the start."""
         self.port = 20000 + int(self._id) % 10000  # below the kernel's ephemeral ports
         # One task's own id names the whole array. Any other job may have inherited these two.
         if os.environ.get("SLURM_ARRAY_JOB_ID") == self._id:
@@ -78,14 +79,23 @@ class Job:
     def _by_node(self, text: str) -> dict[str, int]:
         return dict(zip(self.nodes, node_counts(text), strict=False))
 
+    def leave_out(self, dead: Collection[str]) -> None:
+        self.nodes = [node for node in self.nodes if node not in dead]
+        vars(self).pop("_mpi_plugin", None)  # Its trial has failed for want of them.
+
+    def memory(self, node: str) -> float:
+        """The bytes that Slurm lets the job use there."""
+        by_cpu = int(os.environ.get("SLURM_MEM_PER_CPU", "0")) * self.cpus[node]
+        return (int(os.environ.get("SLURM_MEM_PER_NODE", "0")) or by_cpu) * 2**20 or float("inf")
+
     def what_is_left(self) -> tuple[float, list[str]]:
         """Seconds, and nodes. A job that is being ended gives its nodes back, and loses none."""
         state, left, count, nodes, *_ = *_ask(*self._squeue, "--format=%T %L %D %N"), ""
-        whole = int(count) == len(self.nodes) or state not in ("RUNNING", "RESIZING")
+        whole = int(count) == len(self._given) or state not in ("RUNNING", "RESIZING")
         return seconds_left(left), self.nodes if whole else _hostnames(nodes)
 
-    def requeue_if_headless(self) -> None:
-        """Under --no-kill, Slurm 22.05 lets a job idle on without the node that ran its script.
+    def requeue(self) -> None:
+        """Or cancel a batch job that forbids it.
 
         A task that was cut off may get here after the job has started again, hence the count.
         """
@@ -93,9 +103,8 @@ class Job:
         *facts, may_requeue = _ask(*self._squeue, fields)[:4]
         if facts != ["RUNNING", "1", os.environ.get("SLURM_RESTART_COUNT", "0")]:
             return
-        if self.nodes[0] not in self.what_is_left()[1]:
-            command = ("scontrol", "requeue") if may_requeue == "1" else ("scancel",)
-            _ask(*command, self._id, answers=False)
+        command = ("scontrol", "requeue") if may_requeue == "1" else ("scancel",)
+        _ask(*command, self._id, answers=False)
 
     def has_gpus(self, field: str) -> bool:
         return "gpu" in " ".join(_ask(*self._squeue, f"--Format=jobid,tres-per-{field}:200")[:2])
@@ -141,7 +150,7 @@ class Job:
         return [
             *(*_STEP, "--job-name=gridlink.service", "--label", "--overlap", "--overcommit"),
             *("--cpu-bind=none", f"--nodes={len(nodes)}", f"--ntasks={tasks}"),
-            *([] if nodes == self.nodes else [f"--nodelist={','.join(nodes)}"]),
+            *([] if nodes == self._given else [f"--nodelist={','.join(nodes)}"]),
         ]
 
     def counted_step(self, component: str, command: str, ranks: int, patience: int) -> Task:
@@ -216,6 +225,17 @@ class Job:
 def unbind(task: Task) -> None:
     """For a placed step that shares a node. The kernel then balances the ranks over its CPUs."""
     task.variables = {**task.variables, **_UNBOUND, "SLURM_WHOLE": "1"}
+
+
+def unreached(words: str) -> set[str]:
+    """The nodes on which srun says that it could not start a step."""
+    return set(re.findall(r"Task launch for \S+ failed on node (\S+):", words))
+
+
+def groups_of(hostlists: Sequence[str]) -> list[list[str]]:
+    """Each of Slurm's lists, such as `nid[001-004]`, as its names. A site may have thousands."""
+    names = " ".join(_hostnames(",_,".join(hostlists))) if hostlists else ""
+    return [group.split() for group in names.split(" _ ")]
 
 
 def node_counts(text: str) -> list[int]:

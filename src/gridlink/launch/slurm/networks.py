@@ -26,6 +26,7 @@ from gridlink.launch.slurm.job import Job
 _DIAL_SECONDS = 3.0
 _STREAM_SECONDS = 0.15
 _CHUNK = 1 << 20
+_SWITCH = "switch="
 _ALIKE = 2.0
 """One stream fills no fast link, so between rates within this factor the link speeds decide."""
 
@@ -48,8 +49,8 @@ class _Offer(Struct):
     secret: str
 
 
-def survey(job: Job) -> list[Network]:
-    """For a job of two nodes or more."""
+def survey(job: Job, switches: dict[str, str] | None = None) -> list[Network]:
+    """For a job of two nodes or more. It notes each node's switch, where Slurm knows that."""
     count = len(job.nodes)
     with subprocess.Popen(
         job.service(job.nodes, count, __name__),
@@ -74,6 +75,9 @@ def survey(job: Job) -> list[Network]:
                     network.unreached_by += [job.nodes[int(label)] for _ in theirs.unreached_by]
                 if (heard := heard + 1) == count - 1:
                     srun.stdin.close()
+            elif words.startswith(_SWITCH):
+                if switches is not None:
+                    switches[job.nodes[int(label)]] = words.removeprefix(_SWITCH)
             else:
                 others.append(line)
     if heard < count - 1:
@@ -156,6 +160,9 @@ def _time_stream(connection: socket.socket) -> float:
 
 
 if __name__ == "__main__":
+    levels = os.environ.get("SLURM_TOPOLOGY_ADDR_PATTERN", "node").count(".")
+    if switch := os.environ.get("SLURM_TOPOLOGY_ADDR", "").split(".")[:levels]:
+        print(_SWITCH + ".".join(switch), flush=True)
     if task := int(os.environ["SLURM_PROCID"]):
         _dial(timed=task == int(os.environ["SLURM_NTASKS"]) - 1)
     else:

@@ -6,6 +6,7 @@ import socket
 import sys
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -18,19 +19,25 @@ from gridlink.launch.broker_config import (
     LOOPBACK,
     BrokerConfig,
     address_facing,
+    is_silent,
     split_address,
 )
 from gridlink.launch.broker_process import BrokerProcess
 from gridlink.launch.slurm.job import Job
+from gridlink.launch.slurm.node_notes import NodeNotes, measure_memory
 from gridlink.launch.supervisor import TICK, on_stop_signals
-from gridlink.wire.folder import RunFolder
+from gridlink.util.logs import open_log
+from gridlink.wire.folder import RunFolder, slurm_job
 
 _KNOCK_SECONDS = 2.0
+_RAREST_LOOK = 60.0
 
 
 class Orders(Struct, kw_only=True):
     nodes: int
-    heir_to: list[int] = []
+    domains: list[str] = []
+    """Of each node."""
+    heir_to: list[str] = []
     """A spare's step takes these brokers over, one for each task."""
     node: int = 0
     """The spare's place among the job's nodes."""
@@ -39,22 +46,23 @@ class Orders(Struct, kw_only=True):
 def keep_broker(folder: RunFolder, orders: Orders) -> None:
     folder.outwait_outages()
     task = int(os.environ["SLURM_PROCID"])
-    index = orders.heir_to[task] if orders.heir_to else task
     node = orders.node if orders.heir_to else int(os.environ["SLURM_NODEID"])
-    first_node, port = split_address(folder.manifest().seeds[0])
+    is_seed, seed = not (task or orders.heir_to), folder.manifest().seeds[0]
+    first_node, port = split_address(seed)
     config = BrokerConfig(
-        name=f"b{index}",
+        name=orders.heir_to[task] if orders.heir_to else f"b{task}",
         machine=socket.gethostname(),
         listen=LOOPBACK if first_node == LOOPBACK else EVERYWHERE,
-        port=0 if index else port,
+        port=port if is_seed else 0,
         advertise=address_facing(first_node, port) if node else first_node,
-        seed=None if index else 0,
+        seed=0 if is_seed else None,
         shared_host=True,
         share=f"{node}/{orders.nodes}" if node else "",
+        domain=orders.domains[node] if orders.domains else "",
     )
-    if node and not orders.heir_to:
-        seed = first_node, port
-        threading.Thread(target=_mind_first_node, args=(seed, orders.nodes), daemon=True).start()
+    if task < orders.nodes and not orders.heir_to:
+        for job in (_note_memory, _mind_first_node) if node else (_note_memory,):
+            threading.Thread(target=job, args=(folder, node), daemon=True).start()
     signals: list[int] = []
 
     def wanted() -> bool:
@@ -64,30 +72,89 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
         # The file server frees a dead node's locks in its own time. No rank waits for that.
         while orders.heir_to and locks.holder(folder, config.name) is not None and wanted():
             time.sleep(TICK)
-        if not wanted():
-            return
-        broker_process = BrokerProcess(config, folder)
-        try:
-            while wanted() and broker_process.watch():
-                time.sleep(TICK)
-        except GridlinkError:
-            card = folder.card(config.name)
-            if card is None or card.machine == config.machine:  # or else it was replaced
-                raise
-        finally:
-            broker_process.stop()
+        if not _keep(folder, config, wanted, dispensable=is_seed) and wanted():
+            renamed = msgspec.structs.replace(config, name=_unused_name(folder))
+            print(f"Broker {config.name} cannot go on here. {renamed.name} does.", flush=True)
+            _keep(folder, renamed, wanted, dispensable=False)
 
 
-def _mind_first_node(seed: tuple[str, int], nodes: int) -> None:
-    """However many they are, the nodes together knock, or ask Slurm, about once a second."""
-    job = Job()
+def _keep(
+    folder: RunFolder, config: BrokerConfig, wanted: Callable[[], bool], dispensable: bool
+) -> bool:
+    """False if the node should go on with another broker, and leave this one's disk as it is.
+
+    That is how the job keeps its only seed, and how a node that was replaced becomes a spare.
+    """
+
+    def is_replaced() -> bool:
+        card = folder.card(config.name)
+        return card is not None and card.machine != config.machine and card.job == slurm_job()
+
+    if not wanted():
+        return True
+    broker_process = BrokerProcess(config, folder)
+    try:
+        while wanted() and broker_process.watch():
+            time.sleep(TICK)
+    except GridlinkError:
+        if dispensable or is_replaced():
+            return False
+        raise
+    finally:
+        broker_process.stop()
+    return not is_replaced()
+
+
+def _unused_name(folder: RunFolder) -> str:
+    number = len(folder.brokers())
     while True:
-        time.sleep(random.uniform(0, 2 * nodes))
+        with suppress(FileExistsError):
+            folder.data_dir(f"b{number}").mkdir(mode=0o700)
+            return f"b{number}"
+        number += 1
+
+
+def _note_memory(folder: RunFolder, node: int) -> None:
+    """Models grow most as they start. A note is written only for a twentieth more."""
+    noted, rest = 0, 1.0
+    while True:
+        if (memory := measure_memory()).used > 1.05 * noted:
+            with suppress(OSError):
+                NodeNotes(folder).note_memory(node, memory)
+                noted = memory.used
+        time.sleep(rest := min(1.05 * rest, _RAREST_LOOK))
+
+
+def _mind_first_node(folder: RunFolder, node: int) -> None:
+    """Under --no-kill, Slurm lets a job idle on without the node that ran its script.
+
+    However many they are, the nodes together knock, or ask Slurm, about once a second.
+    """
+    job, manifest = Job(), folder.manifest()
+    while True:
+        time.sleep(random.uniform(0, 2 * len(job.nodes)))
         try:
-            socket.create_connection(seed, _KNOCK_SECONDS).close()
+            socket.create_connection(split_address(manifest.seeds[0]), _KNOCK_SECONDS).close()
         except OSError:
-            with suppress(GridlinkError):
-                job.requeue_if_headless()
+            with suppress(GridlinkError, OSError):
+                if _is_headless(job, folder, node) and not folder.stopped_file.exists():
+                    with open(open_log(folder.log_file("srun.brokers")), "a") as log:
+                        print(f"{job.nodes[0]} is lost, with the job's script.", file=log)
+                    job.requeue()
+
+
+def _is_headless(job: Job, folder: RunFolder, node: int) -> bool:
+    """It may be this node that is cut off, so the supervisor is asked by way of the folder."""
+    manifest, question = folder.manifest(), NodeNotes(folder).question(node)
+    question.touch()
+    for _ in range(max(2, round(manifest.run.lost / _KNOCK_SECONDS))):
+        if job.nodes[0] not in job.what_is_left()[1]:
+            return True
+        if not (is_silent(manifest.seeds[0], _KNOCK_SECONDS) and question.exists()):
+            return False
+        if not locks.supervised(folder):
+            break
+    return True
 
 
 if __name__ == "__main__":

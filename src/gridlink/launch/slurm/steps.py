@@ -2,6 +2,8 @@
 
 import os
 import re
+from collections import Counter
+from functools import cached_property
 
 from gridlink.client.joining.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import RunSpec
@@ -16,6 +18,7 @@ LEAST_PATIENCE = 10
 """Seconds for which a step waits for its CPUs, if `timeouts.lost` is shorter."""
 _WRONG_PLUGIN = "unsupported PMI version|not built with SLURM's PMI"
 """The words of MPICH and of Open MPI."""
+_OVERCOMMITTED = {"SLURM_OVERCOMMIT": "1", "OMPI_MCA_mpi_yield_when_idle": "1"}
 
 
 class ComponentSteps:
@@ -35,21 +38,41 @@ class ComponentSteps:
         running = (name for name, task in self.tasks.items() if not task.finished)
         return [name for name in running if not self._placed or node in self._layout[name]]
 
-    def spare_for(self, node: str, struck: list[str], lost: set[str]) -> str:
-        specs = [self._specs[name] for name in struck]
-        if not (self._placed and all(spec.can_restart for spec in specs)):
-            return ""
-        seats = [seat for hosts in self._layout.values() for seat in hosts]
-        needed, taken = seats.count(node) * self._job.threads, lost.union(seats)
-        return next(
-            (n for n, cpus in self._job.cpus.items() if n not in taken and cpus >= needed), ""
-        )
+    def seats(self) -> Counter[str]:
+        """How many ranks each node has."""
+        return Counter(seat for hosts in self._layout.values() for seat in hosts)
 
-    def move(self, node: str, spare: str, struck: list[str]) -> None:
-        """The struck components' steps are doomed, and begin again with the spare."""
-        for name, hosts in self._layout.items():
-            self._layout[name] = [spare if host == node else host for host in hosts]
+    @cached_property
+    def has_gpus(self) -> bool:
+        return any(map(self._job.has_gpus, ("node", "task")))
+
+    def why_fixed(self, struck: list[str]) -> str:
+        """Why these components cannot begin again on other nodes, if they cannot."""
         for name in struck:
+            if not self._specs[name].can_restart:
+                return f"{name} has no checkpoint_every"
+        return "" if self._placed else "Slurm places the ranks"
+
+    def spare_for(self, node: str, others: list[str]) -> str:
+        seats, job = self.seats(), self._job
+        free = (other for other in others if not seats[other])
+        return next((other for other in free if job.cpus[other] >= seats[node] * job.threads), "")
+
+    def move(self, node: str, heir: str, struck: list[str]) -> None:
+        """The struck components' steps are doomed, and begin again with the heir."""
+        for name, hosts in self._layout.items():
+            self._layout[name] = [heir if host == node else host for host in hosts]
+        self._renew(struck)
+
+    def lay_out_again(self, spares: int) -> None:
+        """Before any has started, on the nodes that the job has left."""
+        self._layout = self._lay_out(spares)
+        if self._placed and (counted := self._why_slurm_places()):
+            raise ConfigError(f"On the other nodes, {counted}.")
+        self._renew(list(self.tasks))
+
+    def _renew(self, names: list[str]) -> None:
+        for name in names:
             task, moved = self.tasks[name], self._task(name)
             task.argv, task.variables, task.files = moved.argv, moved.variables, moved.files
             task.doomed = True
@@ -77,7 +100,7 @@ class ComponentSteps:
         crowded = any(shares_a_node(self._layout, name) for name in self._layout)
         if len(self._specs) > 1 and self._job.has_gpus("job"):
             return "the job's GPUs were asked for with --gpus, and not for each node or task"
-        if crowded and any(map(self._job.has_gpus, ("node", "task"))):
+        if crowded and self.has_gpus:
             return "components would share a node's GPUs, unless the job has more nodes"
         return ""
 
@@ -107,6 +130,10 @@ class ComponentSteps:
         task = self._job.placed_step(name, spec.command, self._layout[name], how == "its ranks")
         if shares_a_node(self._layout, name) or not self._placed:
             unbind(task)
+        seats = self.seats()
+        if any(seats[n] * self._job.threads > self._job.cpus[n] for n in self._layout[name]):
+            unbind(task)
+            task.variables = {**task.variables, **_OVERCOMMITTED}
         return task
 
 

@@ -1,6 +1,7 @@
 """How the run ended, for a machine that may have no broker to tell it.
 
-The seeds leave within moments of the end, so a question has to be waiting with each of them.
+The seeds leave within moments of the end, so a question has to be waiting with each of them. It
+also shows that a machine lives whose broker has left the run.
 """
 
 import secrets
@@ -14,30 +15,37 @@ from gridlink.wire.folder import RunFolder
 _RENEW = 30.0
 """Seconds after which a seed is asked again, since its machine may have been restarted."""
 _REST = 1.0
+_SIGNS = 6
+"""Of life, in `timeouts.lost`."""
 
 
 class EndWatch:
     def __init__(self, folder: RunFolder) -> None:
-        self._folder, self._started, self._heard = folder, False, Event()
+        self._folder, self._heard = folder, Event()
+        self._started: set[int] = set()
         self.finished: bool | None = None
         """Whether all ranks had finished, once the run is known to have stopped."""
         self.unsaved: NotSaved | None = None
         """If they had, but their steps are not all on two disks."""
 
-    def start(self) -> None:
-        for seed in () if self._started else self._folder.manifest().seeds:
-            Thread(target=self._watch, args=(seed,), name="end", daemon=True).start()
-        self._started = True
+    def start(self, life: int = 0) -> None:
+        """It speaks for that life of the machine's broker, if one is given."""
+        if life not in self._started:
+            manifest = self._folder.manifest()
+            renew = min(_RENEW, manifest.run.lost / _SIGNS) if life else _RENEW
+            for seed in manifest.seeds:
+                Thread(target=self._watch, args=(seed, life, renew), daemon=True).start()
+        self._started |= {0, life}
 
     def wait(self, timeout: float) -> bool | None:
         self._heard.wait(timeout)
         return self.finished
 
-    def _watch(self, seed: str) -> None:
+    def _watch(self, seed: str, life: int, renew: float) -> None:
         asker = 1 + secrets.randbits(62)
         while self.finished is None:
             try:
-                self.finished = admin.await_end(self._folder, seed, asker, _RENEW)
+                self.finished = admin.await_end(self._folder, seed, asker, renew, life)
             except Timeout:
                 pass
             except NotSaved as error:

@@ -15,6 +15,7 @@ from gridlink.wire.records import NO_ROOM
 
 _FROM_OUTSIDE = (SIGHUP, SIGINT, SIGKILL, SIGTERM)
 _PATIENCE = 2.0
+_LOST = "DataLost: "
 
 
 class RestartPolicy:
@@ -29,7 +30,7 @@ class RestartPolicy:
 
     def needs_rewind(self, crash: Crash) -> bool:
         """Whether it was turned away, through no fault of its own, until the run goes back."""
-        return self._together and (crash.error == "ReplayMismatch" or "DataLost: " in crash.words)
+        return self._together and (crash.error == "ReplayMismatch" or _LOST in crash.words)
 
     def why_not(self, crash: Crash, group: Collection[Task]) -> str:
         """Empty if the group is to start again, which then counts."""
@@ -44,7 +45,8 @@ class RestartPolicy:
         tries = self.counts[crash.task]
         if tries >= self._most:
             return f"It had been restarted {tries} time{'' if tries == 1 else 's'}."
-        if step and not (crash.complaint or crash.killer in _FROM_OUTSIDE or turned_away):
+        blameless = crash.complaint or crash.killer in _FROM_OUTSIDE or _LOST in crash.words
+        if step and not (blameless or turned_away):
             last_line = re.sub(r"\d+", "", crash.words.strip().rpartition("\n")[2])
             if (signature := (crash.task, crash.status, last_line, step)) in self._seen:
                 return "It had been restarted, and crashed at the same step in the same way."

@@ -2,7 +2,10 @@
 
 from typing import Literal
 
+from msgspec import Struct
+
 from gridlink.config.spec import ComponentSpec
+from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.messages.base import Message, Reply
 from gridlink.wire.records import EastwardFields
 from gridlink.wire.report import ProgressSummary
@@ -130,11 +133,48 @@ class OfferSpare(Request):
     """A spare machine asks whether it is needed. `Okay` means that it is not."""
 
     spare: int
+    dead: list[int] = []
+    """Lives that it knows to be over, and whose disks it would take."""
+    unused: bool = False
+    """Its folder has been in no run."""
 
 
 class SpareAssignment(Reply):
     broker: str
+    """Empty if no broker has had that share."""
     share: str
+    unstarted: bool = False
+    """The machine never came to this job."""
+
+
+class Absence(Struct, frozen=True, kw_only=True):
+    """A broker of this job that does not answer."""
+
+    card: BrokerInfo
+    seconds: float
+    """Since it was missed, or since its supervisor last spoke."""
+    drained: bool
+    needed: bool
+    """Some shard stands still for want of it."""
+    awaited: bool
+    """That shard's other holder is known to have lost its copy, as in a power cut."""
+
+
+class GetLosses(Request):
+    """Like `GetProgress`, it takes no survey."""
+
+
+class Losses(Reply):
+    absent: list[Absence]
+    generation: int
+    replayable: bool
+    """Some steps are lost, and a `RollBack` would have them put again."""
+
+
+class RollBack(Request):
+    """Each component goes back to its own checkpoint, unless the run has left this generation."""
+
+    generation: int
 
 
 class AwaitEnd(Request):
@@ -142,6 +182,8 @@ class AwaitEnd(Request):
 
     machine: int
     """Random. Only its latest request is answered."""
+    life: int = 0
+    """Of its broker. The request shows that the machine lives, even if that does not."""
 
 
 class Ended(Reply):

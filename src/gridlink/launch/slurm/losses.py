@@ -1,0 +1,202 @@
+"""Which of a job's nodes are missing, where their ranks and brokers go, and when it must give up.
+
+The coordinator says which brokers are silent. Only a free lock says that one is dead, since a
+broker holds its lock for as long as the file server lets it use its disk. So a broker with a
+shard's last copy is replaced only then, and by one on the same disk. The clock only ends the job.
+"""
+
+import logging
+import secrets
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import NamedTuple
+
+from gridlink.client import admin
+from gridlink.errors import GridlinkError
+from gridlink.launch import locks
+from gridlink.launch.broker_config import is_silent
+from gridlink.launch.slurm.job import Job
+from gridlink.launch.slurm.node_notes import NodeNotes
+from gridlink.launch.slurm.steps import ComponentSteps
+from gridlink.wire.folder import BrokerInfo, RunFolder
+from gridlink.wire.messages import Absence
+
+log = logging.getLogger(__name__)
+
+_LISTEN_SECONDS = 0.25
+_RESTART_SECONDS = 3.0
+"""In which a broker that has crashed is back, if its node is."""
+
+
+class Move(NamedTuple):
+    heir: str
+    brokers: list[str]
+    struck: list[str]
+    """The components whose ranks go there too."""
+
+
+class Losses:
+    def __init__(self, folder: RunFolder, job: Job, steps: ComponentSteps, lost: float) -> None:
+        self._folder, self._job, self._steps, self._patience = folder, job, steps, lost
+        self._notes = NodeNotes(folder)
+        self.removed: set[str] = set()
+        """The nodes that Slurm has taken from the job."""
+        self._homes: dict[str, str] = {}
+        """By broker, the node that runs it, or is about to."""
+        self._absent: list[Absence] = []
+        self._dead: set[int] = set()
+        self._offered: set[int] = set()
+        """The absent lives whose places the coordinator lets others take."""
+        self._seed_silence = 0.0
+        self._told: set[str] = set()
+        self._planned: dict[str, int] = {}
+        """The memory that a node needs, once the ranks that it was given have grown."""
+        self._stopping = threading.Event()
+
+    def start(self) -> None:
+        self._homes = {card.name: self._node_of(card) for card in self._folder.cards()}
+        for job in (self._listen, self._answer):
+            threading.Thread(target=job, name="losses", daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopping.set()
+
+    def is_absent(self, card: BrokerInfo) -> bool:
+        return self._node_of(card) in self._missing()
+
+    def struck(self) -> list[str]:
+        """The components with ranks on a missing node."""
+        return sorted({name for node in self._missing() for name in self._steps.running_on(node)})
+
+    def await_nodes(self) -> None:
+        """Another thread must make the `moves` meanwhile."""
+        while self._hindrance(0) and not self._stopping.wait(_LISTEN_SECONDS):
+            pass
+
+    def moves(self) -> Iterator[Move]:
+        for node, absences in sorted(self._missing().items()):
+            lives, is_removed = {each.card.life for each in absences}, node in self.removed
+            if node == self._job.nodes[0] or not (is_removed or lives & self._offered):
+                continue
+            is_dead = is_removed or lives <= self._dead
+            is_due = is_dead or any(each.seconds >= self._patience for each in absences)
+            if move := self._move(node, is_due):
+                self._homes |= dict.fromkeys(move.brokers, move.heir)
+                yield move
+        self._told &= self._missing().keys()
+
+    def why_leave(self, failing: bool) -> str:
+        """If the run is `failing`, a missing node has only the time for a broker's restart."""
+        if not failing:
+            return self._hindrance(self._patience)
+        with suppress(GridlinkError, OSError):
+            self._look(_RESTART_SECONDS)
+        time.sleep(_RESTART_SECONDS if self._hindrance(0) else 0)
+        return self._hindrance(0)
+
+    def _hindrance(self, patience: float) -> str:
+        first, text = self._job.nodes[0], "since the job has lost a node"
+        if first in self.removed or self._seed_silence > patience:  # as under salloc
+            return f"{text}, {first}, which ran the coordinator"
+        for node, absences in sorted(self._missing().items()):
+            is_due = node in self.removed or any(each.seconds >= patience for each in absences)
+            if is_due and (struck := self._steps.running_on(node)):
+                why = self._steps.why_fixed(struck) or "no other node has room for its ranks"
+                if any(each.needed and each.card.life not in self._dead for each in absences):
+                    why = "its broker may only be cut off, with the last copy of some steps"
+                return f"{text}, {node}, that no spare can replace: {why}"
+        for each in self._absent:
+            if each.needed and each.seconds >= patience:
+                return f"{text}, {each.card.machine}, whose broker has not been replaced"
+        return ""
+
+    def _move(self, node: str, is_due: bool) -> Move | None:
+        """Ranks that double up slow the whole job, so they do only once the node is given up."""
+        brokers = [name for name, home in self._homes.items() if home == node]
+        is_needed = any(each.needed and each.card.name in brokers for each in self._absent)
+        struck = self._steps.running_on(node)
+        if not struck or self._steps.why_fixed(struck):
+            self._tell(node, "No spare can take its place" if struck else "It ran no ranks")
+            heirs = self._emptiest_first() if is_needed else []
+            return Move(heirs[0], brokers, []) if len(heirs) > 1 else None
+        heirs = self._emptiest_first()
+        if heir := self._steps.spare_for(node, heirs):
+            log.warning("%s is lost. %s takes its place.", node, heir)
+        elif is_due and len(heirs) > 1 and (heir := self._with_room(node, heirs)):
+            log.warning("%s is lost, and no spare is left. Its ranks double up on %s.", node, heir)
+        else:
+            self._tell(node, "No spare can take its place")
+            return None
+        self._told.add(node)
+        self._steps.move(node, heir, struck)
+        return Move(heir, brokers, struck)
+
+    def _tell(self, node: str, fate: str) -> None:
+        if node not in self._told:
+            self._told.add(node)
+            log.warning("%s does not answer. %s.", node, fate)
+
+    def _emptiest_first(self) -> list[str]:
+        """The nodes whose brokers answer, even if they had been given up."""
+        nodes = {self._node_of(card) for card in self._folder.cards()} - self._missing().keys()
+        seats, homes, first = self._steps.seats(), [*self._homes.values()], self._job.nodes[0]
+        found = (node for node in self._job.nodes if node in nodes)
+        return sorted(found, key=lambda node: (seats[node], node == first, homes.count(node)))
+
+    def _with_room(self, node: str, heirs: list[str]) -> str:
+        place = self._job.nodes.index
+        if self._steps.has_gpus or not (moving := self._notes.memory(place(node))):
+            return ""
+        for heir in heirs:
+            if there := self._notes.memory(place(heir)):
+                need = max(moving.used, self._planned.get(node, 0))
+                need += max(there.used, self._planned.get(heir, 0))
+                if need <= min(there.limit, self._job.memory(heir)):
+                    self._planned[heir] = need
+                    return heir
+        return ""
+
+    def _missing(self) -> dict[str, list[Absence]]:
+        """The first node is not, for as long as a coordinator answers."""
+        missing: dict[str, list[Absence]] = {node: [] for node in self.removed}
+        for each in self._absent:
+            if each.card.share:
+                missing.setdefault(self._node_of(each.card), []).append(each)
+        return missing
+
+    def _node_of(self, card: BrokerInfo) -> str:
+        return self._job.nodes[int(card.share.partition("/")[0] or 0)]
+
+    def _look(self, timeout: float) -> list[BrokerInfo]:
+        absent = admin.losses(self._folder, timeout).absent
+        self._absent = [each for each in absent if not each.drained]
+        return [each.card for each in self._absent if each.card.share]
+
+    def _listen(self) -> None:
+        """The coordinator tells each spare of one lost broker, so this is a new spare each time."""
+        folder, spare = self._folder, 1 + secrets.randbits(61)
+        while not self._stopping.wait(_LISTEN_SECONDS):
+            with suppress(GridlinkError, OSError):
+                lives = {card.name: card.life for card in self._look(self._patience)}
+                self._offered = self._offered.intersection(lives.values())
+                self._dead = {
+                    life
+                    for name, life in lives.items()
+                    if life in self._dead or locks.holder(folder, name) is None
+                }
+                while not self._offered.issuperset(lives.values()) and (
+                    vacancy := admin.standby(folder, spare, self._patience, self._dead)
+                ):
+                    if vacancy.broker not in lives:  # The next round is given it again.
+                        break
+                    self._offered, spare = self._offered | {lives[vacancy.broker]}, spare + 1
+
+    def _answer(self) -> None:
+        """Time is counted in knocks, since the job may have been suspended."""
+        seed = self._folder.manifest().outer_seed
+        while not self._stopping.wait(0 if self._seed_silence else 1):
+            with suppress(OSError):
+                self._notes.answer()
+            self._seed_silence = self._seed_silence + 1 if is_silent(seed, 1) else 0

@@ -1,0 +1,61 @@
+"""What a job's nodes tell its supervisor by the run's folder, which needs no network of theirs."""
+
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec import Struct
+
+from gridlink.util.durable import write_whole
+from gridlink.wire.folder import RunFolder
+
+
+class Memory(Struct):
+    used: int
+    """The most bytes that the user's processes have had on the node."""
+    limit: int
+    """How many they could have."""
+
+
+def measure_memory() -> Memory:
+    """Shared pages count for each process, which errs on the safe side."""
+    used = 0
+    for pid in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            if Path(f"/proc/{pid}").stat().st_uid == os.getuid():
+                used += psutil.Process(pid).memory_info().rss
+    return Memory(used, used + psutil.virtual_memory().available)
+
+
+class NodeNotes:
+    """A node is named by its place in the job."""
+
+    def __init__(self, folder: RunFolder) -> None:
+        self._folder = folder
+
+    def clear(self) -> None:
+        shutil.rmtree(self._path, ignore_errors=True)
+        (self._path / "asking").mkdir(parents=True, exist_ok=True)
+
+    def note_memory(self, node: int, memory: Memory) -> None:
+        write_whole(self._path / f"{node}.json", msgspec.json.encode(memory))
+
+    def memory(self, node: int) -> Memory | None:
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode((self._path / f"{node}.json").read_bytes(), type=Memory)
+        return None
+
+    def question(self, node: int) -> Path:
+        """Whether the supervisor lives, which answers by removing the file."""
+        return self._path / "asking" / str(node)
+
+    def answer(self) -> None:
+        for question in (self._path / "asking").glob("*"):
+            question.unlink(missing_ok=True)
+
+    @property
+    def _path(self) -> Path:
+        return self._folder.path / "nodes"

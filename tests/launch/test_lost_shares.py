@@ -1,0 +1,87 @@
+"""Machines of `gridlink broker --share` that are lost, or only seem to be."""
+
+import os
+import signal
+from itertools import product
+
+import pytest
+
+from gridlink.client import admin
+from gridlink.wire.folder import RunFolder
+from tests.cluster.seeds import etcd_or_skip
+from tests.harness import PATIENCE, cli, results, wait_until
+from tests.launch.runs import EVERY_STEP, STEPS, coupled, free_seeds, reads, start_machine
+from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
+
+
+@pytest.fixture
+def start(start_run):
+    def start(text, shares, hold="hold-ocean-6"):
+        etcd_or_skip()
+        run, seeds = start_run(text.replace('"60s"', '"8s"'), up=False), free_seeds()
+        (run.path / hold).touch()
+        return run, seeds, [start_machine(run, seeds, *each) for each in enumerate(shares)]
+
+    return start
+
+
+def shares(count):
+    return [f"{index}/{count}" for index in range(count)]
+
+
+def at_step_6(run):
+    """Gives the holders of the atmosphere's last rank."""
+
+    def holders():
+        ranks = admin.status(RunFolder(run.path / "disk0"), PATIENCE).ranks
+        return all(len(rank.holders) == 2 for rank in ranks) and ranks[-1].holders
+
+    wait_until(lambda: len(list(run.path.glob("*.held"))) == run.spec.components["ocean"].ranks)
+    return wait_until(holders)
+
+
+def test_a_job_ends_at_the_first_crash_for_a_machine_that_nobody_replaces(start):
+    run, _, (*others, doomed) = start(coupled(True), shares(4))
+    at_step_6(run)
+    before = sum(machine.output.count("begins at") for machine in others)
+    doomed.destroy()
+    (run.path / "hold-ocean-6").unlink()
+    assert [machine.wait() for machine in others] == [1, 1, 1]
+    output = "".join(machine.output for machine in others)
+    assert "m3, with --share 3/4, has not answered" in output, output
+    assert output.count("begins at") == before, output
+
+
+def test_all_machines_go_back_when_both_holders_of_a_shard_crash(start):
+    run, _, machines = start(coupled(True, ranks=4), shares(8))
+    names = at_step_6(run)
+    pids = [RunFolder(run.path / f"disk{name[1:]}").card(name).pid for name in names]
+    for blow, pid in product((signal.SIGSTOP, signal.SIGKILL), pids):
+        os.kill(pid, blow)
+    wait_until(lambda: any("Every component starts" in m.output or not m.alive for m in machines))
+    wait_until(lambda: all("begins at 4" in m.output or not m.alive for m in machines))
+    (run.path / "hold-ocean-6").unlink()
+    results(machines)
+    for name, rank in product(("ocean", "atmosphere"), range(4)):
+        assert reads(run, name, rank)[-8:] == EVERY_STEP[4:]
+
+
+def test_a_spare_takes_the_share_of_a_machine_that_never_comes(start):
+    run, seeds, machines = start(coupled(True), [*shares(4)[:3], "spare"])
+    at_step_6(run)
+    late = start_machine(run, seeds, 4, "3/4")
+    assert late.wait() == 1 and "m3 runs --share 3/4 already" in late.output, late.output
+    (run.path / "hold-ocean-6").unlink()
+    results(machines)
+    assert reads(run, "atmosphere", 1) == EVERY_STEP
+
+
+def test_the_last_rank_may_work_on_after_its_close_on_a_drained_machine(start):
+    lingers = f"viewer {STEPS} && sleep 20"
+    run, _, machines = start(
+        LAGGING.replace(f"viewer {STEPS}", lingers), shares(4), "hold-viewer-6"
+    )
+    only_the_viewer_is_left(run)
+    wait_until(lambda: cli("drain", "m3", "--dir", run.path / "disk0").returncode == 0)
+    (run.path / "hold-viewer-6").unlink()
+    results(machines)

@@ -1,0 +1,219 @@
+"""Losses that one spare does not cover. Slurm notices none of them while the test lasts."""
+
+import re
+
+import pytest
+
+from gridlink.errors import ConfigError
+from gridlink.launch.slurm.domains import domains_of
+from gridlink.wire import stamp
+from tests.harness import wait_until
+from tests.launch.runs import EVERY_STEP, coupled, reads
+from tests.launch.test_slurm import submit  # noqa: F401
+from tests.launch.test_slurm_needs_evidence import ONE_WAY, held
+from tests.launch.test_slurm_spares import AT_STEP_6
+
+SETTLED = f"""{AT_STEP_6}
+    until gridlink status --dir run | grep -q "Two copies for 8 of 8"; do sleep 0.1; done
+"""
+PAIRS = """
+    pairs() { # The nodes of each shard's two holders.
+        gridlink status --json --dir run | python -c 'if True:
+            import json, sys
+            status = json.load(sys.stdin)
+            nodes = {broker["name"]: broker["machine"] for broker in status["brokers"]}
+            for rank in status["ranks"]: print(*map(nodes.get, rank["holders"]))' | sort -u
+    }
+"""
+FINISH = """
+    rm -f hold-*
+    while squeue --noheader --states=running | grep -q .; do sleep 0.1; done
+    exit
+"""
+RECOVERIES = pytest.mark.parametrize("recover", ["", 'storage.recover = "together"\n'])
+
+
+def lose(nodes):
+    """All their cables are pulled before any of their processes dies."""
+    return f"""
+        nodes="{nodes}"
+        for n in ${{nodes//node}}; do
+            echo link set cable$n nomaster; echo link set port$n nomaster
+        done | ip -batch -
+        for node in $nodes; do kill -KILL $(ip netns pids $node); done
+    """
+
+
+def said(words, count=1):
+    return f"""
+        until [ "$(grep -Ec "{words}" slurm-1.out)" -ge {count} ]; do
+            squeue --noheader --jobs=1 --states=running | grep -q . || break
+            sleep 0.1
+        done
+    """
+
+
+def output(run):
+    return (run.path / "slurm-1.out").read_text()
+
+
+def require_finished_in_one_job(run):
+    assert "All components finished" in output(run), output(run)
+    for name in ("ocean", "atmosphere"):
+        assert all(sorted(set(reads(run, name, rank))) == EVERY_STEP for rank in range(4))
+
+
+@pytest.fixture
+def at_step_6(start_run, monkeypatch):
+    def make(settings="", lost="20s"):
+        monkeypatch.setenv("NODES", "6")
+        run = start_run(settings + coupled(True, 4).replace("60s", lost), up=False)
+        (run.path / "hold-ocean-6").touch()
+        return run
+
+    return make
+
+
+def test_a_node_with_ranks_of_every_component_leaves_the_run_to_the_next_job(start_run, submit):  # noqa: F811
+    """Each srun waits for it, so no task ends."""
+    run = start_run(ONE_WAY.replace("ranks = 4", "ranks = 6"), up=False)
+    steer = held(run, 1).replace("= 4", "= 6").replace("8 of 8", "12 of 12") + lose("node2")
+    submit(run, nodes=4, spares=1, steer=steer + said("Submitted batch job 2") + "exit").result()
+    assert {*re.findall(r"(\w+) \d begins at 0 on node2", output(run))} == {"ocean", "viewer"}
+    assert "node2, that no spare can replace: ocean has no checkpoint_every" in output(run)
+    assert "Submitted batch job 2" in output(run)
+
+
+@RECOVERIES
+def test_spares_replace_both_holders_of_a_shard(at_step_6, submit, recover):  # noqa: F811
+    run = at_step_6(recover)
+    steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)") + said("starts again") + FINISH
+    submit(run, nodes=6, spares=3, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert output(run).count("Every component starts again") == 1
+    assert reads(run, "ocean")[-8:] == [*range(4, 12)] and reads(run, "ocean").count(3) == 1
+
+
+def test_calls_raise_data_lost_if_their_producer_cannot_replay(start_run, submit):  # noqa: F811
+    lingering = ONE_WAY.replace('ocean 12"', 'ocean 12; sleep 1000"').replace('"10s"', '"60s"')
+    ocean, _, viewer = lingering.partition("[components.viewer]")
+    settings, _, ocean = ocean.partition("[components.ocean]")
+    run = start_run(f"{settings}[components.viewer]{viewer}[components.ocean]{ocean}", up=False)
+    steer = held(run, 0) + PAIRS + lose("$(pairs | grep ^node2)") + "rm hold-*"
+    submit(run, nodes=4, spares=2, steer=steer + said("DataLost") + "exit").result()
+    assert re.search("DataLost: .*both of its holders", output(run)), output(run)
+    assert "starts again" not in output(run)
+
+
+@RECOVERIES
+def test_ranks_double_up_when_more_nodes_are_lost_than_there_are_spares(at_step_6, submit, recover):  # noqa: F811
+    run = at_step_6(recover)
+    steer = SETTLED + lose("node2 node3") + said("double up") + FINISH
+    submit(run, nodes=5, spares=1, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert "node5 takes its place" in output(run) and "Its ranks double up on" in output(run)
+
+
+@pytest.mark.parametrize("lock", ["kept", "freed"])
+def test_a_node_that_returns_is_a_spare_again(at_step_6, submit, lock):  # noqa: F811
+    """A file server may free the locks of a node that it cannot reach."""
+    run = at_step_6()
+    steer = f"""{SETTLED}
+        ip link set cable2 nomaster
+        {"rm run/locks/b1.lock" * (lock == "freed")}
+        {said("atmosphere . begins at 4 on node4", 4)}
+        until [ {lock} = kept ] || grep -q node4 run/brokers/b1.json; do sleep 0.1; done
+        ip link set cable2 master fabric
+        until gridlink status --json --dir run | tr -d ' \\n' | grep -q '"up","host":"node2"'; do
+            sleep 0.1
+        done
+        {SETTLED.replace("= 8", "-ge 8")} {lose("node3")} {said("node3 is lost")} {FINISH}
+    """
+    submit(run, nodes=4, spares=1, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert "node3 is lost. node2 takes its place" in output(run)
+
+
+@pytest.mark.parametrize("fault", ["dies", "freezes"])
+def test_a_job_that_loses_its_first_node_requeues_itself(at_step_6, submit, fault):  # noqa: F811
+    """A frozen node keeps its locks, as a dead one does until its file server notices."""
+    run = at_step_6(lost="6s" if fault == "freezes" else "600s")
+    steer = f"""{SETTLED}
+        {lose("node1").replace("KILL", "STOP" if fault == "freezes" else "KILL")}
+        until scontrol show job 1 | grep -q Restarts=1; do sleep 0.1; done
+        sinfo --noheader --states=down --format=%N > noticed
+        kill -KILL $(ip netns pids node1)
+        scontrol update nodename=node1 state=down reason=test
+        until scontrol update jobid=1 starttime=now; do sleep 0.1; done
+        rm hold-*
+    """
+    submit(run, no_kill=True, steer=steer).result()
+    assert not (run.path / "noticed").read_text().strip()
+    assert "node1 is lost" in run.folder.log_file("srun.brokers").read_text()
+    require_finished_in_one_job(run)
+
+
+def test_a_spare_that_is_cut_off_does_not_requeue_the_job(at_step_6, submit):  # noqa: F811
+    run = at_step_6(lost="4s")
+    steer = f"""{SETTLED}
+        ip link set cable3 nomaster
+        until [ "$(sort -u changes | wc -l)" -ge 4 ]; do # It has asked twice.
+            stat --format=%y run/nodes/asking >> changes; sleep 0.1
+        done
+        {FINISH}
+    """
+    submit(run, spares=1, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert reads(run, "ocean") == EVERY_STEP
+
+
+@pytest.mark.parametrize("by", ["topology", "file"])
+def test_the_loss_of_a_whole_domain_loses_no_put(at_step_6, submit, monkeypatch, by):  # noqa: F811
+    """Each has the two nodes that would otherwise hold each other's copies."""
+    run, racks = at_step_6(), "node[1,4] node[2,5] node[3,6]"
+    (run.path / "racks").write_text("# racks\n" + racks.replace(" ", "\n"))
+    monkeypatch.setenv("SWITCHES", racks * (by == "topology"))
+    steer = f"""{SETTLED} {PAIRS}
+        pairs > pairs
+        {lose("node2 node5")} {said("atmosphere . begins at 4", 4)}
+        {SETTLED.replace("= 8", "-ge 8")}
+        pairs >> pairs
+        {FINISH}
+    """
+    submit(run, "--domains racks" * (by == "file"), nodes=6, spares=2, steer=steer).result()
+    require_finished_in_one_job(run)
+    pairs = re.findall(r"node(\d) node(\d)", (run.path / "pairs").read_text())
+    assert len(pairs) > 4 and all((int(near) - int(far)) % 3 for near, far in pairs)
+    assert reads(run, "ocean") == EVERY_STEP
+
+
+def test_a_switch_with_nearly_all_the_nodes_is_no_domain_unless_the_user_says_so():
+    places = dict(zip("abcdefgh", "xxxxxxyy", strict=True))
+    assert domains_of([*places], None, places) == [""] * 6 + ["1"] * 2
+    assert domains_of([*places], places, {}) == ["0"] * 6 + ["1"] * 2
+    with pytest.raises(ConfigError, match="lacks i"):
+        domains_of([*places, "i"], places, {})
+
+
+def test_a_job_goes_on_without_a_first_broker_that_cannot_start(start_run, submit):  # noqa: F811
+    run = start_run(coupled(), up=False)
+    (run.path / "hold-atmosphere-5").touch()
+    cluster = submit(run)
+    wait_until((run.path / "atmosphere.0.held").exists)
+    run.pause_broker("b0")
+    (damaged := run.folder.data_dir("b0") / stamp.FILE).write_text("damaged")
+    run.kill_broker("b0")
+    wait_until(lambda: "damaged" in run.folder.log_file("b0").read_text())
+    (run.path / "hold-atmosphere-5").unlink()
+    cluster.result()
+    assert "All components finished" in output(run) and damaged.read_text() == "damaged"
+    assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_a_spare_replaces_a_node_that_is_dead_from_the_start(at_step_6, submit):  # noqa: F811
+    run, pause = at_step_6(), "touch began; until [ -e go ]; do sleep 0.1; done"
+    within = f"sed -i '/^gridlink run/i {pause}' chain.sbatch;"
+    steer = f"until [ -e began ]; do sleep 0.1; done {lose('node2')} touch go {FINISH}"
+    submit(run, nodes=4, spares=1, within=within, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert "has lost node2 before its start" in output(run)

@@ -1,0 +1,182 @@
+"""Several machines are lost at once: both holders of a shard, or a whole failure domain."""
+
+from functools import partial
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+
+from gridlink import errors
+from gridlink.client import admin
+from gridlink.config.spec import RunSpec
+from gridlink.wire.folder import BrokerInfo
+from tests.simulator import broker, faults
+from tests.simulator.clock import sleep, until
+from tests.simulator.histories import _QUIET
+from tests.simulator.nemesis import Nemesis, scenario_of
+from tests.simulator.scenario import Scenario, component
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, one_way, play
+from tests.simulator.test_spares import off_the_seeds
+from tests.simulator.world import World
+
+
+def supervised(scenario):
+    """Every component has a command, and can start again."""
+    specs = {
+        name: replace(
+            spec, command=name, checkpoint_every=spec.checkpoint_every or 4 * bool(spec.outputs)
+        )
+        for name, spec in scenario.run.components.items()
+    }
+    scenario.run, scenario.guest = replace(scenario.run, components=specs), None
+    return scenario
+
+
+def lose_both_holders(world, shard):
+    """New lives take their names and disks. Gives what a supervisor is then told."""
+    names, world.foreseen = [h.name for h in world.placements()[shard].complete], errors.DataLost
+    for name in names:
+        world.brokers[name].kill()
+        world.disks[name].lose_power()
+    for name in names:
+        sleep(world.random.choice([0, 0.5, 2]))
+        world.start_broker(name)
+    expect(lambda: world.placements()[shard].lost)
+    return admin.losses(world.folder, 20)
+
+
+def roll_back(world, generation, differs=False):
+    """The old ranks run on meanwhile, as on a machine that has yet to hear."""
+    world.fenced = generation
+    world.referee.amnesia.add(generation)
+    for rank in world.ranks.values():
+        rank.superseded = True
+    for _ in range(2):  # Two supervisors make one rollback.
+        admin.roll_back(world.folder, generation, 20)
+    assert world.records("run").run.generation == generation + 1
+    for key in list(world.ranks):
+        world.start_rank(key, differs)
+
+
+def two_way():
+    components = {
+        "ocean": component(2, "air", checkpoint_every=4, lag=2, delivery="direct"),
+        "air": component(1, "ocean", checkpoint_every=3, every=3, reduce="mean", lag=1),
+        "archive": component(1, "ocean", produces=False, every=5, reduce="mean"),
+    }
+    homes = {("ocean", 0): "b3", ("ocean", 1): "b0", ("air", 0): "b1", ("archive", 0): "b2"}
+    return supervised(Scenario(RunSpec(components=components), homes, 6, steps=12, pace=0.02))
+
+
+@pytest.mark.parametrize("shard", ["b3", "b1", "b2"])
+def test_the_run_goes_back_to_its_checkpoints_whenever_both_holders_die(shard):
+    def story(point, world):
+        after(world, OCEAN, "put", 1)
+        sent = count()
+        faults.on_message(world, lambda _, m: not isinstance(m, _QUIET) and next(sent) == point)
+        losses = lose_both_holders(world, shard)
+        assert losses.replayable
+        roll_back(world, losses.generation)
+
+    for point in range(0, 400, 23):
+        assert not play(two_way(), partial(story, point)).beyond
+
+
+def test_a_run_whose_producer_cannot_replay_is_not_rolled_back():
+    def script(world):
+        world.start()
+        after(world, AIR, "get", 6)
+        losses = lose_both_holders(world, HOME)
+        admin.roll_back(world.folder, losses.generation, 20)
+        expect(lambda: world.ranks[AIR].error is errors.DataLost)
+        assert not losses.replayable and world.records("run").run.generation == losses.generation
+
+    specs = (scenario := supervised(one_way())).run.components
+    specs["ocean"] = replace(specs["ocean"], checkpoint_every=0)
+    World(scenario, 0).play(script)
+
+
+def test_a_spare_gets_only_the_holder_that_it_has_seen_dead(monkeypatch):
+    def story(world):
+        air, (dead, frozen) = off_the_seeds(world)
+        faults.pause(world, world.brokers[frozen], 20)
+        world.brokers[dead].kill()
+        offer = partial(
+            admin.standby, world.folder, timeout=5, dead=[world.brokers[dead].card.life]
+        )
+        expect(lambda: offer(1))
+        assert offer(1).broker == dead
+        world.start_broker(dead)
+        assert not until(lambda: offer(2), 5, 0.1)
+        [absence] = admin.losses(world.folder, 5).absent
+        assert absence.card.name == frozen and absence.needed and 5 < absence.seconds < 20
+        air.resume()
+
+    monkeypatch.setattr(broker, "BrokerInfo", partial(BrokerInfo, share="0/1"))
+    assert not play(one_way(air={"delivery": "bundled"}, brokers=7), story).beyond
+
+
+def in_racks(monkeypatch, racks):
+    def card(name, **rest):
+        return BrokerInfo(name=name, domain=str(int(name[1:]) % racks), **rest)
+
+    monkeypatch.setattr(broker, "BrokerInfo", card)
+
+
+def are_apart(world):
+    pairs = (placement.holders for placement in world.placements().values())
+    return all(len({world.brokers[h.name].card.domain for h in pair}) == 2 for pair in pairs)
+
+
+def test_whole_domains_are_lost_in_turn_and_no_put_with_them(monkeypatch):
+    def story(world):
+        air = after(world, AIR, "get", 1, pause=True)
+        for rack in range(3):
+            for name in world.names[rack::3]:
+                faults.crash_broker(world, name, 8, "empty")
+            assert not until(lambda: not are_apart(world), 12) and world.whole()
+        air.resume()
+
+    in_racks(monkeypatch, 3)
+    world = play(one_way(air={"delivery": "bundled"}, brokers=6), story)
+    assert not world.beyond
+    assert all(each.near.name == shard for shard, each in world.placements().items())
+
+
+def test_the_last_domain_holds_both_copies_only_until_another_is_back(monkeypatch):
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        for name in world.names[1::2]:
+            faults.crash_broker(world, name, 15)
+        after(world, OCEAN, "put", 8)
+        assert not world.brokers["b1"].alive
+        expect(lambda: world.whole() and are_apart(world), 30)
+
+    in_racks(monkeypatch, 2)
+    assert not play(one_way(brokers=6), story).beyond
+
+
+class Demolisher(Nemesis):
+    def strike_domain(self, end):
+        world = self._world
+        if world.calm and self._spared() and not world.rotted and are_apart(world):
+            domain = self._victim(end, broker.Broker).card.domain
+            for name in [n for n, each in world.brokers.items() if each.card.domain == domain]:
+                faults.crash_machine(world, name, self._seconds())
+
+    def strike_both_holders(self, _):
+        world = self._world
+        shards = [shard for shard, each in world.placements().items() if not each.synced]
+        if shards and world.calm and self._spared() and not (world.spoiled or world.troubled()):
+            over = world.trouble("both holders")
+            roll_back(world, lose_both_holders(world, self._random.choice(shards)).generation)
+            over()
+
+
+@pytest.mark.parametrize("first", range(0, 40, 10))
+def test_among_random_faults_they_break_no_promise(first, monkeypatch):
+    in_racks(monkeypatch, 3)
+    for seed in range(first, first + 10):
+        scenario = supervised(scenario_of(seed, harsh=False))
+        scenario.brokers, scenario.one_machine = max(scenario.brokers, 5), False
+        World(scenario, seed).play(lambda world: Demolisher(world).run(harsh=False))
