@@ -1,5 +1,6 @@
 """Gridlink: gridded fields between separately running parallel simulations."""
 
+import os
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
@@ -19,6 +20,7 @@ from gridlink.errors import (
     Timeout,
     UsageError,
 )
+from gridlink.upgrade import EARLIER_GRIDS
 
 if TYPE_CHECKING:
     from gridlink.client.frame import Frame
@@ -69,5 +71,7 @@ _MODULES = {
 def __getattr__(name: str) -> Any:
     if name not in _MODULES:
         raise AttributeError(f"module 'gridlink' has no attribute {name!r}")
+    if os.environ.get(EARLIER_GRIDS) == "1":
+        import_module("gridlink.upgrade.grids").defer_all_refusals()
     found = globals()[name] = getattr(import_module(f"gridlink.{_MODULES[name]}"), name)
     return found

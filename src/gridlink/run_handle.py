@@ -2,14 +2,15 @@
 
 import os
 from collections.abc import Callable, Collection, Mapping
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from math import inf
 from pathlib import Path
 from typing import Any
 
 from gridlink.client import admin
 from gridlink.client.join import as_archiver
-from gridlink.client.joining.earlier_grids import (
+from gridlink.client.joining.mask_gate import note_masks
+from gridlink.client.joining.stored_grids import (
     CarriedSteps,
     carried_spec,
     carried_steps,
@@ -18,17 +19,16 @@ from gridlink.client.joining.earlier_grids import (
     stored_cells,
     stored_grids,
 )
-from gridlink.client.joining.mask_gate import note_masks
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
-from gridlink.grids.earlier_release import as_in_0_4, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.launch.supervision import staying
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
+from gridlink.upgrade.grids import Reading, deferring_refusals, readings
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
@@ -129,20 +129,20 @@ class RunHandle:
         return admin.grid(self._folder, component, name, timeout)
 
     @property
-    def begun_by_0_3(self) -> bool:
-        """Such a run keeps its grids as that release read them."""
-        return self._folder.manifest().begun_by_0_3
+    def has_unchecked_grids(self) -> bool:
+        """Whether it was begun before grids were checked. It keeps them as they were read."""
+        return self._folder.manifest().has_unchecked_grids
 
     def reading_grids(self) -> AbstractContextManager[None]:
         """Within this, a grid that the run may have been begun on is made, not refused.
 
         Pass what is made to `kept_grids`, which refuses it if the run was not.
         """
-        return refusals_deferred(self.begun_by_0_3)
+        return deferring_refusals() if self.has_unchecked_grids else nullcontext()
 
-    def reading_grids_as_0_4(self) -> AbstractContextManager[None]:
-        """Within this, files are read as 0.4.0 read them. Use only what `stored_grids` names."""
-        return as_in_0_4()
+    def earlier_readings(self) -> list[Reading]:
+        """How else its grids' files may have been read. Use only what `stored_grids` names."""
+        return readings(unchecked=False)
 
     def kept_grids(
         self, component: str, rank: int, grids: Mapping[str, Grid]

@@ -101,7 +101,7 @@ def test_a_gain_waits_for_a_read_that_only_some_ranks_have_made(start_run, more)
 
 def test_it_waits_in_a_run_that_0_3_0_began_too(start_run):
     job(run := start_run(AVERAGED), 3, (1, 2))
-    run.folder.write_manifest(replace(run.folder.manifest(), begun_by_0_3=True))
+    run.folder.write_manifest(replace(run.folder.manifest(), has_unchecked_grids=True))
     with pytest.raises(gridlink.ConfigError, match="only some ranks of sea"):
         edit(run, GAINED).up()
 

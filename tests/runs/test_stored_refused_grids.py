@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 import gridlink
+from gridlink.upgrade.grids import deferring_refusals
 from tests.runs import stored
 from tests.runs.refused_grids import IN_CODE, NAMED, job, lay_out
 from tests.runs.stories import pair
@@ -50,8 +51,8 @@ def test_no_new_run_takes_a_refused_grid(start_run, tmp_path, monkeypatch, name)
     monkeypatch.chdir(tmp_path)
     with pytest.raises(gridlink.ConfigError) as refused:
         IN_CODE[name]()
-    monkeypatch.setenv("GRIDLINK_EARLIER_GRIDS", "1")
-    grid = IN_CODE[name]()
+    with deferring_refusals():  # As GRIDLINK_EARLIER_GRIDS does for a whole process.
+        grid = IN_CODE[name]()
     with pytest.raises(gridlink.ConfigError) as deferred:
         start_run(pair()).join("air", grid=grid)
     assert str(refused.value) in str(deferred.value)

@@ -22,18 +22,13 @@ def stand_in(handle: RunHandle, component: str, forcing: Forcing) -> None:
     try:
         link, data = _join(handle, component, forcing)
     except ConfigError as error:
-        if not (earlier := _as_in_0_4(handle, component, forcing)):
+        if not (earlier := _join_as_begun(handle, component, forcing)):
             if not isinstance(error, HiddenValues):
                 raise
             handle.request_widening()
             _declare(handle, component)  # Its refused join has undone that.
             raise ConfigError(str(error)) from None
-        link, data = _joined(handle, component, earlier), earlier
-        log.warning(
-            "%s goes on with its grid as Gridlink 0.4.0 made it. A new run would correct its "
-            "cells, mask or the angle of its vectors, or refuse it.",
-            component,
-        )
+        link, data = earlier
     if link.run_id and (link.rank == 0 or any(data.eastward.values())):
         handle.declare_eastward(component, data.eastward)  # Any rank may be the first to put.
     if link.rank == 0 and link.run_id:
@@ -107,15 +102,21 @@ def _join(handle: RunHandle, component: str, forcing: Forcing) -> tuple[Link, Fo
     return _joined(handle, component, data), data
 
 
-def _as_in_0_4(handle: RunHandle, component: str, forcing: Forcing) -> ForcingData | None:
-    """On the grids that 0.4.0 made of these files, if the run was begun on just those."""
-    with suppress(GridlinkError), handle.reading_grids_as_0_4():
-        ForcingData(handle, component, forcing, narrow=False)  # Bad files need no broker's word.
-        if begun := handle.stored_cells(component):
-            data = ForcingData(handle, component, forcing, narrow=False, begun=begun)
-            stored = handle.stored_grids(component)
-            if all(g.digest in stored[name] for name, g in data.grids.items() if name in stored):
-                return data
+def _join_as_begun(
+    handle: RunHandle, component: str, forcing: Forcing
+) -> tuple[Link, ForcingData] | None:
+    """On the grids that an earlier release made of these files, if the run has just those."""
+    for reading in handle.earlier_readings():
+        data, stored = None, dict[str, set[str]]()
+        with suppress(GridlinkError), reading.applied():
+            ForcingData(handle, component, forcing, narrow=False)  # Bad files need no broker.
+            if begun := handle.stored_cells(component):
+                stored = handle.stored_grids(component)
+                data = ForcingData(handle, component, forcing, narrow=False, begun=begun)
+        if data and all(g.digest in stored[n] for n, g in data.grids.items() if n in stored):
+            link = _joined(handle, component, data)
+            reading.warn(component)
+            return link, data
     return None
 
 

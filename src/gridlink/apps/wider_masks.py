@@ -123,7 +123,7 @@ def _read_in_the_way(handle: RunHandle, read: Coupling, fills: bool) -> str:
 
 
 def _can_follow(handle: RunHandle, read: Coupling) -> bool:
-    """An archiver cannot if it fills, or has taken one grid from several sources, or from 0.3.0."""
+    """An archiver cannot if it fills, or if its grid is from several sources or is unchecked."""
     components = handle.spec().components
     sources = {
         (part.producer, part.output.grid)
@@ -131,7 +131,7 @@ def _can_follow(handle: RunHandle, read: Coupling) -> bool:
         for part in whole.each_part()
         if part.input.grid == read.input.grid
     }
-    is_bound = len(sources) > 1 or handle.begun_by_0_3 or _fills(read.input)
+    is_bound = len(sources) > 1 or handle.has_unchecked_grids or _fills(read.input)
     return bool(components[read.consumer].outputs) or not is_bound
 
 

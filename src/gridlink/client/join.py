@@ -38,7 +38,6 @@ from gridlink.config.earlier_fields import for_a_model
 from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
-from gridlink.grids.earlier_release import copies_unchecked, refusals_deferred
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
@@ -47,6 +46,7 @@ from gridlink.util import signals
 from gridlink.util.file_errors import StrictPath
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
+from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 from gridlink.wire.segment import read_word
 
@@ -83,7 +83,6 @@ def join(
     does not own. A component with several grids gives each argument as a dict by grid name.
     """
     if recording := os.environ.get(REPLAY):
-        from gridlink.client.offline.recording import read_label
         from gridlink.client.offline.replay import ReplayLink
 
         def replay(grids: Grids) -> Link:
@@ -97,11 +96,8 @@ def join(
         try:
             return replay(grid)
         except ConfigError:
-            for release in ("0.3.0", "0.4.0"):
-                # The tracks compare the digests themselves.
-                with suppress(ConfigError, KeyError), copies_unchecked():
-                    recorded = read_label(StrictPath(recording)).run.components[component]
-                    return _on_its_grids(replay, grid, component, recorded, lambda _: True, release)
+            if replayed := _as_recorded(replay, StrictPath(recording), component, grid):
+                return replayed
             raise
     folder = find_folder(run)
     manifest = folder.manifest()
@@ -135,43 +131,63 @@ def join(
         link._gated = frozenset((*spec.outputs, *link.couplings))
         return link
 
+    def is_sound() -> bool:
+        with suppress(ConfigError):
+            return bool(_register(spec, grid, cells, halo, rank))
+        return False
+
     try:
         return live(grid)
     except ConfigError:
-        from gridlink.client.joining.earlier_grids import (
-            changed_since_0_4,
-            has_joined,
-            stored_digests,
-        )
-
-        with refusals_deferred():
-            grids = _grids(spec, _grid_names(spec), grid)
-        if not (manifest.begun_by_0_3 or changed_since_0_4(grids)):
-            raise
-    stored, release = (
-        stored_digests(folder, component),
-        "0.3.0" if manifest.begun_by_0_3 else "0.4.0",
-    )
-    with copies_unchecked(has_joined(folder, component)):
-        return _on_its_grids(live, grid, component, spec, stored.__contains__, release)
+        if link := _as_stored(live, folder, component, spec, grid, is_sound):
+            return link
+        raise
 
 
-def _on_its_grids(
-    make: Callable[[Grids], Link],
-    given: Grids,
+def _as_stored(
+    live: Callable[[Grids], Link],
+    folder: RunFolder,
     component: str,
     spec: ComponentSpec,
-    is_stored: Callable[[str], bool],
-    release: str,
-) -> Link:
-    """For a rank that was just refused: what that release made of its input may be stored."""
-    from gridlink.client.joining.earlier_grids import as_begun, tell
+    given: Grids,
+    is_sound: Callable[[], bool],
+) -> Link | None:
+    """For a rank that was just refused: the run may have been begun on another form of its grid."""
+    from gridlink.client.joining.stored_grids import stored_forms
+    from gridlink.upgrade.grids import deferring_refusals
 
-    with refusals_deferred():
+    with deferring_refusals():
         grids = _grids(spec, _grid_names(spec), given)
-    link = make(kept := as_begun(grids, is_stored, release))
-    tell(component, link.rank, grids, kept, release)
-    return link
+    refusal = None
+    for kept, tell in stored_forms(folder, component, grids, is_sound):
+        try:
+            link = live(kept)
+        except ConfigError as error:
+            refusal = refusal or error
+        else:
+            tell(component, link.rank, grids, kept)
+            return link
+    if refusal:
+        raise refusal from None  # The grid was the run's, so this says what else is wrong.
+    return None
+
+
+def _as_recorded(
+    replay: Callable[[Grids], Link], recording: Path, component: str, given: Grids
+) -> Link | None:
+    """Likewise for a recording, whose tracks compare the digests themselves."""
+    from gridlink.client.offline.recording import read_label
+    from gridlink.upgrade.grids import deferring_refusals, readings
+
+    for reading in readings(unchecked=True):
+        with suppress(ConfigError, KeyError):
+            spec = read_label(recording).run.components[component]
+            with deferring_refusals():
+                grids = _grids(spec, _grid_names(spec), given)
+            link = replay(kept := reading.as_begun(grids, lambda _: True, has_joined=True))
+            reading.tell(component, link.rank, grids, kept)
+            return link
+    return None
 
 
 def attach(

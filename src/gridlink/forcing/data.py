@@ -1,6 +1,7 @@
 """A component's grids and fields, from the files that stand in for its model."""
 
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain
@@ -33,11 +34,12 @@ from gridlink.forcing.time_axis import seconds_at
 from gridlink.forcing.zeros import ZeroCheck
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
-from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4
+from gridlink.grids.files.angles import follows_the_data
 from gridlink.grids.files.netcdf import open_file
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import scalar_grid
 from gridlink.run_handle import RunHandle
+from gridlink.upgrade.grids import UNCHECKED
 from gridlink.util.wording import suggestion
 
 Files = Mapping[str, Sequence[Path]]
@@ -104,7 +106,7 @@ class ForcingData:
         rank = find_rank(component, spec.ranks)
         vectors = {key: put_vectors(run, component, key) for key in spec.outputs}
         files = files_with(variables, forcing.files)
-        narrow = narrow and not handle.begun_by_0_3
+        narrow = narrow and not handle.has_unchecked_grids
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
 
         def masking(grid: str) -> Masking:
@@ -118,7 +120,7 @@ class ForcingData:
                 return bool(stated_component(file, variable, spec.outputs[key].fields[name]))
 
         groups: dict[str, list[tuple[str, ...]]] = {key: [*pairs] for key, pairs in vectors.items()}
-        for key in () if as_in_0_4 else groups:
+        for key in groups if follows_the_data() else ():
             groups[key] += vectors_in_expressions(run, component, key, partial(is_component, key))
         with handle.reading_grids():
             made, regions = _grids(spec, forcing, files, groups, region, masking)
@@ -138,7 +140,9 @@ class ForcingData:
         }
         records = {}
         for key, output in spec.outputs.items():
-            with as_in_0_3(output.grid in earlier):  # The files must lie as their grid was read.
+            # The files must lie as their grid was read.
+            is_unchecked = output.grid in earlier and handle.has_unchecked_grids
+            with UNCHECKED.applied() if is_unchecked else nullcontext():
                 records[key] = _records(
                     run, output, vectors[key], forcing, files, checks[output.grid]
                 )

@@ -17,9 +17,8 @@ from gridlink.config.spec import GridSource
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
-from gridlink.grids.earlier_release import as_in_0_4
 from gridlink.grids.files import open_outline, rotated
-from gridlink.grids.files.angles import read_angle
+from gridlink.grids.files.angles import follows_the_data, read_angle
 from gridlink.grids.files.assemble import assemble
 from gridlink.grids.files.masks import moving_variable
 from gridlink.grids.files.netcdf import File, listing, open_file
@@ -27,8 +26,9 @@ from gridlink.grids.files.options import Options, parse_options
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.files.units import spelling
 from gridlink.grids.files.values import data_on
-from gridlink.grids.grid import Grid
-from gridlink.grids.polygons import tangents, vectors
+from gridlink.grids.grid import Grid, refused_file
+from gridlink.grids.polygons import vectors
+from gridlink.grids.portable import from_east
 
 log = logging.getLogger(__name__)
 MOST_LAYERS, MOST_VALUES = 20_000, 500_000_000
@@ -83,7 +83,7 @@ def grid_for(
     except HiddenValues:
         raise
     except ConfigError as error:
-        grid, cells = Grid.despite(error, path, given), None
+        grid, cells = refused_file(error, path, given), None
     grid.read_from = path, given
     return grid, cells
 
@@ -224,7 +224,7 @@ def _angle(
     east = by_kind.get("eastward") or by_kind.get("northward")
     named = {variable.name for variable in declared if variable.component}
     unnamed = next((v for v in declared if named.isdisjoint(v.vector)), None)
-    turned, stated = None if as_in_0_4 else along or unnamed, None
+    turned, stated = (along or unnamed) if follows_the_data() else None, None
     if turned and not isinstance(options.angle, str) and (declared or not east):
         stated = _angle_beside(turned, outline)
     if east and turned and declared and (turns(stated) or (unnamed and turns(given))):
@@ -235,8 +235,8 @@ def _angle(
         return None if along or east else given  # x is east, however the columns run.
     if along and east and declared:
         raise _mixed(along, east)
-    is_all_eastward = not along and sum(not v.is_named for v in variables) < 2 and not as_in_0_4
-    if east and (declared or is_all_eastward):
+    is_all_eastward = not along and sum(not v.is_named for v in variables) < 2
+    if east and (declared or (is_all_eastward and follows_the_data())):
         return None
     if along is None or east or isinstance(options.angle, str):
         return given
@@ -288,5 +288,4 @@ def _x_direction(
         else:
             steps, order = data.numbers(x), min(2, data.shape(x)[0] - 1)
             way = np.gradient(vectors(lon, lat), steps, axis=across.index(x), edge_order=order)  # type: ignore[call-overload]
-    east, north = tangents(lon, lat)
-    return np.asarray(np.degrees(np.arctan2(np.vecdot(way, north), np.vecdot(way, east))))
+    return from_east(way, lon, lat)

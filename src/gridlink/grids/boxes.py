@@ -11,7 +11,7 @@ import numpy as np
 
 from gridlink.grids import edges, polygons
 from gridlink.grids.arrays import Bools, Floats, Ints
-from gridlink.grids.earlier_release import as_in_0_4
+from gridlink.grids.readings import replaceable
 from gridlink.grids.search import BoxTree
 
 _SAMPLE = 256
@@ -61,8 +61,12 @@ def need_parallels(lon: Floats, lat: Floats, mask: Bools, listed: bool = True) -
     is_even = np.abs(np.diff((east - west)[order]))[np.diff(row[order]) == 0] <= 2 * near
     is_line = np.abs(ends) < 90
     sides = np.tile(west, 2)[is_line], np.tile(east, 2)[is_line], circle[is_line]
-    is_reduced = as_in_0_4 or (listed and is_even.all()) or _are_staggered(*sides, near)
-    return bool(is_reduced and are_boxes(lon, lat).all())
+    return is_reduced(listed and is_even.all(), sides, near) and bool(are_boxes(lon, lat).all())
+
+
+@replaceable
+def is_reduced(has_even_rows: bool, sides: tuple[Floats, Floats, Ints], near: float) -> bool:
+    return bool(has_even_rows) or _are_staggered(*sides, near)
 
 
 def _are_staggered(west: Floats, east: Floats, circle: Ints, near: float) -> bool:

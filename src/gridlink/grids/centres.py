@@ -9,12 +9,20 @@ from gridlink.grids import polygons
 from gridlink.grids.arrays import Bools, Floats, Ints, dot
 from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
+from gridlink.grids.readings import replaceable
 
 _AT_ONE_END, _OUTSIDE, _FAR_OUTSIDE = 0.75, 1.1, 2.0
 """In diameters, from a centre to its cell's furthest corner. In the middle, that is a half."""
 _STRETCHED = 2.0
 """A cell with its centre at one end has a stray corner if it is this many times as long as those
 beside it. Otherwise the model's points merely lie there, as they often do round a pole."""
+
+
+@replaceable
+def refusal_of_centres(cells: Cells) -> str:
+    """What `join` is to say of them: nothing, since wrong ones are refused at once."""
+    check_centres(cells)
+    return ""
 
 
 def check_centres(cells: Cells) -> None:

@@ -3,10 +3,9 @@
 import math
 import os
 from collections.abc import Mapping
-from contextlib import nullcontext, suppress
 from copy import copy
 from functools import cached_property
-from typing import Any, cast
+from typing import Any, Literal, cast
 
 import numpy as np
 import xxhash
@@ -25,15 +24,17 @@ from gridlink.grids.arguments import (
 )
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
 from gridlink.grids.cells import Cells
-from gridlink.grids.centres import check_centres
+from gridlink.grids.centres import refusal_of_centres
 from gridlink.grids.copies import Copies
-from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4, copies_unchecked, refusals_deferred
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
 from gridlink.grids.labelled import check_arguments
+from gridlink.grids.readings import replaceable
 
 _SMALL = 1 << 18
 """Up to this many cells, `index` is an ordinary array."""
+_CELLS_IN_A_RADIAN = 10_000
+"""Of the finest grids. An angle between neighbours magnifies their round-off so many times."""
 
 
 class Grid:
@@ -65,12 +66,12 @@ class Grid:
         self.parallels = False
         """Whether polygons have circles of latitude as their northern and southern edges."""
         self.read_from: tuple[str, Mapping[str, Any]] | None = None
-        """The file and options by which 0.3.0 would have made this grid, if any."""
+        """The file and options by which it can be made again, if any."""
         self.refusal = ""
         """Why only a run that was begun on this grid may join with it, if that is so."""
         self._copies: Copies | None = None
-        self._first_stands = False
-        """Of a cell's copies, as up to 0.4.0, whichever is owned."""
+        self.standing_copy: Literal["owned", "first", "first, unchecked"] = "owned"
+        """Which one counts, of a cell that was given twice."""
 
     @classmethod
     def rectilinear(
@@ -175,13 +176,8 @@ class Grid:
         )
         known = grid.cells()
         polygons.check(known.lon, known.lat, known.mask, known.index, whole)
-        try:
-            if known.lon_centres is not None and not as_in_0_3:
-                check_centres(known)
-        except ConfigError as error:
-            if not refusals_deferred:
-                raise
-            grid.refusal = str(error)
+        if known.lon_centres is not None:
+            grid.refusal = refusal_of_centres(known)
         if parallels is None:
             parallels = boxes.need_parallels(lon, lat, known.mask, listed=len(whole) == 1)
             if held is not None and len(whole) == 1:  # This rank's part may be mostly land.
@@ -206,51 +202,47 @@ class Grid:
         try:
             grid = read_grid(cls, path, options)
         except ConfigError as error:
-            grid = cls.despite(error, path, options)
+            grid = refused_file(error, path, options)
         grid.read_from = os.path.abspath(path), options
         return grid
 
-    @classmethod
-    def despite(
-        cls, refusal: ConfigError, path: str | os.PathLike[str], options: Mapping[str, Any]
-    ) -> "Grid":
-        """What an earlier release made of a file that is now refused, while `refusals_deferred`."""
-        from gridlink.grids.files import read_grid
-        from gridlink.grids.files.earlier import earlier_grid
+    def with_bits_of(self, stored: Cells, digest: str) -> "Grid | None":
+        """A copy that has these cells and this digest, if they differ from it only by round-off.
 
-        for read in (earlier_grid, read_grid) if refusals_deferred else ():
-            with suppress(ConfigError), as_in_0_4() if read is read_grid else nullcontext():
-                grid = read(cls, path, options)
-                grid.refusal = str(refusal)
-                return grid
-        raise refusal
-
-    def earlier(self, release: str = "0.3.0") -> "Grid":
-        """What that release made of the same file or corners. A run begun on that keeps it."""
-        if self._copies is not None and not self._first_stands:
-            grid = copy(self)
-            grid._first_stands = True
-            return grid.earlier(release)
-        if release == "0.4.0" and (self.read_from or not self.is_rectilinear):
-            with as_in_0_4():
-                return (
-                    self.from_file(self.read_from[0], **self.read_from[1])
-                    if self.read_from
-                    else self
-                )
-        if self.read_from:
-            from gridlink.grids.files.earlier import earlier_grid
-
-            return earlier_grid(type(self), *self.read_from)
+        Ranks that give only their own cells may disagree about a halo's. Such a cell stays its own.
+        """
+        if (tuple(stored.shape), stored.rectilinear) != (self.shape, self.is_rectilinear):
+            return None
+        if self.held is not None:
+            stored = stored.take(locate(self.held, stored.index)[1])
+        whole, places, changed = self.cells(), self._places(stored.index), {}
+        if bool(stored.parallels) != self.parallels or (whole.mask[places] != stored.mask).any():
+            return None
+        for name in ("lon", "lat", "lon_centres", "lat_centres", "model_area", "angle"):
+            own, theirs = getattr(whole, name), getattr(stored, name)
+            if own is None and theirs is None:
+                continue
+            if own is None or theirs is None or own.shape[1:] != theirs.shape[1:]:
+                return None
+            at = slice(None) if self.is_rectilinear and name.startswith("l") else places
+            scale = {"model_area": theirs, "angle": _CELLS_IN_A_RADIAN}.get(name, 1)
+            apart = (own[at] - theirs + 180) % 360 - 180 if name == "angle" else own[at] - theirs
+            is_near = abs(apart) <= edges.ROUND_OFF * scale
+            is_near |= np.isnan(own[at]) & np.isnan(theirs)
+            if self.held is None and not is_near.all():
+                return None
+            changed[name] = own.copy()
+            changed[name][at] = np.where(is_near, theirs, own[at])
         grid = copy(self)
-        grid.parallels, grid.refusal = False, ""
-        for cached in ("digest", "area"):
-            vars(grid).pop(cached, None)
+        grid.lon, grid.lat, grid.digest = changed["lon"], changed["lat"], digest
+        grid._centres = self._centres and (changed["lon_centres"], changed["lat_centres"])
+        grid._model_area, grid._angle = changed.get("model_area"), changed.get("angle")
         return grid
 
-    def differs_from(self, other: "Grid") -> bool:
-        """The digest says nothing of which copy of a cell stands."""
-        return (self.digest, self._first_stands) != (other.digest, other._first_stands)
+    @property
+    def has_copies(self) -> bool:
+        """Whether any cell was given twice."""
+        return self._copies is not None
 
     @property
     def is_rectilinear(self) -> bool:
@@ -335,11 +327,11 @@ class Grid:
         if self._copies is None:
             return cells
         flat = checked_indices(index, self.size)
-        if not (self._first_stands and copies_unchecked):
+        if self.standing_copy != "first, unchecked":
             halo = np.zeros(len(flat), bool) if halo is None else halo
             owned = self._copies.corrections(flat, halo)
             polygons.check(owned.lon, owned.lat, owned.mask, owned.index, self.shape)
-        if self._first_stands:
+        if self.standing_copy != "owned":
             firsts = self._copies.firsts()
             owned = firsts.take(np.isin(firsts.index, flat))
         return structs.replace(Cells.merge([owned, cells]), parallels=cells.parallels)
@@ -369,3 +361,11 @@ class Grid:
             values[self.held] = own
         values.flags.writeable = False
         return values.reshape(self.shape)
+
+
+@replaceable
+def refused_file(
+    refusal: ConfigError, path: str | os.PathLike[str], given: Mapping[str, Any]
+) -> Grid:
+    """Only a run that was begun on it can have its grid."""
+    raise refusal

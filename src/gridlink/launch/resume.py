@@ -6,7 +6,7 @@ import re
 
 from msgspec.structs import replace
 
-from gridlink.client.joining.mask_gate import is_left_by_0_4, note_unknown
+from gridlink.client.joining.mask_gate import lacks_notes, note_unknown
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.inputs import refuse_unheeded
@@ -33,8 +33,8 @@ def begin_job(
     """The last step of every launcher before its brokers start. It must have the folder's turn."""
     _require_disks(manifest.run, folder)
     if apart and folder.manifest_file.exists():
-        manifest = replace(manifest, left_by_0_4=folder.manifest().left_by_0_4)
-    is_upgraded = is_left_by_0_4(folder)
+        manifest = replace(manifest, unnoted=folder.manifest().unnoted)
+    is_upgraded = lacks_notes(folder)
     folder.create(manifest, token, apart)
     if is_upgraded and not apart:
         note_unknown(folder, manifest.run)
@@ -98,10 +98,10 @@ def without_lost_gains(run: RunSpec, folder: RunFolder) -> RunSpec:
     """The stored run. One machine cannot see whether a gain suits the reads and the saved steps.
 
     So the brokers refuse it if it does not, and it must then be possible to take it back. Only a
-    gain since 0.4.0 may be refused after the shards have taken it.
+    gain over an `unnoted` run may be refused after the shards have taken it.
     """
     manifest = folder.manifest()
-    saved, ungained = manifest.run, manifest.left_by_0_4
+    saved, ungained = manifest.run, manifest.unnoted
     if has_store(folder) or not (lost := other_edits(saved, run)) or locks.running(folder):
         return saved
     if not ungained or other_edits(ungained, run):

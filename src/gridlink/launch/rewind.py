@@ -16,8 +16,8 @@ from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
 from gridlink.launch.redecompose.draft import prepare
 from gridlink.launch.redecompose.export import complete
-from gridlink.launch.redecompose.half_planned import refuse_half_planned
 from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.redecompose.upgrade.half_planned import refuse_half_planned
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire.folder import FORMAT, RunFolder
 

@@ -14,9 +14,9 @@ from pathlib import Path
 
 from gridlink.client.net.discovery import ONE_RANK, RANK_VARIABLES, STARTED_BY, launcher_ranks
 from gridlink.config.spec import ComponentSpec
-from gridlink.grids import earlier_release
 from gridlink.launch.commands import starts
 from gridlink.launch.strays import START, Strays, kill_orphans
+from gridlink.upgrade import EARLIER_GRIDS
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import RunFolder
 
@@ -74,8 +74,8 @@ def environment(folder: RunFolder) -> dict[str, str]:
     variables["PATH"] = os.pathsep.join(path if ours in path else [ours, *path])
     variables["GRIDLINK_RUN"] = str(folder.path)
     variables[STARTED_BY] = f"{folder.run_id()}:{folder.path}"
-    if folder.manifest().begun_by_0_3:
-        variables[earlier_release.VARIABLE] = "1"
+    if folder.manifest().has_unchecked_grids:
+        variables[EARLIER_GRIDS] = "1"
     for name in ("GRIDLINK_RANK", "GRIDLINK_BROKER", ONE_RANK):
         variables.pop(name, None)
     return variables

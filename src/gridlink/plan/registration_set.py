@@ -10,8 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.errors import ConfigError
-from gridlink.grids.earlier_release import as_in_0_3
+from gridlink.grids.centres import refusal_of_centres
 from gridlink.grids.grid import Grid
+from gridlink.grids.readings import replacing
 from gridlink.plan import codec
 from gridlink.plan.registration import Registration, as_owned, grid_label
 from gridlink.regrid.blocks import Buffer
@@ -42,7 +43,7 @@ def whole_grid(ranks: Sequence[Registration], name: str) -> Grid:
     centres = None
     if cells.lon_centres is not None and cells.lat_centres is not None:
         centres = laid_out(cells.lon_centres), laid_out(cells.lat_centres)
-    with as_in_0_3():  # They were checked as they joined, if at all.
+    with replacing({refusal_of_centres: lambda _: ""}):  # They have joined as they are.
         return make(
             laid_out(cells.lon),
             laid_out(cells.lat),

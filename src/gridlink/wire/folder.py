@@ -54,10 +54,11 @@ class RunManifest(Struct, kw_only=True):
     copied there, and its disks must then not be mixed with those of the original."""
     stamping: bool = False
     """The identity is new, and the disks may not have it yet."""
-    begun_by_0_3: bool = False
-    """Or by an earlier release. Its grids may then be such as are no longer made."""
-    left_by_0_4: RunSpec | None = None
-    """The run as 0.4.0 left it. Only a folder that is `apart` keeps it past the next start."""
+    has_unchecked_grids: bool = msgspec.field(default=False, name="begun_by_0_3")
+    """It was begun before format 3, perhaps on such grids as are no longer made."""
+    unnoted: RunSpec | None = msgspec.field(default=None, name="left_by_0_4")
+    """The run as it was left by a release that noted no gains or masks. Only a folder that is
+    `apart` keeps it past the next start."""
 
 
 class BrokerInfo(Struct, frozen=True, kw_only=True):
@@ -85,7 +86,7 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     identity: Identity = Identity()
     """As its disk was stamped when it started."""
     protocol: int = 0
-    """That of its messages. Up to 0.5.0, it did not say."""
+    """That of its messages. Before protocol 6, it did not say."""
     domain: str = ""
     """The rack or blade with which its machine may fail, if that is known."""
 
@@ -113,8 +114,8 @@ def local_address(life: int) -> str:
 
 class _Versioned(Struct):
     format: int
-    left_by_0_4: object = msgspec.UNSET
-    """That release did not write it."""
+    unnoted: object = msgspec.field(default=msgspec.UNSET, name="left_by_0_4")
+    """A release that noted no gains or masks did not write it."""
 
 
 def _ending(text: bytes) -> bytes:
@@ -239,7 +240,9 @@ class RunFolder:
             before = self.manifest()
             if apart and before.format == 3:
                 manifest = replace(manifest, format=3)
-            manifest = replace(manifest, begun_by_0_3=before.begun_by_0_3, crossing=before.crossing)
+            manifest = replace(
+                manifest, has_unchecked_grids=before.has_unchecked_grids, crossing=before.crossing
+            )
             if (
                 before.home
                 and not apart
@@ -353,9 +356,9 @@ class RunFolder:
             if key and key + rest.rstrip() != _ending(before):
                 raise ValueError("it does not match its digest")
             manifest = msgspec.json.decode(text, type=RunManifest)
-            if version.left_by_0_4 is msgspec.UNSET:
-                manifest = replace(manifest, left_by_0_4=manifest.run)
-            return replace(manifest, begun_by_0_3=True) if found < 3 else manifest
+            if version.unnoted is msgspec.UNSET:
+                manifest = replace(manifest, unnoted=manifest.run)
+            return replace(manifest, has_unchecked_grids=True) if found < 3 else manifest
         except (ValueError, msgspec.DecodeError) as error:
             raise ConfigError(
                 f"{self.manifest_file} is damaged ({error}). Restore it from a copy, or start the "

@@ -23,15 +23,15 @@ def note_masks(folder: RunFolder, component: str) -> None:
     _note(folder, component).touch()
 
 
-def is_left_by_0_4(folder: RunFolder) -> bool:
+def lacks_notes(folder: RunFolder) -> bool:
     """It must be asked before the brokers start. Their start says what is wrong with a folder."""
     with suppress(GridlinkError, OSError):
-        return bool(folder.manifest().left_by_0_4)
+        return bool(folder.manifest().unnoted)
     return False
 
 
 def note_unknown(folder: RunFolder, run: RunSpec) -> None:
-    """0.4.0 did not note which producers are stand-ins that mask cells. Their next joins tell."""
+    """For a folder with no note of which stand-ins mask cells. Their next joins tell."""
     for name, spec in run.components.items():
         if spec.outputs:
             _unknown(folder, name).touch()
@@ -40,7 +40,7 @@ def note_unknown(folder: RunFolder, run: RunSpec) -> None:
 def set_gates(
     folder: RunFolder, run: RunSpec, shut: bool, is_timeless: Callable[[str], bool]
 ) -> None:
-    """Under 0.4.0, a stand-in with checkpoints, inside a script, left the records of a model.
+    """With no note, a stand-in with checkpoints, inside a script, has the records of a model.
 
     Only the readers of such a component wait for it, as those with sources would anyway.
     """
@@ -81,7 +81,7 @@ def awaited_unknowns(folder: RunFolder, run: RunSpec) -> set[str]:
 
 
 def know(folder: RunFolder, component: str) -> None:
-    """It has joined for the first time since 0.4.0."""
+    """It has joined for the first time since the folder has had notes."""
     open_gate(folder, component)
     _remove(_unknown(folder, component))
 

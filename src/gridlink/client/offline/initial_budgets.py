@@ -31,7 +31,7 @@ def with_repeats(share: LocalCells, all_cells: Cells) -> LocalCells:
 
 
 def cells_of_all_ranks(folder: RunFolder, component: str, grid: str) -> Cells:
-    from gridlink.client.joining.earlier_grids import joined_cells
+    from gridlink.client.joining.stored_grids import joined_cells
 
     deadline = time.monotonic() + folder.manifest().run.stalled
     while time.monotonic() < deadline:

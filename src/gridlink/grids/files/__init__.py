@@ -19,6 +19,7 @@ from gridlink.grids.files.options import Format, Options, parse_options
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.files.units import steradians
 from gridlink.grids.files.values import check_place, fitting_dimensions, on_cells
+from gridlink.grids.readings import replaceable
 
 __all__ = ["open_outline", "read_grid"]
 
@@ -49,6 +50,7 @@ _READERS: dict[Format, Reader] = {
 _CHOICES = ("grid", "variable", "lon", "lat", "location", "bounds")
 
 
+@replaceable
 def read_grid(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, object]) -> G:
     """The grid in a file, or a ConfigError that says what is wrong or unclear."""
     with open_outline(path, given) as (file, options, outline):

@@ -2,16 +2,17 @@
 
 import numpy as np
 
+from gridlink.grids import portable
 from gridlink.grids.arrays import Bools, Floats, dot, unit
 from gridlink.grids.cells import Cells
-from gridlink.grids.earlier_release import as_in_0_4
 from gridlink.grids.files.corners import known_points
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline
 from gridlink.grids.files.units import spelling
 from gridlink.grids.files.values import on_cells
-from gridlink.grids.polygons import tangents
+from gridlink.grids.polygons import vectors
+from gridlink.grids.readings import replaceable
 
 _MIRRORED = (
     "angle = true, but this grid's j axis is clockwise from its i axis, as where j runs south, so "
@@ -34,6 +35,12 @@ def read_angle(file: File, options: Options, outline: Outline) -> Floats | None:
     return np.full(outline.shape, 180.0) if westward else None
 
 
+@replaceable
+def follows_the_data() -> bool:
+    """Whether a stand-in's angle heeds all that its files say of their vectors."""
+    return True
+
+
 def _stated(file: File, name: str, outline: Outline) -> Floats:
     units = spelling(file, name)[:3]
     if units not in ("deg", "rad"):
@@ -42,9 +49,7 @@ def _stated(file: File, name: str, outline: Outline) -> Floats:
     values = np.degrees(values) if units == "rad" else values
     if name not in outline.at_corners:
         return values
-    turns = np.pad(np.exp(1j * np.radians(values)), (1, 0), "edge")
-    mean = turns[1:, 1:] + turns[1:, :-1] + turns[:-1, 1:] + turns[:-1, :-1]
-    return np.asarray(np.angle(mean, deg=True))
+    return portable.amid_angles(np.pad(values, (1, 0), "edge"))
 
 
 def _measured(file: File, outline: Outline) -> Floats:
@@ -52,8 +57,10 @@ def _measured(file: File, outline: Outline) -> Floats:
     shape, cells = outline.shape, outline.cells()
     if len(shape) < 2 or shape[-1] < 3:
         raise file.error('angle = true needs rows of three cells or more. Give angle = "NAME".')
-    lon, lat = (values.reshape(shape) for values in cells.centres())
-    points, exists = _middles(cells).reshape(*shape, 3), cells.mask.reshape(shape)
+    has_centres = cells.lon_centres is not None
+    centres = cells.centres() if has_centres else portable.degrees(portable.moments(cells))
+    lon, lat = (values.reshape(shape) for values in centres)
+    points, exists = middles(cells, vectors(*centres)).reshape(*shape, 3), cells.mask.reshape(shape)
     is_placed = exists | _is_placed(cells, known_points(lon, lat).reshape(-1, 3)).reshape(shape)
     radius = np.where(is_placed, np.radians(cells.diameters()).reshape(shape) / 2, np.nan)
 
@@ -74,16 +81,19 @@ def _measured(file: File, outline: Outline) -> Floats:
     handedness = np.sign(dot(np.cross(along, up), points))
     if (np.where(exists, handedness, 0).sum(axis=(-1, -2)) < 0).any():
         raise file.error(_MIRRORED)
-    east, north = tangents(lon, lat)
-    return np.asarray(np.degrees(np.arctan2(np.vecdot(along, north), np.vecdot(along, east))))
+    return portable.from_east(along, lon, lat)
 
 
-def _middles(cells: Cells) -> Floats:
-    """The centres. That of a cell round a pole may be a mean of degrees, and so be anywhere."""
-    points, centroids, (west, east, *_) = cells.points(), unit(cells.moments()), cells.boxes().T
-    is_off = np.linalg.norm(points - centroids, axis=-1) > np.radians(cells.diameters()) / 100
-    is_off &= not as_in_0_4
-    return np.where((is_off & (east - west >= 360))[:, None], centroids, points)
+@replaceable
+def middles(cells: Cells, points: Floats) -> Floats:
+    """Given the centres. That of a cell round a pole may be a mean of degrees, and be anywhere."""
+    west, east, *_ = cells.boxes().T
+    polar = np.flatnonzero(east - west >= 360)
+    centroids = unit(portable.moments(cells.take(polar)))
+    apart = np.linalg.norm(points[polar] - centroids, axis=-1)
+    is_off = apart > np.radians(cells.diameters()[polar]) / 100
+    points[polar[is_off]] = centroids[is_off]
+    return points
 
 
 def _is_placed(cells: Cells, points: Floats) -> Bools:

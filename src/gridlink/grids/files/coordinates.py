@@ -3,11 +3,11 @@
 import re
 from dataclasses import dataclass, field
 
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files import nemo
 from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.units import spelling
+from gridlink.grids.readings import replaceable
 
 _BOUNDS_SUFFIXES = ("_bnds", "_bounds", "_vertices", "_b")
 
@@ -49,11 +49,12 @@ def bounds_of(file: File, name: str) -> str:
     return next((other for other in (*named, *usual) if other in file and other != name), "")
 
 
+@replaceable
 def is_rotated(file: File, name: str) -> bool:
     standard, described = (file.text(name, key).lower() for key in ("standard_name", "long_name"))
     says_so = not standard and re.search(r"\brotated\b", described) and len(file.shape(name)) == 1
     is_labelled = standard.startswith("grid_l") and not _is_mislabelled(file, name)
-    return is_labelled or name in ("rlon", "rlat") or bool(says_so and not as_in_0_3)
+    return is_labelled or name in ("rlon", "rlat") or bool(says_so)
 
 
 def _is_mislabelled(file: File, name: str) -> bool:
@@ -62,7 +63,7 @@ def _is_mislabelled(file: File, name: str) -> bool:
     Rotated ones are in plain degrees, and something else in the file tends to speak of a rotation.
     """
     says_true = re.fullmatch(r"rad\w*|degrees?(e|east|n|north)", spelling(file, name))
-    if as_in_0_3 or not (says_true or re.fullmatch("[cev]l(on|at)", name)):
+    if not (says_true or re.fullmatch("[cev]l(on|at)", name)):
         return False
     labels = {
         file.text(other, "standard_name").lower()
@@ -74,12 +75,13 @@ def _is_mislabelled(file: File, name: str) -> bool:
     return labels >= {"grid_longitude", "grid_latitude"} and not speaks_of_it
 
 
+@replaceable
 def refuse_nominal(file: File, grid: Coordinates) -> None:
     """Ocean models label a tripolar grid's axes in degrees, and keep its true coordinates apart."""
     listed = {name for v in grid.variables for name in file.text(v, "coordinates").split()}
     absent = [n for n in sorted(listed) if n not in file and re.match(_CURVILINEAR, n.lower())]
     is_nominal = "nominal" in file.text(grid.lat, "long_name").lower()
-    if (absent or is_nominal) and not as_in_0_3 and (file.numbers(grid.lat) > _TRIPOLAR_CAP).any():
+    if (absent or is_nominal) and (file.numbers(grid.lat) > _TRIPOLAR_CAP).any():
         cause = f"the data lies on {listing(absent)}, which the file lacks"
         raise file.error(
             f'"{grid.lon}" and "{grid.lat}" may not be true coordinates: '
@@ -97,7 +99,7 @@ class Survey:
         bounds = {bounds_of(file, name) for name in numeric}
         self.dimensions = {n: space_dimensions(file, n) for n in numeric if n not in bounds}
         described = {c for name in numeric for c in file.text(name, "coordinates").split()}
-        self._listed = frozenset(() if as_in_0_3 else described)
+        self._listed = frozenset(described)
         self.lons = [name for name in self.dimensions if self._is(name, "longitude")]
         self.lats = [name for name in self.dimensions if self._is(name, "latitude")]
         described.update(self.lons, self.lats, *map(file.dimensions, numeric))
@@ -192,8 +194,14 @@ class Survey:
             return standard.endswith(kind)
         stated = spelling(self.file, name)
         if name in self._listed and re.fullmatch(r"|deg(rees?)?|rad(ians?)?", stated):
-            names += "|" + _LISTED[kind]
+            names = "|".join([names, *listed_names(kind)])
         return bool(re.fullmatch(units, stated) or re.fullmatch(names, name.lower()))
+
+
+@replaceable
+def listed_names(kind: str) -> list[str]:
+    """Further names of a longitude or latitude, if some variable lists it as a coordinate."""
+    return [_LISTED[kind]]
 
 
 def _unstaggered(grids: list[Coordinates]) -> Coordinates | None:

@@ -3,13 +3,14 @@
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.halo import surrounded
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.outline import LonLat, Outline, quadrilaterals
 from gridlink.grids.files.units import on_sphere
-from gridlink.grids.polygons import degrees, vectors
+from gridlink.grids.polygons import vectors
+from gridlink.grids.portable import degrees
+from gridlink.grids.readings import replaceable
 
 _ROUNDING = 0.02
 """The share of a cell's width by which two edges may differ and be the same edge."""
@@ -48,7 +49,7 @@ def axis_edges(file: File, name: str, centres: Floats, bounds: Floats | None, lo
         )
     if bounds is not None:
         edges = _join(file, name, centres, bounds, lon)
-    elif (jumps := _jumps(abs(np.diff(centres)))).any():
+    elif (jumps := jumps_in(abs(np.diff(centres)))).any():
         before, after = centres[jumps.argmax() :][:2]
         raise file.error(
             f'the axis "{name}" jumps from {before:g} to {after:g}, and without bounds nothing '
@@ -63,9 +64,10 @@ def axis_edges(file: File, name: str, centres: Floats, bounds: Floats | None, lo
     return _close_ring(edges) if lon else edges.clip(-90, 90)
 
 
-def _jumps(steps: Floats) -> Bools:
+@replaceable
+def jumps_in(steps: Floats) -> Bools:
     """Which steps, along the first axis, pass over points that were left out."""
-    if len(steps) < 2 or as_in_0_3:
+    if len(steps) < 2:
         return np.zeros(steps.shape, bool)
     before, after = np.insert(steps[:-1], 0, steps[1], 0), np.append(steps[1:], steps[-2:-1], 0)
     skips = steps > _SKIP * np.maximum(before, after)
@@ -169,7 +171,7 @@ def known_points(lon: Floats, lat: Floats) -> Floats:
 def _beside_holes(points: Floats) -> Bools:
     """For each row: are the rows before or after it left out?"""
     lines = points[:, :: points.shape[1] // _LINES + 1]
-    holes = _jumps(np.linalg.norm(np.diff(lines, axis=0), axis=-1)).mean(axis=1) > 0.5
+    holes = jumps_in(np.linalg.norm(np.diff(lines, axis=0), axis=-1)).mean(axis=1) > 0.5
     return np.asarray(np.append(holes, False) | np.append(False, holes))
 
 
@@ -205,7 +207,7 @@ def _join(file: File, name: str, centres: Floats, bounds: Floats, lon: bool) -> 
         remedy = "Give bounds = false to put the edges half way between the centres."
         raise file.error(
             f'by the bounds of "{name}", cell {cell} ({start[cell]:g} to {end[cell]:g}) {fault}. '
-            + ("Mend them." if _jumps(abs(np.diff(centres))).any() else remedy)
+            + ("Mend them." if jumps_in(abs(np.diff(centres))).any() else remedy)
         )
     return np.append(start, end[-1])
 

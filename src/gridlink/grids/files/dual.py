@@ -5,7 +5,8 @@ import numpy as np
 from gridlink.grids.arrays import Bools, Ints, dot, spread, unit
 from gridlink.grids.files.netcdf import MAX_VALUES, File
 from gridlink.grids.files.outline import LonLat
-from gridlink.grids.polygons import MAX_CORNERS, degrees, tangents, vectors
+from gridlink.grids.polygons import MAX_CORNERS, tangents, vectors
+from gridlink.grids.portable import arctan2, degrees
 
 
 def corners(file: File, table: Ints, used: Bools, nodes: LonLat) -> LonLat:
@@ -21,7 +22,7 @@ def corners(file: File, table: Ints, used: Bools, nodes: LonLat) -> LonLat:
 
     # Each face gives a node one wedge, which runs anticlockwise from `after` round to `before`.
     east, north = tangents(*nodes)
-    order = np.lexsort((np.arctan2(dot(middle, north[node]), dot(middle, east[node])), node))
+    order = np.lexsort((arctan2(dot(middle, north[node]), dot(middle, east[node])), node))
     node, before, after, middle = node[order], before[order], after[order], middle[order]
     wedges = np.bincount(node, minlength=len(points))
     if wedges.max() > MAX_CORNERS // 2 or 4 * wedges.max() * len(points) > MAX_VALUES:

@@ -8,11 +8,11 @@ import numpy as np
 
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import per_cell
 from gridlink.grids.files.values import arranged
+from gridlink.grids.readings import replaceable
 
 _RECORDS = 32
 """How many of a variable's times, from its first to its last, are compared for missing values."""
@@ -23,7 +23,6 @@ _ERROR_AT_AN_END = 0.02
 """The least value has only the second. A mesh's smallest areas may be less than half a step."""
 
 _MASK_NAMES = r"([itkuvf]_?|grid_i?)?mask(util)?|mask_(rho|u|v|psi)|wet(_[uvc])?"
-_MASK_NAMES_OF_0_3 = r"([itk]_?|grid_i?)?mask|mask_rho|wet"
 
 
 def moving_variable(error: ConfigError) -> str:
@@ -55,13 +54,9 @@ def flags(file: File, name: str, cells: int) -> Floats:
 def implied_mask(file: File, variables: list[str], dimensions: tuple[str, ...]) -> Bools | None:
     """The cells where the data is not missing, if all the data agrees about them."""
     mask, witness, moving = None, "", ""
-    ancillary = " ".join(file.text(name, "ancillary_variables") for name in variables).split()
-    areas = set(measures(file, variables))
-    compared = sorted(variables, key=lambda name: name in areas)
-    if as_in_0_3:
-        compared, ancillary, areas = variables[:32], [], set()
+    compared, areas = witnesses(file, variables)
     for name in compared:
-        if 0 in file.shape(name) or name in ancillary:
+        if 0 in file.shape(name):
             continue
         records = _records(file, name, dimensions)
         present = _present(file, name, dimensions, records[0])
@@ -172,15 +167,26 @@ def _has_zeros(file: File, name: str, dimensions: tuple[str, ...]) -> bool:
     return bool((_as_before_packing(file, name, arranged(file, name, dimensions)) == 0).any())
 
 
+@replaceable
+def witnesses(file: File, variables: list[str]) -> tuple[list[str], set[str]]:
+    """Those whose missing cells may show the mask, in order; and which of them are areas."""
+    ancillary = " ".join(file.text(name, "ancillary_variables") for name in variables).split()
+    areas = set(measures(file, variables))
+    return sorted((v for v in variables if v not in ancillary), key=areas.__contains__), areas
+
+
 def _is_area(file: File, name: str) -> bool:
     return is_marked_area(file, name) or name in measures(file, file.names)
 
 
 def _is_mask(file: File, name: str) -> bool:
     is_sea = file.text(name, "standard_name") == "sea_binary_mask"
-    return is_sea or bool(
-        re.fullmatch(_MASK_NAMES_OF_0_3 if as_in_0_3 else _MASK_NAMES, name.lower())
-    )
+    return is_sea or is_mask_name(name.lower())
+
+
+@replaceable
+def is_mask_name(name: str) -> bool:
+    return bool(re.fullmatch(_MASK_NAMES, name))
 
 
 def _other_sizes(file: File, name: str, dimensions: tuple[str, ...]) -> dict[str, int]:
@@ -188,13 +194,17 @@ def _other_sizes(file: File, name: str, dimensions: tuple[str, ...]) -> dict[str
 
 
 def _records(file: File, name: str, dimensions: tuple[str, ...]) -> list[dict[str, int]]:
-    """The times to look at. Their spacing is uneven, so as not to keep meeting one season."""
     times = {d: n for d, n in _other_sizes(file, name, dimensions).items() if file.is_time(d)}
-    count = max(times.values(), default=1)
-    chosen = {*range(min(count, _RECORDS // 2)), *np.geomspace(1, count, _RECORDS // 2).round() - 1}
-    chosen = set(range(count)) if count <= _RECORDS else chosen
-    chosen = {0, count - 1} if as_in_0_3 else chosen
-    return [{d: min(int(at), n - 1) for d, n in times.items()} for at in sorted(chosen)]
+    chosen = sorted(sample_of_times(max(times.values(), default=1)))
+    return [{d: min(int(at), n - 1) for d, n in times.items()} for at in chosen]
+
+
+@replaceable
+def sample_of_times(count: int) -> set[int]:
+    """Their spacing is uneven, so as not to keep meeting one season."""
+    if count <= _RECORDS:
+        return set(range(count))
+    return {*range(_RECORDS // 2), *np.geomspace(1, count, _RECORDS // 2).round() - 1}
 
 
 def _end_levels(levels: dict[str, int]) -> list[dict[str, int]]:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.earlier_release import as_in_0_3
+from gridlink.grids.readings import replaceable
 
 Attribute = Callable[[str], Any]
 """One variable's attributes by name, with None for those that it lacks."""
@@ -53,12 +53,8 @@ def is_marked(stored: NDArray[Any], attribute: Attribute) -> Bools:
 
 
 def is_out_of_range(stored: NDArray[Any], attribute: Attribute) -> Bools:
-    if _may_be_unpacked(stored, attribute) and not as_in_0_3:
-        low, high = _stated_range(attribute)
-        scale = np.append(as_numbers(attribute("scale_factor")), 1)[0]
-        values = stored * scale + np.append(as_numbers(attribute("add_offset")), 0)[0]
-        is_out = (values < low - abs(scale)) | (values > high + abs(scale))
-        return np.asarray(is_out & ((stored < low) | (stored > high)))
+    if _may_be_unpacked(stored, attribute):
+        return is_out_both_ways(stored, attribute)
     ends = _range(stored, attribute)
     low, high = _like(stored, ends)
     if low > high and stored.dtype.kind == "u":  # Only the lower end was negative, as in -1 to 100.
@@ -70,6 +66,16 @@ def _range(stored: NDArray[Any], attribute: Attribute) -> Floats:
     """The valid range of the stored values, infinite at an end that is not stated."""
     unknown = np.array([-np.inf, np.inf])
     return unknown if _may_be_unpacked(stored, attribute) else _stated_range(attribute)
+
+
+@replaceable
+def is_out_both_ways(stored: NDArray[Any], attribute: Attribute) -> Bools:
+    """Whether the range is of packed values or of unpacked ones."""
+    low, high = _stated_range(attribute)
+    scale = np.append(as_numbers(attribute("scale_factor")), 1)[0]
+    values = stored * scale + np.append(as_numbers(attribute("add_offset")), 0)[0]
+    is_out = (values < low - abs(scale)) | (values > high + abs(scale))
+    return np.asarray(is_out & ((stored < low) | (stored > high)))
 
 
 def _may_be_unpacked(stored: NDArray[Any], attribute: Attribute) -> bool:

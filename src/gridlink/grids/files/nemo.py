@@ -2,16 +2,17 @@
 
 import re
 
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import File
+from gridlink.grids.readings import replaceable
 
 _NAMES = r"([tuvf])mask(?:util)?|ss([uvf])mask|(?:e[123]|e1e2|glam|gphi|ff_)([tuvf])w?(?:_0)?"
 
 
+@replaceable
 def point_of(file: File, name: str) -> str:
     """T, U, V or F, in lower case; empty if this is not such a variable."""
     found = re.fullmatch(_NAMES, name)
-    is_nemo = ("glamt" in file or "nav_lon" in file) and not as_in_0_3
+    is_nemo = "glamt" in file or "nav_lon" in file
     return "".join(filter(None, found.groups())) if found and is_nemo else ""
 
 

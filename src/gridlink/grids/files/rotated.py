@@ -3,12 +3,12 @@
 import numpy as np
 
 from gridlink.grids.arrays import Floats
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.coordinates import is_rotated
 from gridlink.grids.files.corners import rectilinear_edges, to_degrees
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.outline import LonLat, Outline, quadrilaterals
 from gridlink.grids.polygons import vectors
+from gridlink.grids.readings import replaceable
 
 
 def find_mapping(file: File, variables: list[str]) -> str:
@@ -53,6 +53,7 @@ def unrotated(file: File, mapping: str, lon: Floats, lat: Floats) -> LonLat:
     return to_degrees(v[..., :1] * x + v[..., 1:2] * y + v[..., 2:] * z)
 
 
+@replaceable
 def applies(file: File, lon: str, variables: list[str]) -> bool:
     """Whether the axis `lon` of these variables is about another pole."""
     if is_rotated(file, lon):
@@ -61,8 +62,6 @@ def applies(file: File, lon: str, variables: list[str]) -> bool:
         find_mapping(file, variables),
         " ".join(file.text(v, "grid_mapping") for v in variables),
     )
-    if as_in_0_3:
-        return bool(mapping) and mapping in named
     is_true = file.text(lon, "standard_name") == "longitude"
     if mapping and mapping in named:
         if is_true:  # Regridding tools leave the mapping behind, and other tools mislabel axes.
@@ -84,8 +83,9 @@ def required_mapping(file: File, lon: str, lat: str, variables: list[str]) -> st
     )
 
 
+@replaceable
 def true_points(file: File, names: tuple[str, str], variables: list[str], points: LonLat) -> LonLat:
     """Points in the coordinates that these variables use, which may be rotated."""
-    if as_in_0_3 or not is_rotated(file, names[0]):
+    if not is_rotated(file, names[0]):
         return points
     return unrotated(file, required_mapping(file, *names, variables), *points)

@@ -5,11 +5,11 @@ import re
 import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat
 from gridlink.grids.polygons import EARTH_RADIUS
+from gridlink.grids.readings import replaceable
 
 _POLE_ROUNDING = 1e-3
 """Degrees by which a rounded latitude may pass a pole."""
@@ -25,16 +25,21 @@ def spelling(file: File, name: str) -> str:
     return re.sub(r"[^a-z0-9°]", "", file.text(name, "units").lower().replace("²", "2"))
 
 
+@replaceable
+def refuse_west_and_south(file: File, name: str) -> None:
+    if re.fullmatch(r"deg(rees?)?(w|west|south)|degreess", spelling(file, name)):
+        raise file.error(
+            f'"{name}" is in "{file.text(name, "units")}". Convert it to degrees east or north.'
+        )
+
+
 def angle_units(file: File, options: Options, *names: str) -> str:
     """Degrees or radians, from the first of the variables to say; empty if none does."""
     if options.units:
         return options.units
     for name in names:
         units = spelling(file, name)
-        if re.fullmatch(r"deg(rees?)?(w|west|south)|degreess", units) and not as_in_0_3:
-            raise file.error(
-                f'"{name}" is in "{file.text(name, "units")}". Convert it to degrees east or north.'
-            )
+        refuse_west_and_south(file, name)
         if re.match(r"(decimal|arc)?deg|°", units):
             return "degrees"
         if units.startswith("rad"):

@@ -7,7 +7,6 @@ from functools import partial
 import numpy as np
 
 from gridlink.grids.arrays import Floats, Ints
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files import nemo, rotated
 from gridlink.grids.files.coordinates import Coordinates, Survey, is_rotated, space_dimensions
@@ -15,6 +14,7 @@ from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.outline import LonLat, Outline
 from gridlink.grids.files.units import spelling
 from gridlink.grids.placement import misplacement
+from gridlink.grids.readings import replaceable
 
 
 def arranged(
@@ -82,32 +82,40 @@ def fitting_dimensions(file: File, name: str, outline: Outline, same_file: bool)
     is_named = bool(outline.dimensions) and set(outline.dimensions) <= set(sizes)
     if same_file and is_named:
         return outline.dimensions
-
-    own, shape = file.dimensions(name), file.shape(name)
-    options = [outline.dimensions] if is_named and not as_in_0_3 else []
-    options += [own[start:] for start in reversed(range(len(own)))]
-    options += [(d,) for d, n in zip(own, shape, strict=True) if n == outline.size]
-    if grids := Survey(file).grids_of(name):
-        spanned = [grid.dimensions[::way] for grid in grids for way in (1, -1)]
-        if not as_in_0_3:
-            options = sorted(spanned, key=lambda dimensions: dimensions != outline.dimensions)
-        elif len(grids) == 1:
-            options = spanned
     wanted = [n for n in outline.shape if n != 1]
-    for dimensions in options:
+    for dimensions in candidates(file, name, outline):
         found = [sizes[d] for d in dimensions if sizes[d] != 1]
         is_flat = 1 in (len(found), len(wanted)) and math.prod(found) == outline.size
         if found == wanted or is_flat:
             return dimensions
-    raise file.error(f'"{name}" has shape {shape}, but the grid has shape {outline.shape}.')
+    raise file.error(
+        f'"{name}" has shape {file.shape(name)}, but the grid has shape {outline.shape}.'
+    )
 
 
+@replaceable
+def candidates(file: File, name: str, outline: Outline) -> list[tuple[str, ...]]:
+    """The dimensions that may be the grid's, with the likeliest first."""
+    if grids := Survey(file).grids_of(name):
+        spanned = [grid.dimensions[::way] for grid in grids for way in (1, -1)]
+        return sorted(spanned, key=lambda dimensions: dimensions != outline.dimensions)
+    is_named = bool(outline.dimensions) and set(outline.dimensions) <= set(file.dimensions(name))
+    return [outline.dimensions] * is_named + by_position(file, name, outline)
+
+
+def by_position(file: File, name: str, outline: Outline) -> list[tuple[str, ...]]:
+    own = file.dimensions(name)
+    flat = [(d,) for d, n in zip(own, file.shape(name), strict=True) if n == outline.size]
+    return [*(own[start:] for start in reversed(range(len(own)))), *flat]
+
+
+@replaceable
 def check_place(
     file: File, name: str, dimensions: tuple[str, ...], outline: Outline, same_file: bool
 ) -> None:
     """Refuse values whose own coordinates say that they are flipped, shifted or from elsewhere."""
     says_where = file.text(name, "coordinates") or nemo.point_of(file, name)
-    if as_in_0_3 or (same_file and dimensions == outline.dimensions and not says_where):
+    if same_file and dimensions == outline.dimensions and not says_where:
         return
     grids = [g for g in Survey(file).grids_of(name) if set(g.dimensions) == set(dimensions)]
     places = [found for grid in grids if (found := points_of(file, name, grid, dimensions))]

@@ -14,7 +14,7 @@ from gridlink.config.cuts import own_program
 from gridlink.config.edits import changes_values, edited, needs_more, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
-from gridlink.launch.redecompose import earlier_carryovers, earlier_plans, last_edit, refusals
+from gridlink.launch.redecompose import earlier_plans, last_edit, refusals
 from gridlink.launch.redecompose.carryover import (
     bequeath,
     fill_unread_cuts,
@@ -34,6 +34,7 @@ from gridlink.launch.redecompose.progress import (
     restart_time,
 )
 from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.redecompose.upgrade import earlier_carryovers
 from gridlink.util.durable import sync_folder
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
 from gridlink.wire.folder import RunFolder

@@ -91,12 +91,12 @@ def has_store(folder: RunFolder) -> bool:
 
 def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
     """Raises `ConfigError` if an earlier release has left saved steps that no plan can serve."""
-    if folder.inheritance_dir.exists() or folder.manifest().left_by_0_4:
-        from gridlink.launch.redecompose.earlier_carryovers import refuse_lacking_cells
+    if folder.inheritance_dir.exists() or folder.manifest().unnoted:
+        from gridlink.launch.redecompose.upgrade.earlier_carryovers import refuse_lacking_cells
 
         refuse_lacking_cells(run, folder)
-    if folder.manifest().left_by_0_4 or folder.manifest().format < FORMAT:
-        from gridlink.launch.redecompose.half_planned import refuse_half_planned
+    if folder.manifest().unnoted or folder.manifest().format < FORMAT:
+        from gridlink.launch.redecompose.upgrade.half_planned import refuse_half_planned
 
         refuse_half_planned(run, folder)
 

@@ -197,7 +197,7 @@ def _unread(stored_run: StoredRun, coupling: Coupling, sourced: bool = False) ->
     has_begun = any(made) or any(member.time for member in members.values()) or not members
 
     def place(unread: int, early: int) -> int:
-        # 0.4.0 noted none of these reads, and an edit may have added the file.
+        # An old shard has no note of these reads, and an edit may have added the file.
         if whole.input.initial and unread == whole.first and (early or not has_begun):
             return next((t for t in whole.initial_reads if t >= early), unread)
         return unread

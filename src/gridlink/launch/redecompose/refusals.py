@@ -159,7 +159,7 @@ def refuse_untraced(stored_run: StoredRun, run: RunSpec) -> None:
 
 
 def refuse_unknown_loss(stored_run: StoredRun, run: RunSpec) -> None:
-    """An edit begins past the puts that a power cut took, and 0.4.0 kept no list of them.
+    """An edit begins past the puts that a power cut took, and an old shard has no list of them.
 
     All that is known is that no consumer has read a put which had to wait for its checkpoint.
     """

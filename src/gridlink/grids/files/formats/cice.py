@@ -5,7 +5,6 @@ import re
 import numpy as np
 
 from gridlink.grids.arrays import Bools
-from gridlink.grids.earlier_release import as_in_0_3, as_in_0_4
 from gridlink.grids.files.corners import known_points, to_degrees
 from gridlink.grids.files.halo import surrounded
 from gridlink.grids.files.masks import implied_mask
@@ -14,6 +13,7 @@ from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline, quadrilaterals, table_shape
 from gridlink.grids.files.units import read_degrees, steradians
 from gridlink.grids.files.values import arranged
+from gridlink.grids.readings import replaceable
 
 OPTIONS = ("lon", "lat")
 
@@ -21,32 +21,38 @@ _GEOMETRY = r"[tune](lon|long|lat|area)|h[tune][nesw]?|d[xy][tune]|anglet?|km[tu
 """The names of what a grid file holds. Anything else on its cells is data."""
 
 
+@replaceable
 def recognises(file: File) -> bool:
     """Their history files have the same variables, but are CF, with data at U points too.
 
     One that has lost its time dimension is known by its data, unless `kmt` makes it a whole grid.
     """
-    if as_in_0_3 or not (_named(file, "ulon", "ulong") and _named(file, "ulat")):
+    is_whole = named(file, "kmt") or not _data_among(_described(file))
+    return holds_a_grid(file) and bool(is_whole)
+
+
+@replaceable
+def holds_a_grid(file: File) -> bool:
+    if not (named(file, "ulon", "ulong") and named(file, "ulat")):
         return False
     has_records = any(file.is_time(d) for name in file.names for d in file.dimensions(name))
-    described = [name for name in file.names if file.text(name, "coordinates")]
-    is_grid = _named(file, "htn") and (
-        as_in_0_4 or _named(file, "kmt") or not _data_among(described)
-    )
-    return not has_records and (not described or bool(is_grid))
+    return not has_records and bool(named(file, "htn") or not _described(file))
+
+
+def _described(file: File) -> list[str]:
+    return [name for name in file.names if file.text(name, "coordinates")]
 
 
 def settles(file: File, options: Options) -> bool:
     """For a history file that is unclear as CF: whether it holds a whole grid, of known mask."""
     if options.format or options.variable or options.grid or options.lon:
         return False
-    with as_in_0_4():
-        return recognises(file) and (not options.own_mask or bool(_named(file, "tmask")))
+    return holds_a_grid(file) and (not options.own_mask or bool(named(file, "tmask")))
 
 
 def read(file: File, options: Options) -> Outline:
-    corners = _named(file, "ulon", "ulong"), _named(file, "ulat")
-    centres = _named(file, "tlon", "tlong"), _named(file, "tlat")
+    corners = named(file, "ulon", "ulong"), named(file, "ulat")
+    centres = named(file, "tlon", "tlong"), named(file, "tlat")
     if not all(corners) or (options.lon and (options.lon, options.lat) not in (corners, centres)):
         raise file.error('the cells of a CICE or POP grid are given by "ulon" and "ulat" alone.')
     shape = table_shape(file, corners[0])
@@ -58,20 +64,19 @@ def read(file: File, options: Options) -> Outline:
     x[1:, 1:], y[1:, 1:] = lon, lat
     outline = Outline(shape, corners=(quadrilaterals(x), quadrilaterals(y)))
     outline.dimensions = file.dimensions(corners[0])
-    outline.at_corners = (_named(file, "angle"), _named(file, "kmu"), _named(file, "uarea"))
+    outline.at_corners = (named(file, "angle"), named(file, "kmu"), named(file, "uarea"))
     if all(centres):
         outline.centres, _ = read_degrees(file, options, *centres, units)
     if options.own_mask:
-        outline.mask = _mask(file, outline.dimensions)
-    if options.own_area and (area := _named(file, "tarea")):
+        outline.mask = own_mask(file, outline.dimensions)
+    if options.own_area and (area := named(file, "tarea")):
         outline.area = steradians(file, options, area, arranged(file, area, outline.dimensions))
     return outline
 
 
-def _mask(file: File, dimensions: tuple[str, ...]) -> Bools | None:
-    if as_in_0_4 and not _named(file, "kmt"):
-        return None
-    if name := _named(file, "kmt") or _named(file, "tmask"):
+@replaceable
+def own_mask(file: File, dimensions: tuple[str, ...]) -> Bools | None:
+    if name := named(file, "kmt") or named(file, "tmask"):
         return np.greater(arranged(file, name, dimensions), 0)
     on_cells = [
         n for n in file.names if file.dimensions(n)[-2:] == dimensions and file.is_numeric(n)
@@ -83,6 +88,6 @@ def _data_among(names: list[str]) -> list[str]:
     return [name for name in names if not re.fullmatch(_GEOMETRY, name.lower())]
 
 
-def _named(file: File, *names: str) -> str:
+def named(file: File, *names: str) -> str:
     """POP writes its names in capitals."""
     return next((name for name in file.names if name.lower() in names), "")

@@ -4,7 +4,6 @@ import math
 
 import numpy as np
 
-from gridlink.grids.earlier_release import as_in_0_3
 from gridlink.grids.files import dual, rotated
 from gridlink.grids.files.coordinates import Survey
 from gridlink.grids.files.formats.cf import own_area
@@ -13,6 +12,7 @@ from gridlink.grids.files.netcdf import File, listing
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline, connect, table_shape
 from gridlink.grids.files.units import read_degrees
+from gridlink.grids.readings import replaceable
 
 OPTIONS = ("grid", "variable", "lon", "lat", "location")
 
@@ -62,7 +62,7 @@ def read(file: File, options: Options) -> Outline:
         ]
         for location, spanned in dimension.items()
     }
-    location = _location(file, options, mesh, data)
+    location = location_of(file, options, mesh, data)
     on_mesh = [variable for variable in data[location] if file.text(variable, "mesh")]
     if location == "node":
         is_whole = np.isfinite(corners[0]).any(axis=1, keepdims=True)
@@ -91,10 +91,9 @@ def _describes(file: File, mesh: str, variable: str, nodes: tuple[str, str]) -> 
     return variable in (*nodes, *parts) or bool(file.text(variable, "cf_role"))
 
 
-def _location(file: File, options: Options, mesh: str, data: dict[str, list[str]]) -> str:
+@replaceable
+def location_of(file: File, options: Options, mesh: str, data: dict[str, list[str]]) -> str:
     """Whether the model's values are on the faces or the nodes."""
-    if as_in_0_3:
-        return "face"
     if options.variable:
         held = [location for location in data if data[location]]
         if not held or options.location not in (None, held[0]):

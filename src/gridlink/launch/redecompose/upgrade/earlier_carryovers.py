@@ -143,9 +143,7 @@ def _was_taken_unplanned(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Whether the producer joined after an edit of 0.4.0, and that release then made no plan."""
     view = stored_run.view
     consumer, producer = view.components[coupling.consumer], view.components[coupling.producer]
-    if not (
-        consumer.was_edited_earlier(coupling.name) and stored_run.folder.manifest().left_by_0_4
-    ):
+    if not (consumer.was_edited_earlier(coupling.name) and stored_run.folder.manifest().unnoted):
         return False
     if producer.registration != "sealed":
         return False

@@ -1,14 +1,14 @@
-"""A run or recording keeps its first grids, which an earlier release may have made."""
+"""The grids that a component first joined with, and so must again."""
 
-import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from functools import cache, partial
 from typing import NamedTuple
 
 from gridlink.client import admin
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.spec import ComponentSpec
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, GridlinkError
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
@@ -16,16 +16,53 @@ from gridlink.plan.registration import Registration, as_owned
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, RankCarryover, load
 from gridlink.wire.folder import RunFolder
 
-log = logging.getLogger(__name__)
 Grids = Mapping[str, Grid]
+Tell = Callable[[str, int, Grids, Grids], None]
+"""Warns a component's rank, given its grids and those that it has joined with in their place."""
 
 
-def kept_grids(folder: RunFolder, component: str, rank: int, grids: Grids) -> Grids:
-    """Each as the run has it, for a component that needs to know before it joins."""
-    if not (grids and folder.manifest().begun_by_0_3):
-        return grids
-    kept = as_begun(grids, stored_digests(folder, component).__contains__)
-    tell(component, rank, grids, kept)
+def stored_forms(
+    folder: RunFolder, component: str, given: Grids, is_sound: Callable[[], bool]
+) -> Iterator[tuple[Grids, Tell]]:
+    """What else to join with, for a rank that was refused. Its own mistakes need no broker."""
+    from gridlink.upgrade.grids import readings
+
+    digests = cache(partial(stored_digests, folder, component))
+    is_whole = any(grid.has_copies for grid in given.values()) and has_joined(folder, component)
+    for reading in readings(folder.manifest().has_unchecked_grids):
+        if (kept := reading.as_begun(given, lambda each: each in digests(), is_whole)) != given:
+            yield kept, reading.tell
+    if given and is_sound() and (kept := _with_stored_bits(folder, component, given)) != given:
+        yield kept, lambda *_: None
+
+
+def _with_stored_bits(folder: RunFolder, component: str, given: Grids) -> Grids:
+    """A model that computes its geometry gets other last bits on another kind of processor."""
+    kept = dict(given)
+    with suppress(GridlinkError):
+        digests = stored_grids(folder, component)
+        names = digests.keys() & given.keys()
+        doubted = [n for n in names if given[n].held is not None or {given[n].digest} != digests[n]]
+        cells = stored_cells(folder, component) if doubted else {}
+        for name in cells.keys() & doubted:
+            kept[name] = given[name].with_bits_of(cells[name], min(digests[name])) or given[name]
+    return kept
+
+
+def kept_grids(folder: RunFolder, component: str, rank: int, given: Grids) -> Grids:
+    """Each as the run has it, for a component that must know before it joins."""
+    unchecked = folder.manifest().has_unchecked_grids
+    if not any(unchecked or (g.read_from and not g.is_rectilinear) for g in given.values()):
+        return given
+    from gridlink.upgrade.grids import BY_THE_PROCESSOR, UNCHECKED
+
+    digests, kept = stored_digests(folder, component), dict(given)
+    for reading in [UNCHECKED] * unchecked + [BY_THE_PROCESSOR] if digests else ():
+        others = {name: g for name, g in kept.items() if g.refusal or g.digest not in digests}
+        kept |= reading.as_begun(others, digests.__contains__, has_joined=False)
+        reading.tell(component, rank, others, kept)
+    if refusal := max(each.refusal for each in kept.values()):
+        raise ConfigError(refusal)
     return kept
 
 
@@ -110,34 +147,3 @@ def carried_steps(folder: RunFolder, component: str) -> CarriedSteps:
         for key, feed in stream.feeds.items():
             steps.whole_from[key] = max(feed.floor, feed.whole_from)
     return steps
-
-
-def changed_since_0_4(grids: Grids) -> bool:
-    with suppress(ConfigError):
-        return any(g.earlier("0.4.0").differs_from(g) or g.refusal for g in grids.values())
-    return False
-
-
-def as_begun(grids: Grids, is_stored: Callable[[str], bool], release: str = "0.3.0") -> Grids:
-    """Raises the refusal of a grid that the run was not begun on."""
-    kept = dict(grids)
-    for name, grid in grids.items():
-        with suppress(ConfigError):
-            earlier = grid.earlier(release)
-            if (grid.refusal or earlier.differs_from(grid)) and is_stored(earlier.digest):
-                kept[name] = earlier
-        if kept[name].refusal:
-            raise ConfigError(grid.refusal)
-    return kept
-
-
-def tell(component: str, rank: int, given: Grids, kept: Grids, release: str = "0.3.0") -> None:
-    changed = [grid for name, grid in given.items() if kept[name] is not grid]
-    if any(rank == 0 or grid.held is not None for grid in changed):
-        refusal = max(grid.refusal for grid in changed)
-        log.warning(
-            "%s goes on with its grid as Gridlink %s made it. A new run would %s",
-            component,
-            release,
-            f"refuse it: {refusal}" if refusal else "correct its cells, angles or mask.",
-        )

@@ -97,7 +97,7 @@ def _repeats_a_read(stored_run: StoredRun, coupling: Coupling) -> bool:
 def _may_differ(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Of earlier weights, only those that 0.5.0 computed from the cells can be made again."""
     record, manifest = stored_run.view.components[coupling.consumer], stored_run.folder.manifest()
-    if coupling.input.weights or manifest.left_by_0_4 or record.was_edited_earlier(coupling.name):
+    if coupling.input.weights or manifest.unnoted or record.was_edited_earlier(coupling.name):
         return True
     ends = (coupling.producer, coupling.output.grid), (coupling.consumer, coupling.input.grid)
     sources, targets = (

@@ -1,0 +1,1 @@
+"""What earlier releases left of an edit. Only a whole stopped run shows that."""
