@@ -34,6 +34,7 @@ lint: .venv/installed-for-tests
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+	$(BIN)/python -m tests.release_names
 
 bench: .venv/installed
 	$(BIN)/python -m benchmarks.exchange $(ARGS)

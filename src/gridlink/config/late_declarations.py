@@ -78,7 +78,7 @@ def declarations(coupling: Coupling) -> set[object]:
 
 
 def _settled(old: GridSource, new: GridSource) -> GridSource:
-    """With the options that settle what 0.3.0 guessed. `join` still holds it to the same cells."""
+    """With the options that settle what was once guessed. `join` still requires the same cells."""
     options = {k: v for k, v in new.options.items() if k in ("location", "format")} | old.options
     if options.get("angle") is True and "angle" not in new.options:
         del options["angle"]

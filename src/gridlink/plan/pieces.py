@@ -150,7 +150,7 @@ def fold(
 
 
 def _begun_together(vectors: Sequence[tuple[int, int]], total: Buffer) -> list[tuple[int, int]]:
-    """Gridlink 0.4.0 kept no note of a gain, so only the total can show that they began apart.
+    """An old run has no note of a gain, so only the total can show that they began apart.
 
     Planes of a total share a mask only if they did at every put. Equal counts do not show that.
     """

@@ -29,7 +29,7 @@ def _without_notes(schedule: ShardSchedule) -> bytes:
 
 
 def moves_edges(coupling: Coupling, source: Cells, target: Cells) -> bool:
-    """Whether today's weights differ from those of the edges as given, which 0.5.0 went by."""
+    """Whether today's weights differ from those of the edges as given, as in revision 2."""
     for group in () if coupling.input.weights else field_groups(coupling):
         ring = closed(target, target) if group.extensive else target
         given = weights(group.method, source, target, not group.extensive, rounding=0)

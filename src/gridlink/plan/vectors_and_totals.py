@@ -89,7 +89,7 @@ def todays_revision() -> int:
 def plan_name(coupling: Coupling, revision: int = 0) -> str:
     """What a plan is stored as, by default today's. It lists the revisions, from its own back to 2.
 
-    0.5.0 may have to finish a read, and would take a plan without "w2" for one of 0.4.0.
+    An earlier release may have to finish a read, and looks for its own revision in the name.
     """
     revision, name = revision or _REVISION, _with_meanings(coupling)
     return name + "".join(f"/w{each}" for each in range(revision, 1, -1))

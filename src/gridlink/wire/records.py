@@ -222,7 +222,7 @@ class Changeover(Struct, frozen=True, kw_only=True):
     whole_from: int = 0
     """Earlier reads may have cells that an edit filled in, without a note."""
     verdict: str = "open"
-    """Only `upgrade.weights` reads it, and 0.5.0 if that has to finish a read."""
+    """Only `upgrade.weights` reads it, and an earlier release that has to finish a read."""
 
     def impasse_in(self, fence: int) -> str:
         return self.impasse[1] if self.impasse and self.impasse[0] == fence else ""
@@ -268,7 +268,7 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     history: int = 0
     supervision: Supervision | None = None
     excused: dict[str, str] | None = None
-    """The inputs whose totals 0.4.0 had planned before an edit, with their map files' names."""
+    """The inputs whose totals had plans of revision 1 before an edit, with their map files."""
     revision: int = 0
     """Of the weights, when it was sealed. None of its inputs was planned before that."""
     weights: dict[str, Changeover] = {}
@@ -282,7 +282,7 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
         return self.weights.get(input, Changeover())
 
     def was_edited_earlier(self, input: str) -> bool:
-        """Whether it was 0.4.0 that last carried the input's steps over."""
+        """Whether the input's steps were last carried over for weights of revision 1."""
         return self.excused is None and input in self.whole_from
 
     def supervised(self, run: RunRecord) -> Supervision | None:

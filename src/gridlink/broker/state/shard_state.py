@@ -55,7 +55,7 @@ class ShardState(Struct):
     recovered_in: int = -1
     """How many it had heeded when it last came from a disk that may have lacked puts."""
     syncs_reads: bool = False
-    """Whether its cursors are on both disks before they are answered. Not so before 0.5.0."""
+    """Whether its cursors are on both disks before they are answered. Older files say no."""
     lost: LostPuts = {}
     """The puts that a power cut has taken, and that have not been made again."""
     untraced: Literal["", "untold", "told", "unkept"] = ""

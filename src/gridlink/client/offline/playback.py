@@ -95,7 +95,7 @@ class Playback:
             )
         self._counts_all = read_label(root).format > 1
         counted, self._counted = of_counted(coupling), None
-        if counted and (root / counted.name).exists():  # 0.4.0 counted by the fractions.
+        if counted and (root / counted.name).exists():  # Otherwise the fractions count.
             self._counted = Playback(root, counted, share, rank)
 
     def has(self, t: int) -> bool:

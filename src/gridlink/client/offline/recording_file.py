@@ -267,7 +267,7 @@ class Track(RecordingFile):
         return [(track, equal | (unmasked & ~equalled)) for track, equal, unmasked in found]
 
     def sourceless(self) -> Bools | None:
-        """For each cell, if that was noted. 0.4.0 did not."""
+        """For each cell, unless the recording is too old to have noted that."""
         try:
             bits = np.frombuffer(self.path.with_suffix(".sourceless").read_bytes(), np.uint8)
         except FileNotFoundError:
@@ -320,7 +320,7 @@ class CountedTrack(Track):
 def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells | None:
     """A rank that knows only its own cells learns from the others' which of them are copies.
 
-    None if it would need corners that were not recorded, as none were by 0.4.0.
+    None if it would need corners that the recording lacks, as old ones do.
     """
     if not (share.partial and coupling.input.budget):
         return share
