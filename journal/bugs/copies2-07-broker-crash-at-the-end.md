@@ -23,3 +23,5 @@ the end of every run that has lost a machine with no ranks. The error says that 
 **A second fix.** Only a machine that is frozen or cut off cannot know. If just its broker is slow to return, the supervisor can ask. Once
 its broker has died, it now keeps [a question about the end](tools6-04-spare-exits-with-0.md) waiting with the seeds. The test is
 `test_a_machine_whose_broker_is_slow_to_start_again`, in `tests/launch/test_hearing_of_the_end.py`.
+
+**A third.** Every machine now leaves that question once its ranks have finished, so a frozen one finds the answer when it wakes.

@@ -9,4 +9,7 @@ With `--share`, the others wait for `timeouts.stalled` and fail. 0.5.0 does the 
 
 **Cause.** `srun` ends a step of which one task cannot start. A `--share` spare replaces only a broker that the coordinator has known.
 
-**Still open.** The expected failure is in `tests/known_issues/test_slurm.py`.
+**Fix.** Under Slurm, the nodes on which the first step cannot start are left out, and each costs a spare. A `--share` spare takes a share that nobody has
+claimed for `timeouts.lost`, and the machine is refused if it then comes.
+
+**Tests.** `tests/launch/test_slurm_losses.py` and `test_lost_shares.py`.

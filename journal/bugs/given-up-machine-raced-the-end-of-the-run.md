@@ -18,7 +18,7 @@ With a model that takes seconds to exit after its close, that was common. No dat
 
 **Test.** The same one, with either word held back. Both cases failed without the fix.
 
-**Still open: `core14/05`.** An independent tester (a model) who tried this fix found that the run still ends as failed if its last rank is on a drained
+**Later: `core14/05`.** An independent tester (a model) who tried this fix found that the run still ends as failed if its last rank is on a drained
 machine, and exits over `lost` after its close. That machine then asks the departed seeds for minutes. With its broker gone, the seeds hear nothing of its
-supervisor, and cannot tell it from a dead one. No data is lost. No fix was tried: it needs a heartbeat from supervisors.
-`tests/known_issues/test_shares.py` shows it.
+supervisor, and cannot tell it from a dead one. No data is lost. It now sends [signs of life](../lost-nodes.md#a-machine-with-no-broker).
+The test is in `tests/launch/test_lost_shares.py`.

@@ -15,7 +15,5 @@ refusal, since it may be another run's disk, so the next `up` names it.
 
 **Test.** `test_the_run_goes_on_without_a_broker_that_cannot_start` in `tests/launch/test_run_needs_evidence.py`.
 
-**Elsewhere.** Under Slurm and `--share`, such a broker's machine counts as lost. Under Slurm, the first node's ends the job.
-That was read again, and kept. The first node's broker is the job's only seed, so no checkpoint or failover is possible without
-it. Any other's machine goes to a spare, or the job stops for the next. Each ends loudly, and loses nothing.
-`tests/known_issues/test_slurm.py` shows the first node's case. A fix needs a second seed, or a seed that can run without a disk.
+**Elsewhere.** Under Slurm and `--share`, such a broker's machine counts as lost. Under Slurm, the first node's broker is the job's only seed.
+If it cannot start, a broker of a new name takes over as the seed, and the damaged disk stays as it is. The test is in `tests/launch/test_slurm_losses.py`.

@@ -1,0 +1,62 @@
+# Jobs that lose more than one spare covers
+
+## The problem
+
+One lost node cost 5 s. Losses that are as ordinary on 1,000 nodes cost minutes, or the chain of jobs. These were measured on simulated
+Slurm nodes, with all settings at their defaults.
+
+| Lost | Before | Cause |
+| --- | --- | --- |
+| A node with ranks of every component, one of which has no checkpoints | Idle for 395 s | The supervisor heard of a loss only when a spare was offered or a step ended. Each `srun` waits for its dead node |
+| Both holders of a shard | Silent for 389 s, then status 1 | Neither name was offered to a spare. Later, every join raised `DataLost` |
+| More nodes than spares | A new wait in the queue | Ranks could move only to a free node |
+| The first node | Idle for 438 s | Nothing else in the job watched it |
+
+## Who notices
+
+The supervisor now asks the coordinator which brokers are absent, for how long, and whether a shard needs them. The answer takes no survey.
+`launch/slurm/losses.py` makes every decision from it. Under `--share`, a supervisor asks only before it restarts a rank, so a thousand machines
+do not poll one coordinator. Those commands still exit with 1 for a lost machine, as the manual of 0.5.0 says.
+
+## Both holders
+
+| Option | Verdict |
+| --- | --- |
+| Replace both after a timeout | Unsafe. One may only be cut off, with the last copy. `both_lost.m` shows it, as `replace_the_silent` |
+| Wait for Slurm to give the nodes up | Safe, but takes 300 s |
+| Replace a broker once its lock is free, on its own disk | Chosen. A broker holds its lock for as long as it can use that disk |
+
+The rollback is a new generation, so the ranks and the lost shards see a power cut, and no new recovery was written. The other shards keep their
+memory. A replay is compared with the digests on the lost holders' disks. If the file server keeps a dead node's locks for longer than
+`timeouts.lost`, the job exits with 75 instead.
+
+Killing random pairs under load (`tests.chaos.supervised --pairs`) found two faults within six blows. Two losses at one step passed for a
+model that always crashes there. And a change of types for monthly periods had made a digest file with lost steps unreadable.
+
+A wrong guess: a simulated test of the differing replay failed, and looked like a hole in the rule. That simulator kept no digest files. The
+test now uses real brokers.
+
+## More nodes than spares
+
+The lost node's ranks go to the emptiest node whose memory holds both. Each node notes its peak in the run's folder, since a dead node cannot be
+asked. Doubling up slows every step of the job, so it waits until the node is known to be dead, or for `timeouts.lost`. Ranks with GPUs do not
+double up.
+
+## The first node
+
+A standby supervisor was rejected. Slurm runs the batch script on the first node, and ends or requeues the job when it gives that node up, even
+under `--no-kill`. A standby could therefore run only until `SlurmdTimeout`, 300 s by default. Nor could it run the rest of the script, which
+submits the next job.
+
+So the other nodes knock at the first, about once a second between them, and requeue the job. A node that is cut off would see the same silence.
+It therefore also asks the supervisor by a file, and acts only if that goes unanswered for `timeouts.lost`, or the supervisor's lock is free.
+
+## Failure domains
+
+A broker's card names its domain, and the placer treats a domain as it treats a machine. If only one domain is left, two of its machines have to
+do. A switch with over two thirds of the nodes is no domain by default, since each other node would then hold more than two far copies.
+
+## A machine with no broker
+
+A drained machine's supervisor repeats its question about the run's end six times in `timeouts.lost`, which the coordinator takes as a sign of
+life. Every machine leaves that question with the seeds once its ranks have finished, so the answer waits in its socket even if it is frozen.
