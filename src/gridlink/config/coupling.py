@@ -1,5 +1,6 @@
 """An input joined to the output that feeds it, and the arithmetic of their times."""
 
+from bisect import bisect
 from collections.abc import Iterable, Mapping
 
 from msgspec import UNSET, Struct, UnsetType
@@ -125,7 +126,7 @@ class Coupling(Struct, frozen=True):
 
     def at(self, t: int) -> "Coupling":
         """With the fields that the read at `t` has."""
-        return self.beginning_at(self.window(t)[0])
+        return self.beginning_at(self.puts_in(t)[0])
 
     def beginning_at(self, s: int) -> "Coupling":
         version = version_at(self.input, s)
@@ -163,6 +164,18 @@ class Coupling(Struct, frozen=True):
             return last, last
         return t - spec.every - spec.lag + self.output.every, last
 
+    def puts_in(self, t: int) -> tuple[int, int]:
+        """Its window, unless an edit has given the read the steps of another."""
+        for read, first, last in self.input.windows or ():
+            if read == t:
+                return first, last
+        return self.window(t)
+
+    def seam_of(self, t: int) -> int:
+        """Counted from 1. It is 0 if the read's puts all had today's mask."""
+        seams = self.input.seams or ()
+        return (bisect(seams, t) + 1) % (len(seams) + 1)
+
     def stands_for(self, first: int, last: int) -> tuple[int, int]:
         """The time that these puts, and those between them, stand for.
 
@@ -191,7 +204,7 @@ class Coupling(Struct, frozen=True):
 
     def steps_through(self, s: int) -> int:
         """Those of a window's total as far as the put at `s`."""
-        first, last = self.window(self.round_up(s + self.input.lag))
+        first, last = self.puts_in(self.round_up(s + self.input.lag))
         puts = due_times(self.output.every, first, s + 1)
         return self.steps if s == last else sum(self.steps_of(puts)) or len(puts)
 
@@ -252,6 +265,10 @@ class MergedCoupling(Coupling, frozen=True, kw_only=True):
 
     def window(self, t: int) -> tuple[int, int]:
         return min([part.window(t)[0] for part in self.parts.values()]), t - self.input.lag
+
+    def puts_in(self, t: int) -> tuple[int, int]:
+        firsts, lasts = zip(*[part.puts_in(t) for part in self.parts.values()], strict=True)
+        return min(firsts), max(lasts)
 
     def each_part(self) -> list[Coupling]:
         return list(self.parts.values())

@@ -13,16 +13,30 @@ def in_history(run: RunSpec, rewinds: Sequence[int]) -> RunSpec:
     """The stored run, as the rewinds that it has yet to heed leave it."""
     if not (unheeded := rewinds[run.history or 0 :]):
         return run
-    components = {}
+    components, cut = {}, min(unheeded)
     for name, spec in run.components.items():
         wholes = inputs_of(run.components, name).values()
-        reads = {p.name: _at_cut(p.input, w, min(unheeded)) for w in wholes for p in w.each_part()}
+        reads = {p.name: _at_cut(p, w, cut) for w in wholes for p in w.each_part()}
         components[name] = replace(spec, inputs=spec.inputs | reads)
-    return replace(run, components=components, history=len(rewinds))
+    earlier = (replace(e, cuts=tuple(t for t in e.cuts if t <= cut)) for e in run.earlier or ())
+    return replace(
+        run,
+        components=components,
+        history=len(rewinds),
+        edited_at=run.edited_at and min(run.edited_at, cut),
+        earlier=tuple(earlier) or UNSET,
+    )
 
 
-def _at_cut(read: InputSpec, whole: Coupling, cut: int) -> InputSpec:
+def _at_cut(part: Coupling, whole: Coupling, cut: int) -> InputSpec:
+    read = part.input
     versions = tuple(replace(each, until=min(each.until, cut)) for each in read.versions or ())
     first = whole.round_up(whole.soonest_read(cut))
-    first_read = read.first_read and min(read.first_read, first)
-    return replace(read, versions=versions or UNSET, first_read=first_read)
+    unsaved = part.round_up(part.soonest_read(cut))
+    return replace(
+        read,
+        versions=versions or UNSET,
+        first_read=read.first_read and min(read.first_read, first),
+        windows=tuple(each for each in read.windows or () if each[0] < unsaved) or UNSET,
+        seams=tuple(min(end, unsaved) for end in read.seams or ()) or UNSET,
+    )

@@ -150,11 +150,18 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     merge_lag: Interval | UnsetType = UNSET
     """And the least of their lags."""
     first_read: Duration | UnsetType = UNSET
-    """If an edit added the input."""
+    """If an edit added the input, or changed its times."""
     versions: tuple[Version, ...] | UnsetType = UNSET
     """The oldest first."""
     original: "InputSpec | UnsetType" = UNSET
     """If it has been edited: what it first was, by which its archive is known."""
+    windows: tuple[tuple[Duration, Duration, Duration], ...] | UnsetType = UNSET
+    """The reads that an edit of periods or lags left with other puts: each, its first and last."""
+    seams: tuple[Duration, ...] | UnsetType = UNSET
+    """A *seam* is a run of reads whose puts had the same earlier masks, and has its own plan.
+
+    These are the reads before which each ends.
+    """
 
     def fill_of(self, name: str) -> Fill:
         own = self.fields[name].fill
@@ -223,6 +230,14 @@ class ComponentSpec(Struct, frozen=True, kw_only=True):
         return self.checkpoint_every != 0 and self.replay == "together"
 
 
+class EarlierState(Struct, frozen=True):
+    """The run as it stood before an edit, which its folder keeps."""
+
+    number: Duration
+    """The `edits` that it had had."""
+    cuts: tuple[Duration, ...]
+
+
 class RunSpec(Struct, frozen=True, kw_only=True):
     components: dict[str, ComponentSpec]
     name: str = "run"
@@ -246,6 +261,11 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     """How often its steps were carried over, by a release that counts."""
     carryovers: dict[str, str] | UnsetType = UNSET
     """By component, the digest of what the last edit left to its ranks."""
+    edited_at: Duration | UnsetType = UNSET
+    """The cuts before this time are only in the `earlier` states."""
+    earlier: tuple[EarlierState, ...] | UnsetType = UNSET
+    remasked: Duration | UnsetType = UNSET
+    """What `edits` became at the last edit that let masks change."""
 
     @property
     def recovers_together(self) -> bool:

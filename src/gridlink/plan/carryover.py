@@ -15,7 +15,7 @@ from gridlink.config.spec import OutputSpec
 from gridlink.grids.arrays import Ints
 from gridlink.plan.field_groups import Totals, piece_order, planes_of, totals
 from gridlink.plan.pieces import fold, plane_widths
-from gridlink.regrid.blocks import Buffer, Column, assemble, columns, masks_of
+from gridlink.regrid.blocks import Buffer, Column, assemble, columns, masks_of, rows_of, steps_of
 from gridlink.regrid.preparation import rescaled
 
 
@@ -57,6 +57,12 @@ def cut_total(
     return assemble(planes, steps, mask_width=8, kinds=kinds)
 
 
+def retimed(coupling: Coupling, through: int, total: Buffer) -> Buffer:
+    """A total of other periods, as one of this coupling's as far as the put at `through`."""
+    steps = coupling.steps_through(through)
+    return total if steps_of(total) == steps else rescaled(total, steps, coupling.input.reduce)
+
+
 def _with_partners(planes: Totals) -> list[Hashable]:
     """A field may be totalled twice: alone, and only where its vector's other component is too."""
     partner = {pair[k]: planes.names[pair[1 - k]] for pair in planes.vectors for k in (0, 1)}
@@ -91,8 +97,11 @@ def fold_grafting(
     apart = [pair for pair, first in paired_from.items() if read < first]
 
     def add(total: Buffer | None, puts: Mapping[int, Buffer]) -> Buffer:
-        total = fold(coupling, total, list(puts.values()), apart, coupling.steps_of(puts))
-        if coupling.is_uneven and coupling.window(read)[1] in puts:
+        added = list(puts.values())
+        if total is not None and coupling.seam_of(read):
+            added = [_with_retired(coupling.output, piece, rows_of(total)) for piece in added]
+        total = fold(coupling, total, added, apart, coupling.steps_of(puts))
+        if coupling.window(read)[1] in puts and steps_of(total) != coupling.steps:
             return rescaled(total, coupling.steps, coupling.input.reduce)
         return total
 
@@ -107,6 +116,11 @@ def fold_grafting(
             total = cut_total(coupling, time, len(flags), parts, coupling)
     assert total is not None
     return total
+
+
+def _with_retired(output: OutputSpec, piece: Buffer, rows: int) -> Buffer:
+    own = np.arange(rows_of(piece))
+    return piece if len(own) == rows else cut_piece(output, rows, [(piece, Cut(own, own))], output)
 
 
 def _gather(

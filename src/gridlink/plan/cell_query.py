@@ -56,11 +56,15 @@ def target_cells(shares: Mapping[int, LocalCells]) -> tuple[Cells, dict[int, Int
 
 
 def query(
-    coupling: Coupling, targets: Mapping[int, Registration], producers: Mapping[str, Footprint]
+    coupling: Coupling,
+    targets: Mapping[int, Registration],
+    producers: Mapping[str, Footprint],
+    in_seam: bool = False,
 ) -> dict[str, Query]:
     """What to ask of each producer shard that has anything to offer."""
     read = coupling.input
     patches = {shard: each.grids[coupling.output.grid] for shard, each in producers.items()}
+    patches = {shard: (in_seam and patch.with_retired) or patch for shard, patch in patches.items()}
     patches = {shard: patch for shard, patch in patches.items() if patch.owned.count}
     if read.budget and BUDGET_RANK in targets:
         return _put_to(patches, Query())
@@ -68,6 +72,8 @@ def query(
     cells = Cells.versions([share.cells for share in shares])[0].unmasked()
     if not patches or not len(cells):
         return {}
+    if in_seam and read.fills_nearest:  # It may have far fewer cells than the patches show.
+        return _put_to(patches, Query())
     linked = None
     if read.weights:
         from gridlink.regrid import mapfile
@@ -126,12 +132,20 @@ def _catchment(sources: Bools, own: Cells, whole: Cells, source_diameter: float)
 class CellIndex:
     """A producer shard's owned cells on one grid, from which it answers queries."""
 
-    def __init__(self, grid: str, ranks: Mapping[int, Registration]) -> None:
-        shares = {rank: ranks[rank].grids[grid] for rank in sorted(ranks)}
-        owned = [share.cells.take(np.sort(share.piece_places)) for share in shares.values()]
-        self._sizes = sizes = {rank: len(cells) for rank, cells in zip(shares, owned, strict=True)}
-        rank = np.repeat(np.array(list(sizes), np.int32), list(sizes.values()))
-        row = np.concatenate([np.argsort(s.piece_places, kind="stable") for s in shares.values()])
+    def __init__(
+        self, grid: str, ranks: Mapping[int, Registration], key: str = "", seam: int = 0
+    ) -> None:
+        """With a `seam`, those that the coupling with this `key` has in it."""
+        owned, rows, self._sizes = [], [], dict[int, int]()
+        for number, each in sorted(ranks.items()):
+            cells = each.sources(grid, bool(seam))
+            row = np.argsort(each.rows(grid, bool(seam)), kind="stable")
+            self._sizes[number] = len(row)
+            used = (each.seams or {})[key][seam - 1][row] if seam else slice(None)
+            owned.append(cells.take(used))
+            rows.append(row[used])
+        rank = np.repeat(np.array(sorted(ranks), np.int32), list(map(len, rows)))
+        row = np.concatenate(rows)
         self._cells, order, self._fault = merge_owned(owned, rank, grid)
         self._rank, self._row = rank[order], row[order].astype(np.int32)
         self._lookups: dict[int, cover.Lookup] = {}

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
@@ -17,7 +18,7 @@ COARSE = 45
 """The rows of a footprint's cover: bins of 4°."""
 
 
-class Patch(Struct, frozen=True, array_like=True):
+class Patch(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A shard's part of one grid."""
 
     digests: tuple[str, ...]
@@ -27,6 +28,7 @@ class Patch(Struct, frozen=True, array_like=True):
     owned: Tally
     expected: Tally | None
     partial: bool
+    with_retired: "Patch | None" = None
 
 
 class Footprint(Struct, frozen=True):
@@ -44,7 +46,7 @@ def footprint(spec: ComponentSpec, ranks: Mapping[int, Registration]) -> Footpri
     registrations = [ranks[rank] for rank in sorted(ranks)]
     names = registrations[0].grids if registrations else ()
     return Footprint(
-        {name: _patch([each.grids[name] for each in registrations]) for name in names},
+        {name: _patch(registrations, name) for name in names},
         {
             name: sum(piece_size(output, each) for each in registrations)
             for name, output in spec.outputs.items()
@@ -52,10 +54,11 @@ def footprint(spec: ComponentSpec, ranks: Mapping[int, Registration]) -> Footpri
     )
 
 
-def _patch(shares: list[LocalCells]) -> Patch:
+def _patch(ranks: list[Registration], grid: str) -> Patch:
+    shares = [each.grids[grid] for each in ranks]
     digests = sorted({share.digest for share in shares})
     cells = Cells.versions([share.cells for share in shares if share.digest == digests[0]])[0]
-    return Patch(
+    patch = Patch(
         tuple(digests[:2]),
         squeeze(cells.cover(COARSE)),
         cells.diameter(),
@@ -63,6 +66,17 @@ def _patch(shares: list[LocalCells]) -> Patch:
         next((share.expected for share in shares if share.expected is not None), None),
         any(share.partial for share in shares),
     )
+    retired = [each.retired[grid] for each in ranks if each.retired and grid in each.retired]
+    if not retired or len(digests) > 1:
+        return patch
+    more = Cells.merge(retired)
+    wider = replace(
+        patch,
+        cover=squeeze(expand(patch.cover) | more.cover(COARSE)),
+        diameter=max(patch.diameter, more.diameter()),
+        owned=patch.owned + Tally.of(more.index),
+    )
+    return replace(patch, with_retired=wider)
 
 
 def is_sound(spec: ComponentSpec, footprints: Sequence[Footprint]) -> bool:
@@ -160,7 +174,7 @@ def may_need(coupling: Coupling, producer: Footprint, consumer: Footprint) -> bo
     if reaches_anywhere(coupling):
         return True
     source, target = producer.grids[coupling.output.grid], consumer.grids[read.grid]
-    return bool(_bits(source.cover) & _bits(target.cover))
+    return bool(_bits((source.with_retired or source).cover) & _bits(target.cover))
 
 
 def reaches_anywhere(coupling: Coupling) -> bool:

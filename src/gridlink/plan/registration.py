@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import UNSET, Struct, UnsetType, structs
 from numpy.typing import ArrayLike
 
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec
@@ -19,6 +19,7 @@ from gridlink.regrid.blocks import BYTE, Buffer
 from gridlink.regrid.sparse_operator import Index
 
 MOST_POLYGONS_FOR_STRAYS = 300_000
+SEAM = "/seam"
 _CHUNK = 1 << 11
 
 
@@ -105,6 +106,23 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
 
 class Registration(Struct, frozen=True, eq=False):
     grids: dict[str, LocalCells]
+    retired: dict[str, Cells] | UnsetType = UNSET
+    """By grid, cells that are masked now, and whose saved steps the rank keeps."""
+    seams: dict[str, list[Bools]] | UnsetType = UNSET
+    """By coupling and seam, the rows that were unmasked at any of its puts."""
+
+    def rows(self, grid: str, in_seam: bool) -> Ints:
+        """The global index of each row of a piece or total. A seam's end with the retired cells."""
+        own = self.grids[grid].piece_index
+        retired = (self.retired or {}).get(grid) if in_seam else None
+        return own if retired is None else np.concatenate([own, retired.index])
+
+    def sources(self, grid: str, in_seam: bool) -> Cells:
+        """The cells of those rows."""
+        share = self.grids[grid]
+        own = share.cells.take(np.sort(share.piece_places))
+        retired = (self.retired or {}).get(grid) if in_seam else None
+        return own if retired is None else Cells.merge([own, retired])
 
 
 def as_owned(shares: Sequence[LocalCells]) -> Cells:
@@ -146,6 +164,11 @@ def register(
             share = _with_repeats(share, grid)
         shares[name] = share
     return Registration(shares)
+
+
+def seam_suffix(seam: int) -> str:
+    """What follows the coupling in the name and the topic of a seam's plan."""
+    return f"{SEAM}{seam}" if seam else ""
 
 
 def scalar_grid() -> Grid:

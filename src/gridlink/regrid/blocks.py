@@ -100,6 +100,10 @@ def masks_of(block: Buffer) -> NDArray[np.uint32]:
     return np.frombuffer(block.data, np.uint32, 2 * planes, _HEADER.size)[1::2]
 
 
+def rows_of(block: Buffer) -> int:
+    return int(_HEADER.unpack_from(block.data)[3])
+
+
 def steps_of(block: Buffer) -> int:
     return int(_HEADER.unpack_from(block.data)[4])
 

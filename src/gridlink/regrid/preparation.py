@@ -29,9 +29,10 @@ def fold_planes(
 @np.errstate(all="ignore")
 def rescaled(total: Buffer, steps: int, reduction: str) -> Buffer:
     """A total of so many steps that gives the same result."""
-    divisor = blocks.steps_of(total) / steps
+    had = blocks.steps_of(total)
+    divisor = had / steps if reduction == "mean" else 1
     planes = [
-        Column(sums / divisor if reduction == "mean" else sums, None if n is None else n / divisor)
+        Column(sums / divisor, None if n is None else n * steps / had)
         for sums, n in blocks.columns(total)
     ]
     return blocks.assemble(planes, steps, mask_width=8, kinds=[*blocks.masks_of(total)])

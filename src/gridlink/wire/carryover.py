@@ -48,6 +48,10 @@ class KeptFeed(Struct):
     partial: bool = False
     """Whether this copy for a cut has invalid cells in place of some that nobody read."""
 
+    def saved_reads(self, coupling: Coupling) -> list[int]:
+        """Whole or part-filled."""
+        return [*self.reads, *(coupling.round_up(put + coupling.input.lag) for put in self.totals)]
+
     def release(self, floor: int, first_put: int) -> None:
         """Keep only the reads from `floor`, whose window begins at `first_put`."""
         if floor > self.floor:
@@ -102,6 +106,8 @@ class RankCarryover(Struct):
     streams: dict[str, KeptStream]
     ahead: dict[str, KeptStream] = {}
     """Whole, the outputs in which it had put more than others, for a rank with its very cells."""
+    with_seams: memoryview | None = None
+    """A new rank's registration, with what the plans of its saved steps need."""
 
 
 class OwnCursors(Struct):
@@ -131,8 +137,17 @@ class ComponentCarryover(Struct):
     """For each output in which some rank is ahead, the first step that no rank had put."""
     goes_on: Time | None = None
     """The time from which its new outputs are put. An earlier release did not say."""
+    origins: dict[str, dict[Time, Time]] | None = None
+    """For each coupling whose times have changed, the old read that each kept one is made of.
+
+    `streams` has the new times. With None, it may have couplings that later edits have replaced.
+    """
+    remasks: bool = False
+    """Whether its ranks may join with other masks."""
 
     def has_output(self, component: str, name: str, output: OutputSpec) -> bool:
+        if self.origins is not None:
+            return name in self.streams
         old = self.components[component].outputs.get(name) if self.components else output
         return old is not None and (old.every, old.grid) == (output.every, output.grid)
 

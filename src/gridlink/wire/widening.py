@@ -1,8 +1,11 @@
-"""What a stand-in notes in the run's folder when its files need a mask of fewer cells."""
+"""Notes in the run's folder of masks that have changed, or that a stand-in's files must widen."""
 
+from collections import defaultdict
 from pathlib import Path
 
 from gridlink.util.durable import sync_folder, write_whole
+
+WIDENED, REMASKED = "widened", "remasked"
 
 
 def request(folder: Path) -> Path:
@@ -10,14 +13,19 @@ def request(folder: Path) -> Path:
     return folder / "widen"
 
 
-def note(folder: Path, narrow: str, wide: str) -> None:
-    """The grids with these digests differ only in that `wide` masks fewer cells."""
-    (notes := folder / "widened").mkdir(exist_ok=True)
+def note(folder: Path, old: str, new: str, how: str = WIDENED) -> None:
+    """The grids with these digests differ only in their masks."""
+    (notes := folder / how).mkdir(exist_ok=True)
     sync_folder(folder)
-    write_whole(notes / f"{wide}.{narrow}", b"")
+    write_whole(notes / f"{new}.{old}", b"")
 
 
-def lineage(folder: Path, digest: str) -> list[str]:
-    """A grid's digest, and then those that it had before its mask widened."""
-    earlier = (file.suffix[1:] for file in sorted(folder.glob(f"widened/{digest}.*")))
-    return [digest, *(each for narrow in earlier for each in lineage(folder, narrow))]
+def lineage(folder: Path, digest: str, *also: str) -> list[str]:
+    """A grid's digest, and those that it had before it widened, or `also` changed in other ways."""
+    earlier = defaultdict(list)
+    for file in sorted(file for how in (WIDENED, *also) for file in folder.glob(f"{how}/*")):
+        earlier[file.stem].append(file.suffix[1:])
+    found = [digest]
+    for each in found:  # A mask may come back.
+        found += earlier.pop(each, ())
+    return [*dict.fromkeys(found)]

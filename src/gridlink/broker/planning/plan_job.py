@@ -17,7 +17,7 @@ from gridlink.broker.planning.registry import Ranks, Registry, as_failure
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.plan import codec, offload, planner, repeats, tiles
-from gridlink.plan.registration import Registration
+from gridlink.plan.registration import Registration, seam_suffix
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.splicing import splice
@@ -43,17 +43,19 @@ class PlanRequest(NamedTuple):
     """For a regrid worker: its run of that shard's cells."""
     revision: int = 0
     """Of its weights, unless those are today's. Such a plan is stored, and cannot be made again."""
+    seam: int = 0
 
     @property
     def name(self) -> str:
         """Its key in the shard. A job that never stored its plan may have assigned other cells."""
-        name = plan_name(self.coupling, self.revision)
+        name = plan_name(self.coupling, self.revision) + seam_suffix(self.seam)
         return f"{name}/{self.assignment.digest.hex()}" if self.assignment else name
 
     @property
     def topic(self) -> str:
         """What the messages of its pulls and bundles have for `coupling`."""
-        return f"{self.coupling.key}/{self.revision}" if self.revision else self.coupling.key
+        key = self.coupling.key
+        return f"{key}/{self.revision}" if self.revision else key + seam_suffix(self.seam)
 
 
 class PlanJob:
@@ -90,7 +92,7 @@ class PlanJob:
         senders = epoch.view.components[coupling.producer].shards
         ranks = sum(senders[name] for name in producers)
         readers = epoch.view.components[coupling.consumer].shards
-        workers = offload.eligible(request.reader, readers, senders)
+        workers = [] if request.seam else offload.eligible(request.reader, readers, senders)
         consumers = dict(epoch.view.footprints[coupling.consumer])
 
         def divide(targets: Ranks) -> Callable[[], None]:
@@ -105,7 +107,7 @@ class PlanJob:
 
     @property
     def unanswered(self) -> list[str]:
-        scatter = self._registry.queries.get(self._coupling.key)
+        scatter = self._registry.queries.get(self._request.topic)
         return list(scatter.unanswered) if scatter else []
 
     def review(self) -> None:
@@ -130,7 +132,7 @@ class PlanJob:
         def answered(answers: dict[str, Buffer]) -> None:
             self._work(partial(mark, answers), self._begin)
 
-        key = self._coupling.key
+        key = self._request.topic
         self._registry.scatter(key, m.QueryCells, shards, answered, self._failed, _BEFORE_THE_TILES)
 
     def _offload(self, assignments: dict[str, bytes]) -> None:
@@ -150,16 +152,17 @@ class PlanJob:
 
     def _begin(self, found: list[tiles.Tile]) -> None:
         self._tiles = found
-        if len(found) > 1:
+        if len(found) > 1 or self._request.seam:
             self._coupling = tiles.bundled(self._coupling)
         self._work(self._queries, self._scatter)
 
     def _queries(self) -> dict[str, Body]:
-        queries = planner.query(self._coupling, self._tiles[len(self._planned)], self._producers)
+        tile, in_seam = self._tiles[len(self._planned)], bool(self._request.seam)
+        queries = planner.query(self._coupling, tile, self._producers, in_seam)
         return {shard: Body.of(codec.encode(query)) for shard, query in queries.items()}
 
     def _scatter(self, queries: dict[str, Body]) -> None:
-        key, tile = self._coupling.key, len(self._planned)
+        key, tile = self._request.topic, len(self._planned)
         self._registry.scatter(key, m.QueryCells, queries, self._build, self._failed, tile)
 
     def _build(self, answers: dict[str, Buffer]) -> None:

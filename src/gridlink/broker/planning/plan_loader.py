@@ -4,6 +4,7 @@ If the input began with other weights, it waits for the changeover, and loads th
 """
 
 from collections.abc import Callable
+from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
 from gridlink.broker.epoch import ShardEpoch
@@ -68,6 +69,13 @@ class PlanLoader:
         self._request, self._coupling = request, request.coupling
         self._done, self._failed = done, failed
         self._job: PlanJob | None = None
+        self._planning = request
+        ends = () if request.assignment else request.coupling.input.seams or ()
+        self._seams = [
+            (request._replace(seam=seam), range(start, end))
+            for seam, (start, end) in enumerate(pairwise([0, *ends]), 1)
+            if max(start, request.coupling.first) < end
+        ]
         self._loading = self._reporting = False
         self.given_up: Failure | None = None
         """The cause may pass, as an unreadable map file can, so the next get clears it."""
@@ -99,8 +107,11 @@ class PlanLoader:
             return
         if not epoch.context.subscriptions.has_neighbours(coupling, request.reader):
             return
-        if blob := epoch.state.schedules.get(request.name):
+        plans = epoch.state.schedules
+        if self._job and self._planning.name in plans:
             self._stop_job()
+        request = next((each for each, _ in self._seams if each.name not in plans), request)
+        if blob := plans.get(request.name):
             guarded(coupling.consumer, self._take, self.give_up)(blob)
         elif self._job:
             self._job.review()
@@ -111,6 +122,7 @@ class PlanLoader:
             guarded(coupling.consumer, self._plan, self.give_up)(request)
 
     def _plan(self, request: PlanRequest) -> None:
+        self._planning = request
         self._job = PlanJob(self._epoch, self._registry, request, self.give_up)
 
     def _compute(
@@ -129,7 +141,7 @@ class PlanLoader:
         changeover = record.weights_of(coupling.name)
         if request.assignment or record.revision == todays_revision():
             self._loading = True
-            self._compute([blob], lambda stored: load(request, stored[0]), self._loaded)
+            self._load(blob, self._seams)
         elif self._epoch.state.generation < view.run.fence:
             return  # Its cursors may be of another history, and its epoch is about to end.
         elif is_agreed(record, coupling):
@@ -147,18 +159,25 @@ class PlanLoader:
         reads = self._registry.reads_by_revision(self._coupling)
         del reads[todays_revision()]
         requests = (request._replace(revision=each) for each in reads if reads[each])
-        usable = [each for each in requests if each.name in plans]
+        usable = [(each, reads[each.revision]) for each in requests if each.name in plans]
+        self._load(blob, usable, refusal)
+
+    def _load(
+        self, blob: Blob, before: list[tuple[PlanRequest, range]], refusal: Failure | None = None
+    ) -> None:
+        """Today's plan, and those of the reads `before` its own."""
+        request, plans = self._request, self._epoch.state.schedules
 
         def load_all(stored: list[Buffer]) -> Loaded:
             todays = load(request, stored[0])
             earlier = tuple(
-                load(each, plan)._replace(reads=reads[each.revision])
-                for each, plan in zip(usable, stored[1:], strict=True)
+                load(each, plan)._replace(reads=reads)
+                for (each, reads), plan in zip(before, stored[1:], strict=True)
             )
             first = earlier[-1].reads.stop if earlier else 0
             return todays._replace(reads=range(first, m.ANY), earlier=earlier, refusal=refusal)
 
-        self._compute([blob, *(plans[each.name] for each in usable)], load_all, self._loaded)
+        self._compute([blob, *(plans[each.name] for each, _ in before)], load_all, self._loaded)
 
     def _report(self, blob: Blob) -> None:
         epoch, registry, request = self._epoch, self._registry, self._request
@@ -200,5 +219,5 @@ class PlanLoader:
 
     def _stop_job(self) -> None:
         if self._job:
-            self._registry.queries.pop(self._coupling.key, None)
+            self._registry.queries.pop(self._planning.topic, None)
         self._job = None

@@ -17,7 +17,7 @@ from gridlink.errors import GridlinkError
 from gridlink.plan import codec
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import Footprint, find_fault, footprint
-from gridlink.plan.registration import Registration
+from gridlink.plan.registration import SEAM, Registration
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions
 from gridlink.wire import messages as m
@@ -39,8 +39,8 @@ class Registry:
         self.changed = changed
         self._footprints: dict[str, Footprint | None] = {}
         self._early: list[tuple[Peer, m.QueryCells, Body | None]] = []
-        self._cell_servers: dict[tuple[str, str], CellQueryServer] = {}
-        """By component and grid."""
+        self._cell_servers: dict[tuple[str, str, int], CellQueryServer] = {}
+        """By component and grid, or for a seam by component and coupling."""
         self.queries: dict[str, ScatterGather] = {}
         self.stored_plans = stored_revisions(self._state.schedules)
         """Those that the epoch began with."""
@@ -240,9 +240,11 @@ class Registry:
             return self.compute(component, partial(_owners, body), done, failed)
         if coupling is None or body is None:
             return self.compute(component, _packed, done, failed)
-        place = component, coupling.output.grid
+        grid, seam = coupling.output.grid, int(query.coupling.partition(SEAM)[2] or 0)
+        place = component, coupling.key if seam else grid, seam
         if place not in self._cell_servers:
-            chart = partial(self.compute, component, partial(CellIndex, coupling.output.grid))
+            index = partial(CellIndex, grid, key=coupling.key, seam=seam)
+            chart = partial(self.compute, component, index)
             self._cell_servers[place] = CellQueryServer(
                 self._epoch, chart, partial(self.work, component)
             )

@@ -26,7 +26,7 @@ class Carryover:
         self.position = self._carried.standing
 
     def registration(self) -> Blob:
-        return self._keep(self._carried.registration)
+        return self._keep(self._carried.with_seams or self._carried.registration)
 
     def lost_puts(self) -> dict[str, dict[int, bytes]]:
         """By output."""
@@ -37,6 +37,10 @@ class Carryover:
         position = self.position
         member.time, member.has_closed = position.time, position.has_closed
         member.recovered = position.recovered
+        if self._carried.with_seams:
+            member.joined_with = Body(carryover.buffer(self._carried.registration)).digest
+        for name in member.cursors.keys() & position.early.keys():
+            member.cursors[name].early = position.early[name]
         for name in member.cursors.keys() & position.cursors.keys():
             member.cursors[name] = Cursor(
                 member.cursors[name].every,

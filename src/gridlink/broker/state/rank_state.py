@@ -96,6 +96,8 @@ class RankState(Struct):
     """The checkpoints that this life has taken, and does not know to be complete."""
     unwinding: bool = False
     """It closed while an exception was on its way through the model."""
+    joined_with: bytes = b""
+    """The digest of its registration, if a carryover has added seams to that."""
 
     def note_inherited(self) -> None:
         """Before its first call under today's weights, so that no call moves their changeover."""
