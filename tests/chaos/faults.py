@@ -16,9 +16,9 @@ import numpy as np
 from gridlink.client import admin
 from gridlink.config.runfile import load
 from gridlink.launch import locks
+from gridlink.launch.edits.handover import carry_over
 from gridlink.launch.local import is_alive
 from gridlink.launch.recover import recover
-from gridlink.launch.redecompose.export import carry_over
 from gridlink.wire import stamp
 from gridlink.wire.identity import Identity, new_id
 from tests.chaos import interrupts

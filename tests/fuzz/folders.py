@@ -11,10 +11,10 @@ from gridlink.client.offline.replay import ReplayLink
 from gridlink.config.coupling import inputs_of
 from gridlink.config.runfile import parse
 from gridlink.errors import GridlinkError
+from gridlink.launch.edits.handover import carry_over
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.local import local_manifest
 from gridlink.launch.preview import preview
-from gridlink.launch.redecompose.export import carry_over
-from gridlink.launch.redecompose.stored_run import StoredRun
 from gridlink.launch.rewind import branch, rewind
 from gridlink.plan.registration import register
 from gridlink.wire.folder import RunFolder

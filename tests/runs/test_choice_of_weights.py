@@ -14,7 +14,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.stored_run import StoredRun
 from tests.harness import Run, cli
 from tests.runs import stored
 from tests.runs.stories import globe

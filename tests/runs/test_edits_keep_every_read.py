@@ -7,7 +7,7 @@ import gridlink
 from gridlink.client import admin
 from gridlink.config.edits import refuse_at_sight
 from gridlink.config.runfile import parse
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.stored_run import StoredRun
 from tests.harness import PATIENCE, cli, wait_until
 from tests.runs.mishaps import cut_power, forget_marks, stored
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, pair, put, read, values

@@ -3,7 +3,7 @@
 import pytest
 
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.stored_run import StoredRun
 from tests.harness import cli
 from tests.runs.stories import GRID, pair, put, read
 

@@ -14,7 +14,7 @@ import xarray
 import gridlink
 from gridlink import ConfigError, DataLost, EndOfStream, Grid
 from gridlink.client.offline import recording_file
-from gridlink.launch.redecompose.export import carry_over
+from gridlink.launch.edits.handover import carry_over
 from gridlink.wire import widening
 from tests.harness import PATIENCE
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, globe, model, pair, put, read, values

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.stored_run import StoredRun
 from tests.harness import Run, cli, wait_until
 from tests.plan.test_maps_keep_their_word import saved
 from tests.runs import stored

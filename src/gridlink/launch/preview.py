@@ -9,9 +9,9 @@ from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
-from gridlink.launch.redecompose.draft import prepare
-from gridlink.launch.redecompose.export import gains_are_an_edit, refuse_earlier_carryovers
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.draft import prepare
+from gridlink.launch.edits.handover import gains_are_an_edit, refuse_earlier_carryovers
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.resume import resumed, without_lost_gains
 from gridlink.wire.folder import RunFolder
 

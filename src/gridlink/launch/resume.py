@@ -14,7 +14,7 @@ from gridlink.config.late_declarations import with_gains, without_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
-from gridlink.launch.redecompose.export import (
+from gridlink.launch.edits.handover import (
     gains_are_an_edit,
     has_store,
     refuse_earlier_carryovers,
@@ -87,7 +87,7 @@ def resumed(run: RunSpec, folder: RunFolder, joins: bool = False) -> RunSpec:
             "Stop them with `gridlink down` first."
         )
     if not has_store(folder) and with_gains(saved, run) != saved:
-        from gridlink.launch.redecompose.gains import refuse_unseen
+        from gridlink.launch.edits.gains import refuse_unseen
 
         refuse_unseen(saved, updated)
     map_digests.record(run, folder)
@@ -105,7 +105,7 @@ def without_lost_gains(run: RunSpec, folder: RunFolder) -> RunSpec:
     if has_store(folder) or not (lost := other_edits(saved, run)) or locks.running(folder):
         return saved
     if not ungained or other_edits(ungained, run):
-        from gridlink.launch.redecompose.gains import disks_have_more
+        from gridlink.launch.edits.gains import disks_have_more
 
         ungained = without_gains(saved, run)
         if other_edits(ungained, run) or disks_have_more(folder, ungained):

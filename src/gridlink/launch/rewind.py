@@ -12,12 +12,12 @@ from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
+from gridlink.launch.edits.draft import prepare
+from gridlink.launch.edits.handover import complete
+from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
-from gridlink.launch.redecompose.draft import prepare
-from gridlink.launch.redecompose.export import complete
-from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.launch.redecompose.upgrade.half_planned import refuse_half_planned
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire.folder import FORMAT, RunFolder
 

@@ -26,8 +26,8 @@ from gridlink.launch import local, locks
 from gridlink.launch.broker_config import LOOPBACK
 from gridlink.launch.commands import calls_srun, starts
 from gridlink.launch.crash_report import Crash, MachineLost, RunFailed
+from gridlink.launch.edits.handover import carry_over, drop_taken
 from gridlink.launch.launcher import Launcher
-from gridlink.launch.redecompose.export import carry_over, drop_taken
 from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
 from gridlink.launch.slurm import networks
 from gridlink.launch.slurm import node as slurm_node

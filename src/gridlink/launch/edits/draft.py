@@ -14,18 +14,18 @@ from gridlink.config.cuts import own_program
 from gridlink.config.edits import changes_values, edited, needs_more, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.launch import map_digests
-from gridlink.launch.redecompose import earlier_plans, last_edit, refusals
-from gridlink.launch.redecompose.carryover import (
-    bequeath,
+from gridlink.launch.edits import last_edit, plans, refusals
+from gridlink.launch.edits.carryover import (
+    carry_over_component,
     fill_unread_cuts,
     has_halo_owners,
     has_refused_cells,
     refuse_uneven_puts,
 )
-from gridlink.launch.redecompose.gained_sources import keep_their_reads
-from gridlink.launch.redecompose.gains import refuse_within_a_read
-from gridlink.launch.redecompose.positions import Reading, reading
-from gridlink.launch.redecompose.progress import (
+from gridlink.launch.edits.gained_sources import keep_their_reads
+from gridlink.launch.edits.gains import refuse_within_a_read
+from gridlink.launch.edits.positions import Reading, reading
+from gridlink.launch.edits.progress import (
     goes_on,
     goes_on_together,
     is_archiver,
@@ -33,8 +33,8 @@ from gridlink.launch.redecompose.progress import (
     progress,
     restart_time,
 )
-from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.launch.redecompose.upgrade import earlier_carryovers
+from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.edits.upgrade import earlier_carryovers
 from gridlink.util.durable import sync_folder
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
 from gridlink.wire.folder import RunFolder
@@ -120,12 +120,12 @@ class _Change:
         reweighted = {
             key
             for key, old in view.couplings.items()
-            if earlier_plans.changes_weights(stored_run, old, unedited[key].input.weights)
+            if plans.changes_weights(stored_run, old, unedited[key].input.weights)
         }
         self._corrected = {
             key: _CORRECTION if key in reweighted else _GAIN
             for key, old in view.couplings.items()
-            if earlier_plans.lack_producers(stored_run, old, unedited[key], staying[key])
+            if plans.lack_producers(stored_run, old, unedited[key], staying[key])
         }
         maps = {*maps, *self._corrected}
         self._readings: dict[str, Reading] = {}
@@ -134,7 +134,7 @@ class _Change:
             earlier_carryovers.refuse_other_cells(stored_run, old, [unedited[key], new])
             refuse_within_a_read(stored_run, run, old, unedited[key])
             if not new_cells:
-                earlier_plans.refuse_unplannable(stored_run, old, new)
+                plans.refuse_unplannable(stored_run, old, new)
             if key in reweighted:
                 refusals.refuse_half_made_read(stored_run, old, archived=False)
                 refusals.refuse_corrected_replay(old, run, reached)
@@ -153,7 +153,7 @@ class _Change:
         for name in self._known:
             inexact = self.run.components[name].replay == "rewind" and name not in self._gained
             place = draft.inheritance_dir / name if draft else None
-            if found := bequeath(stored_run, name, self._readings, inexact, place):
+            if found := carry_over_component(stored_run, name, self._readings, inexact, place):
                 gains, together = name in self._gained, goes_on_together(stored_run, self.run, name)
                 refusals.refuse_uneven(name, found, name in self._same_ranks, gains or together)
                 if together:  # A rank that read on from its own place could not put.
@@ -247,5 +247,5 @@ class _Change:
             had_halo_owners=not known or has_halo_owners(self._stored_run, name),
             archives=old.archives and is_archiver(self._stored_run, self.run, name),
             history=view.run.history,
-            excused=earlier_plans.excused(self._stored_run, self.run, name) if known else {},
+            excused=plans.excused(self._stored_run, self.run, name) if known else {},
         )

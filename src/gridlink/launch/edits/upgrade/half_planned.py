@@ -13,8 +13,8 @@ from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
-from gridlink.launch.redecompose.earlier_plans import lack_producers, last_ranks, plan_like
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.plans import lack_producers, last_ranks, plan_like
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan.registration import as_owned
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, moves_edges, needs_in

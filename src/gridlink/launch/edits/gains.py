@@ -11,17 +11,17 @@ from gridlink.config.edits import with_settings
 from gridlink.config.late_declarations import declarations
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.earlier_plans import (
+from gridlink.launch.edits.plans import (
     lack_producers,
     last_ranks,
     may_be_refused,
     planned,
     refuse_unplannable,
 )
-from gridlink.launch.redecompose.progress import is_archiver
-from gridlink.launch.redecompose.refusals import refuse_half_made_read
-from gridlink.launch.redecompose.stored_run import StoredRun
-from gridlink.launch.redecompose.upgrade.earlier_carryovers import refuse_other_cells
+from gridlink.launch.edits.progress import is_archiver
+from gridlink.launch.edits.refusals import refuse_half_made_read
+from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.edits.upgrade.earlier_carryovers import refuse_other_cells
 from gridlink.plan import codec
 from gridlink.plan.vectors_and_totals import plan_name, undeclared
 from gridlink.wire.folder import RunFolder

@@ -14,15 +14,15 @@ from gridlink.config.edits import is_same_input, with_settings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks
-from gridlink.launch.redecompose.earlier_plans import (
+from gridlink.launch.edits.plans import (
     carried_ranks,
     goes_by_one,
     planned,
     planned_needs,
     registrations,
 )
-from gridlink.launch.redecompose.positions import unfinished
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.positions import unfinished
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan.succession import reads_other_cells
 from gridlink.regrid.blocks import columns, steps_of
 from gridlink.wire.carryover import ComponentCarryover

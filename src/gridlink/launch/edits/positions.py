@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan.succession import needs_in
 from gridlink.wire.carryover import Position
 from gridlink.wire.messages import ANY

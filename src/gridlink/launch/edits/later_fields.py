@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import OutputSpec
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan.carryover import piece_planes
 from gridlink.regrid.blocks import Buffer, columns
 from gridlink.wire.carryover import ComponentCarryover, buffer

@@ -8,8 +8,8 @@ from contextlib import suppress
 
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.earlier_plans import last_ranks, planned_needs
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.plans import last_ranks, planned_needs
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.wire.carryover import ComponentCarryover
 
 

@@ -15,11 +15,11 @@ from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.earlier_fields import Progress
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.later_fields import reads_without
-from gridlink.launch.redecompose.outline import outline
-from gridlink.launch.redecompose.positions import needs_of, unfinished
-from gridlink.launch.redecompose.progress import next_puts
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.later_fields import reads_without
+from gridlink.launch.edits.outline import outline
+from gridlink.launch.edits.positions import needs_of, unfinished
+from gridlink.launch.edits.progress import next_puts
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.wire.carryover import ComponentCarryover, uncomparable
 from gridlink.wire.messages import ANY
 from gridlink.wire.records import ComponentRecord

@@ -17,8 +17,8 @@ from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
+from gridlink.launch.edits.last_edit import mend_manifest
 from gridlink.launch.ownership import require_own
-from gridlink.launch.redecompose.last_edit import mend_manifest
 from gridlink.util.durable import sync_folder
 from gridlink.wire import widening
 from gridlink.wire.folder import FORMAT, RunFolder
@@ -55,8 +55,8 @@ def _carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: boo
     asked = new_cells or new_masks or maps or other_edits(manifest.run, run)
     if not (asked or gains_are_an_edit(manifest.run, run, folder)):
         return False
-    from gridlink.launch.redecompose.draft import prepare
-    from gridlink.launch.redecompose.stored_run import StoredRun
+    from gridlink.launch.edits.draft import prepare
+    from gridlink.launch.edits.stored_run import StoredRun
 
     draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
     reshaped = asked and not (maps or other_edits(manifest.run, _with_ranks(run, manifest.run)))
@@ -92,11 +92,11 @@ def has_store(folder: RunFolder) -> bool:
 def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
     """Raises `ConfigError` if an earlier release has left saved steps that no plan can serve."""
     if folder.inheritance_dir.exists() or folder.manifest().unnoted:
-        from gridlink.launch.redecompose.upgrade.earlier_carryovers import refuse_lacking_cells
+        from gridlink.launch.edits.upgrade.earlier_carryovers import refuse_lacking_cells
 
         refuse_lacking_cells(run, folder)
     if folder.manifest().unnoted or folder.manifest().format < FORMAT:
-        from gridlink.launch.redecompose.upgrade.half_planned import refuse_half_planned
+        from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 
         refuse_half_planned(run, folder)
 
@@ -105,7 +105,7 @@ def gains_are_an_edit(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bool:
     """They are if their new weights may need steps that were not kept."""
     if with_gains(stored, run) == stored or locks.running(folder):
         return False
-    from gridlink.launch.redecompose.gains import gains_lack_producers
+    from gridlink.launch.edits.gains import gains_lack_producers
 
     return gains_lack_producers(stored, run, folder)
 
@@ -114,7 +114,7 @@ def drop_taken(folder: RunFolder) -> None:
     """After `down`, remove the carryovers whose new ranks are all on disk, with sound cells."""
     if not folder.inheritance_dir.exists() or folder.handover_dir.exists() or locks.running(folder):
         return
-    from gridlink.launch.redecompose.stored_run import StoredRun
+    from gridlink.launch.edits.stored_run import StoredRun
 
     stored_run, spent = StoredRun(folder), folder.inheritance_dir / ".spent"
     view = stored_run.view

@@ -18,8 +18,8 @@ from gridlink.config.earlier_fields import LATER
 from gridlink.config.edits import OF_ALL_FIELDS, with_settings
 from gridlink.config.spec import InputSpec, Method, RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.positions import needs_of
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.positions import needs_of
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan import codec, planner, tiles
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.field_groups import field_groups

@@ -25,8 +25,8 @@ from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.last_edit import stored_run_spec
-from gridlink.launch.redecompose.outline import outline
+from gridlink.launch.edits.last_edit import stored_run_spec
+from gridlink.launch.edits.outline import outline
 from gridlink.plan import codec
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions, todays_revision

@@ -21,9 +21,9 @@ from gridlink.cluster.rewinding import needed_ranks
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import count_due, due_times
 from gridlink.errors import ConfigError
-from gridlink.launch.redecompose.positions import Reading, position_of, slowest
-from gridlink.launch.redecompose.progress import next_puts
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.positions import Reading, position_of, slowest
+from gridlink.launch.edits.progress import next_puts
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan import codec
 from gridlink.plan.carryover import as_graft, fold_grafting
 from gridlink.plan.footprint import footprint, is_sound
@@ -44,7 +44,7 @@ from gridlink.wire.messages import ANY
 _EMPTY = memoryview(b"")
 
 
-def bequeath(
+def carry_over_component(
     stored_run: StoredRun,
     component: str,
     readings: dict[str, Reading],

@@ -10,9 +10,9 @@ from gridlink.config.edits import is_same_input
 from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import due_times, next_due, round_up
-from gridlink.launch.redecompose.earlier_plans import corrected_methods, unplannable_fields
-from gridlink.launch.redecompose.positions import needs_of, unfinished
-from gridlink.launch.redecompose.stored_run import StoredRun
+from gridlink.launch.edits.plans import corrected_methods, unplannable_fields
+from gridlink.launch.edits.positions import needs_of, unfinished
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan.vectors_and_totals import last_plan, lone_components, undeclared
 from gridlink.wire.carryover import first_put
 
