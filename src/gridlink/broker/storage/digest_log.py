@@ -19,7 +19,7 @@ from msgspec import Struct
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.rank_state import DIGEST, OutputState
 from gridlink.broker.state.shard_state import LostPuts, ShardState, output_name
-from gridlink.config.times.periods import Period, count_due, due_times
+from gridlink.config.times.periods import Interval, Period, count_due, due_times
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
@@ -39,7 +39,7 @@ Output = tuple[str, int, str]
 class _Record(Struct, array_like=True):
     generation: int
     history: int
-    runs: list[tuple[str, int, Period, bytes]]
+    runs: list[tuple[str, int, Interval, bytes]]
     """An output's name, its first put here, its period, and the digests from there on."""
     epoch: int = 0
 
