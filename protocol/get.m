@@ -7,9 +7,11 @@ type Flaw: enum {
   none, no_wait_for_cursor, get_ignores_word, attach_keeps_words, close_commits_only, seal_drops_note,
   far_unasked, poll_keeps_answer, wordless_unlogged, get_before_okay, get_unfenced, no_advance,
   trust_any_word, note_in_new_word, release_last_read, release_by_word,
-  confirms_no_offer, returns_unnoted, withdraws_any_offer, join_forgets_offer };
+  confirms_no_offer, returns_unnoted, withdraws_any_offer, join_forgets_offer,
+  confirms_no_cursor, join_lacks_kept };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
+  SYNCED: false;   -- every cursor goes by the log
 
 type
   Count: 0..READS + 1;  Life: 1..LIVES;
@@ -88,11 +90,14 @@ procedure pass(var c: Cursor; unread: Count; notes: boolean); begin
   end;
 end;
 
+procedure ask(var c: Cursor; time: Count); begin
+  c.kept := most(c.kept, time); c.unread := most(c.unread, time); c.reach := c.kept + 1;
+end;
+
 procedure apply(var c: Cursor; e: Entry); begin
   if e.kind = READ_DONE then pass(c, e.time, e.notes); offer(c, e.time, e.life);
-  elsif e.kind = GET then
-    offer(c, e.time + 1, e.life);
-    c.kept := most(c.kept, e.time); c.unread := most(c.unread, e.time); c.reach := c.kept + 1;
+  elsif e.kind = GET then offer(c, e.time + 1, e.life); ask(c, e.time);
+  elsif e.time > c.kept then c.kept := e.time; c.unread := e.time; c.reach := most(c.reach, e.time);
   end;
 end;
 
@@ -127,7 +132,7 @@ end;
 
 procedure made_read(l: Life); begin alias r: rank[l] do
   r.next := r.next + 1; r.tells := r.next; r.has_read := true;
-  r.carrier := NONE; r.get := NOT_BEGUN; got := most(got, r.next);
+  r.carrier := r.has_segment & !SYNCED ? SAVED : NONE; r.get := NOT_BEGUN; got := most(got, r.next);
   if l = started then returned := most(returned, r.next); stopped_at := r.next; end;
 end; end;
 
@@ -174,7 +179,7 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
       if !beside_near then r.get := NOT_BEGUN; end;
       if r.started then r.phase := ATTACHED;
       elsif l < far.attached then clear r;
-      else far.joined := l; r.phase := JOINING; order(JOIN, l, 0);
+      else far.joined := l; r.phase := JOINING; order(JOIN, l, FLAW = join_lacks_kept ? 0 : far.cursor.kept);
       end;
     end;
   end;
@@ -183,6 +188,9 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
 
   rule "far takes the cursor" may_call(l) & r.carrier = NONE & r.tells > 0 & r.get = NOT_BEGUN
   ==> begin order(READ_DONE, l, r.tells); r.carrier := IN_LOG; end;
+
+  rule "far hears of a note" !SYNCED & r.phase = ATTACHED & far.attached = l & r.carrier = SAVED
+  ==> begin pass(far.cursor, r.tells, false); end;
 
 ------------------------------------------------------------------------------------- A get
 
@@ -193,6 +201,8 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
   ==> begin
     r.get := CLEARED; r.too_late := l < started;
     if FLAW != confirms_no_offer then offer(far.cursor, r.next + 1, l); end;
+    if !SYNCED & l = started then asked := most(asked, r.next); end;
+    if !SYNCED & r.next > far.cursor.kept & FLAW != confirms_no_cursor then ask(far.cursor, r.next); end;
   end;
 
   rule "a poll times out, and the next begins" r.get = CLEARED | r.get = RECORDED ==> begin
@@ -224,6 +234,9 @@ end; end;
 
 -------------------------------------------------------------------------------------- Near
 
+rule "near takes in a note" !SYNCED & noted() > near.cursor.kept + 1
+==> begin ask(near.cursor, noted() - 1); floor := most(floor, near.cursor.kept); end;
+
 -- A new life trusts next_time, or knows where it was, or had not yet used its last frame.
 ruleset start: enum {TRUSTS, KNOWS, REPEATS} do
   rule "near applies an entry" log[0].kind != EMPTY & (start != TRUSTS -> log[0].kind = JOIN)
@@ -245,6 +258,8 @@ ruleset start: enum {TRUSTS, KNOWS, REPEATS} do
         end;
         assert told <= returned "next_time skips a read";
         assert told + 1 >= returned "next_time repeats more than one read";
+        assert most(c.kept, before(told)) >= far.cursor.kept | e.caller < far.attached
+          "a new life is offered a read that far has let go";
         assert last >= stopped_at "a life that knows its next read is refused";
         if watched.owner > 0 & FLAW != join_forgets_offer then offer(c, noted(), watched.owner); end;
         known := c; heed_word(known);

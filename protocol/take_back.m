@@ -8,7 +8,7 @@ type Flaw: enum {
   confirms_no_receipt, successor_unmarks };
 
 const FLAW: none; READS: 3; LIVES: 3; FAILOVERS: 1; INTERRUPTS: 1; POLLS: 1;
-  DEPTH: 3;
+  DEPTH: 3; SYNCED: false;
 
 type
   Count: 0..READS + 1;  Life: 0..LIVES;  Attachment: 0..LIVES + FAILOVERS + INTERRUPTS;
@@ -17,7 +17,7 @@ type
     in_doubt: boolean;                 -- the get before `unread` is not known to have returned
     offered: Count;  offered_to: Life; -- as in get.m
   end;
-  Kind: enum {EMPTY, JOIN, GET, READ_DONE, TAKE_BACK, RECEIPT};
+  Kind: enum {EMPTY, JOIN, GET, READ_DONE, NOTE, TAKE_BACK, RECEIPT};
   Entry: record
     kind: Kind; time: Count; notes: boolean; author: Attachment; life: Life;
     sure: boolean;                     -- that the get returned, or that no life's did if it is taken back
@@ -38,7 +38,7 @@ var
   session, watched: Attachment;        -- near's
   ended: boolean;                      -- near has seen the watched attachment's connection end
   heard: Life;  heard_at: Count;
-  passed_on: boolean;                  -- near has sent far the receipt for its cursor
+  passed_on: Count;                    -- the last receipt that near has sent far
   returned: Count;                     -- the referee: how many reads have returned
   in_doubt: boolean;                   -- a read is told that has not returned, and is not yet taken back
   unknowable: boolean;                 -- and the word that showed so is lost, or there was none
@@ -55,7 +55,7 @@ end;
 
 -- The first read for which the producer waits.
 function awaited(): Count; var known: Count; begin
-  known := noted() > near.unread ? near.unread + 1 : near.unread;
+  known := noted() <= near.unread ? near.unread : (SYNCED ? near.unread + 1 : noted());
   if FLAW != credit_by_note & (heard = life ? unreturned() : died_in_it()) & noted() <= known then
     return noted() - 1;
   end;
@@ -93,8 +93,9 @@ end;
 procedure pass(var c: Cursor; unread: Count; l: Life); begin
   if unread > c.unread then
     c.unread := unread; c.kept := most(c.kept, unread - 1); c.reach := c.kept + 1;
-    c.in_doubt := FLAW != cursor_is_receipt; offer(c, unread, l);
+    c.in_doubt := FLAW != cursor_is_receipt;
   end;
+  if unread > 0 then offer(c, unread, l); end;
 end;
 
 procedure receipt(var c: Cursor; unread: Count); begin
@@ -105,9 +106,16 @@ procedure take_back(var c: Cursor; time: Count); begin
   if c.kept <= time & time < c.unread then c.unread := time; c.in_doubt := false; end;
 end;
 
+procedure begin_get(var c: Cursor; time: Count); begin
+  if time > c.kept then c.kept := time; c.unread := time; c.reach := time + 1; c.in_doubt := false; end;
+end;
+
 procedure apply(var c: Cursor; e: Entry); begin
   if e.kind = READ_DONE then pass(c, e.time, e.life); if e.sure then receipt(c, e.time); end;
-  elsif e.kind = RECEIPT then receipt(c, e.time);
+  elsif e.kind = NOTE then pass(c, e.time, e.life);
+  elsif e.kind = RECEIPT then pass(c, e.time, e.life); receipt(c, e.time);
+  elsif e.kind = JOIN & e.time > c.kept then
+    c.kept := e.time; c.unread := e.time; c.reach := most(c.reach, e.time); c.in_doubt := false;
   elsif e.kind = TAKE_BACK then take_back(c, e.time); if e.sure then withdraw(c, e.time); end;
   elsif e.kind = GET then
     c.kept := most(c.kept, e.time); c.reach := c.kept + 1; offer(c, e.time + 1, e.life);
@@ -129,7 +137,7 @@ procedure end_session(); begin ended := ended | (session > 0 & watched = session
 startstate begin
   clear rank; clear words; clear wire; clear log; clear far; clear near;
   life := 0; attachment := 0; session := 0; watched := 0; ended := false; heard := 0;
-  heard_at := 0; passed_on := false; returned := 0; in_doubt := false; unknowable := false; finished := false;
+  heard_at := 0; passed_on := 0; returned := 0; in_doubt := false; unknowable := false; finished := false;
   failovers := FAILOVERS; interrupts := INTERRUPTS; polls := POLLS;
 end;
 
@@ -152,9 +160,11 @@ end;
 
 rule "a get finds its cursor saved, and far confirms its life"
   rank.phase = IDLE & rank.attached & rank.next < READS & rank.cursor_saved & words[attachment].shared
+  & wire[0].kind != NOTE
 ==> begin
   rank.phase := FETCHED; offer(far, rank.next + 1, life);
   if FLAW != confirms_no_receipt then receipt(far, rank.next); end;
+  if !SYNCED then begin_get(far, rank.next); end;
 end;
 
 rule "a get is sent" rank.phase = IDLE & rank.attached & rank.next < READS & wire[DEPTH].kind = EMPTY
@@ -172,8 +182,9 @@ rule "a get notes its read" rank.phase = FETCHED & rank.attached & wire[DEPTH].k
 end;
 
 rule "a get sends its cursor" rank.phase = NOTED ==> begin
-  rank.phase := TOLD; rank.next := rank.next + 1; rank.has_read := true; rank.cursor_saved := false;
-  send(READ_DONE, rank.next, words[attachment].shared);
+  rank.phase := TOLD; rank.next := rank.next + 1; rank.has_read := true;
+  rank.cursor_saved := !SYNCED & rank.attached & words[attachment].shared;
+  send(rank.cursor_saved ? NOTE : READ_DONE, rank.next, words[attachment].shared);
 end;
 
 rule "a get returns" rank.phase = TOLD ==> begin
@@ -196,18 +207,30 @@ rule "the rank is killed" rank.phase != DEAD & rank.phase != JOINING & life < LI
 rule "near sees the connection end" session > 0 & rank.phase = DEAD ==> begin end_session(); end;
 
 rule "far takes a call" wire[0].kind != EMPTY & log[DEPTH].kind = EMPTY ==> var e: Entry; begin
-  pop(wire, e); apply(far, e); push(log, e);
+  pop(wire, e);
+  if e.kind = JOIN then e.time := far.kept; end;
+  apply(far, e);
+  if e.kind != NOTE then push(log, e); end;
 end;
 
+function last_receipt(): Count; begin return FLAW = note_is_receipt ? noted() : words[watched].returned; end;
+
+-- Far takes only those of the present attachment.
 function has_receipt(): boolean; begin
-  return near.in_doubt & watched > 0 & !passed_on & FLAW != receipt_unsent
-    & (FLAW = note_is_receipt ? noted() : words[watched].returned) >= near.unread;
+  return watched > 0 & watched = attachment & FLAW != receipt_unsent
+    & last_receipt() > passed_on & last_receipt() >= near.unread + (near.in_doubt ? 0 : 1);
 end;
 
 rule "near's tick passes a receipt to far" has_receipt() & log[DEPTH].kind = EMPTY ==> var e: Entry; begin
-  clear e; e.kind := RECEIPT; e.time := near.unread; passed_on := true;
+  clear e; e.kind := RECEIPT; e.time := last_receipt(); e.life := heard; passed_on := e.time;
   apply(far, e); push(log, e);
 end;
+
+procedure take_note(); begin
+  if !SYNCED & noted() > near.kept + 1 then begin_get(near, noted() - 1); offer(near, noted(), heard); end;
+end;
+
+rule "near takes in a note" true ==> begin take_note(); end;
 
 procedure join(trusts: boolean); var c: Cursor; kept, told, reach: Count; begin
   life := life + 1;
@@ -229,13 +252,13 @@ ruleset trusts: boolean do
   rule "near applies an entry" log[0].kind != EMPTY & (trusts | log[0].kind = JOIN) ==> var e: Entry; begin
     pop(log, e); apply(near, e);
     if e.kind = TAKE_BACK then
-      if noted() = e.time + 1 then watched := 0; ended := false; end;
+      if noted() = e.time + 1 then take_note(); watched := 0; ended := false; end;
       if e.time = returned & e.author = attachment then in_doubt := false; unknowable := false; end;
     end;
     if FLAW = dead_rank_heard & e.author = attachment & e.notes & died_in_it() then watched := 0; end;
     if e.author != session then return; end;
     if e.kind = GET | e.notes then
-      heard := life; heard_at := e.time; ended := false; passed_on := false;
+      heard := life; heard_at := e.time; ended := false; passed_on := 0;
       watched := words[session].shared ? session : 0;
     end;
     if !rank.attached then return; end;
@@ -256,7 +279,7 @@ ruleset from_near: boolean do
     else near := far;
     end;
     clear wire; clear log; session := 0; watched := 0; ended := false; heard := 0;
-    heard_at := 0; passed_on := false; rank.attached := false;
+    heard_at := 0; passed_on := 0; rank.attached := false;
     if rank.phase = JOINING then rank.phase := DEAD; end;
   end;
 end;

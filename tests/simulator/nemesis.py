@@ -14,7 +14,7 @@ from tests.simulator.world import STORE, World
 _MOMENTS = [
     (m.Put, m.Stored, m.Committed),
     (m.LogEntry, m.PutAck, m.Synced, m.Release, m.Released, m.MakeRows),
-    (m.Get, m.ReadDone, m.Bundle, m.Delivery, m.Packet, m.Pull, m.Cursors),
+    (m.Get, m.ReadDone, m.Noted, m.Bundle, m.Delivery, m.Packet, m.Pull, m.Cursors),
     (m.GetSnapshot, m.Snapshot, m.GetBlobs, m.BlobData, m.Ready),
     (m.Update, m.Moved, m.LeaderInfo, m.RegisterBroker, m.Attach),
     (m.Checkpoint, m.CommitCheckpoint, m.CommitCheckpointReply, m.Checkpointed, m.Close),

@@ -207,7 +207,7 @@ def a_seal_drops_the_notes(real, cursors):
 
 @around(ReadCursor, "passed")
 def a_cursor_waits_for_the_next_call(real, cursor, time):
-    with patch.object(ReadCursor, "send"):
+    with patch.object(ReadCursor, "send"), patch.object(Session, "tell_noted"):
         real(cursor, time)
 
 

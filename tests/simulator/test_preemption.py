@@ -131,10 +131,9 @@ def its_near_seals(world, _):
 def its_neighbour_goes_back(world, _):
     """Its checkpoint is a whole window earlier, so the line that is being read shows another."""
     faults.crash_rank(world, ("air", 1), 0)
-    with holding(world, m.ReadDone, lambda _, done: done.unread == 1):
-        after(world, ("air", 1), "get", 0, pause=True)
+    with holding(world, m.Delivery, lambda end, _: end.other.process.key == ("air", 1)) as held:
+        expect(lambda: held)
         sleep(0.2)
-    world.ranks["air", 1].resume()
 
 
 def in_a_read(meanwhile, delivery="bundled"):
@@ -247,4 +246,4 @@ def test_an_interrupt_does_not_hide_that_a_replay_differs(wait):
     scenario = one_way(ocean={"checkpoint_every": 1000}, steps=steps + 2, pace=0.002)
     scenario.waits = (wait,)
     play(scenario, story)
-    assert "named" in places, sorted(places)
+    assert places & {"named", "Link._heed"} and "None" in places, sorted(places)

@@ -105,7 +105,7 @@ def both_holders_are_replaced_in_mid_window_and_the_steps_are_replayed(world):
 def consumer_dies_between_its_get_and_its_report(world):
     world.start()
     air = after(world, AIR, "get", 2)
-    with holding(world, m.ReadDone, lambda end, done: (end.process, done.unread) == (air, 4)):
+    with holding(world, m.Noted, lambda end, noted: (end.process, noted.time) == (air, 3)):
         after(world, AIR, "get", 3)
         faults.crash_rank(world, AIR, 0)
         after(world, AIR, "get", 4)
@@ -115,7 +115,7 @@ def consumer_dies_between_its_get_and_its_report(world):
 @case(one_way(resumes=("next",)), mutations.asking_is_not_recorded, "skip")
 def consumer_dies_with_its_broker_after_a_get_that_its_put_had_asked_for(world):
     world.start()
-    with holding(world, m.ReadDone, lambda _, cursor: cursor.unread == 4 and cursor.notes):
+    with holding(world, m.Noted, lambda _, noted: noted.time == 3):
         after(world, AIR, "get", 3)
         faults.destroy_broker(world, "b4")
         faults.crash_rank(world, AIR, 0)
@@ -262,8 +262,15 @@ def source_has_rotted_and_only_a_third_broker_has_the_steps(world):
         files, blank = holder.disk.content.items(), bytes(len(piece))
         holder.disk.content = {file: data.replace(piece, blank) for file, data in files}
     world.rotted = True
-    for name in world.names:
-        world.start_broker(name)
+
+    def is_spares(end, _):
+        return end.process.card.holder == world.placements()[HOME].spare
+
+    with holding(world, m.BlobData, is_spares) as lent:  # So the source asks its partner in vain.
+        for name in world.names:
+            world.start_broker(name)
+        expect(lambda: lent)
+        sleep(0.1)
     expect(lambda: world.placements()[HOME].complete_in == 2)
     (spare,) = {holder.name for holder in holders} - {world.placements()[HOME].source.name}
     sleep(1)

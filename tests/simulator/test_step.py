@@ -193,7 +193,7 @@ def a_consumer_whose_cursors_are_late_dies_with_its_broker(world):
     world.start()
     air = after(world, AIR, "get", 2, pause=True)
     sleep(2)
-    with holding(world, m.ReadDone, _from(air)):
+    with holding(world, m.Noted | m.ConfirmLife, _from(air)):
         air.resume()
         sleep(0.2)
         faults.destroy_broker(world, "b4")
@@ -211,7 +211,9 @@ def a_new_life_repeats_the_last_read(world):
     world.finish()
 
 
-_ANXIOUS = one_way(air={"delivery": "bundled", "max_behind": 2}, resumes=("last",))
+_SYNCED = {"durability": "disk"}
+"""Only there does a confirmation not move the cursor."""
+_ANXIOUS = one_way(air={"delivery": "bundled", "max_behind": 2}, resumes=("last",), run=_SYNCED)
 
 
 @case(_ANXIOUS, without.release_follows_the_notes, "StepReleased")
@@ -245,7 +247,13 @@ _TIGHT = one_way(air={"delivery": "bundled", "max_behind": 1})
 
 def _late_cursor(world, read):
     """The cursors that tell of this read are held up on their way to the first far holder."""
-    return holding(world, m.ReadDone, lambda _, done: (done.unread, done.epoch) == (read + 1, 1))
+
+    def tells(_, sent):
+        if isinstance(sent, m.Noted):
+            return (sent.time, sent.epoch) == (read, 1)
+        return sent.epoch == 1 and any(unread == read + 1 for unread, _ in sent.unread.values())
+
+    return holding(world, m.Noted | m.Receipts, tells)
 
 
 @case(_TIGHT, without.credit_ignores_the_notes, "^hang")
@@ -445,7 +453,10 @@ def a_put_by_the_log_is_sent_again_after_later_puts_have_taken_slots(world):
 _KNOWING = one_way(resumes=("next",), timeouts=(None,))
 
 
-@case(_KNOWING, without.a_new_life_s_word_vouches_for_old_reads, "would skip")
+_KNOWING_SYNCED = one_way(resumes=("next",), timeouts=(None,), run=_SYNCED)
+
+
+@case(_KNOWING_SYNCED, without.a_new_life_s_word_vouches_for_old_reads, "would skip")
 def a_note_is_lost_with_its_broker_and_the_next_life_dies_before_it_reads(world):
     world.start()
     with holding(world, m.ReadDone, lambda _, cursor: cursor.unread == 4):

@@ -63,14 +63,14 @@ def test_cursors_and_pulls_go_once_for_all_ranks_when_the_last_has_put(in_step):
     assert counts and max(counts.values()) == 2  # one for each way
 
 
-def test_a_usual_step_logs_nothing_but_cursors_and_receipts(in_step):
+def test_a_usual_step_logs_nothing_but_receipts(in_step):
     counts = Counter(type(message) for (step, _), message in in_step(0.03) if step in STEADY)
     puts = 2 * RANKS * len(STEADY)
     assert [counts[kind] for kind in (m.Put, m.Stored, m.Committed)] == [puts] * 3
     assert counts[m.Bundle] == 2 * len(STEADY)
-    assert counts[m.ReadDone] == counts[m.LogEntry] - counts[m.Receipts] == puts
+    assert counts[m.ConfirmLife] == puts and counts[m.LogEntry] == counts[m.Receipts]
     assert counts[m.Receipts] <= 2 * 2 * len(STEADY)  # A tick may fall among a shard's gets.
-    assert not any(counts[kind] for kind in (m.Get, m.RequestCredit))
+    assert not any(counts[kind] for kind in (m.Get, m.ReadDone, m.RequestCredit))
 
 
 def test_a_rank_over_land_pulls_nothing_for_the_others_as_it_runs_ahead(monkeypatch):

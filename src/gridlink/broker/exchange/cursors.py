@@ -1,14 +1,16 @@
 """How far each rank of a consumer shard has read one input, and telling its producers so.
 
-A get notes its read in the rank's segment, and sends its cursor without waiting for the answer. So
-credit can follow the note, but release follows only the cursor. If both are lost with their
-machine, a new life may begin on either side of that one read.
+A get notes its read in the rank's segment once far has confirmed it, and tells far so without
+waiting. So credit follows the note, and release spares the read that was noted. A synced shard's
+release follows only the log. If the note is lost with its machine, a new life may begin on either
+side of that one read.
 
-Both come before the get returns. Only its *receipt*, in a second word, shows that it did. Without
-that, the read is offered again, and marked as repeated unless it is known not to have returned.
+A note precedes the get's return. Only its *receipt*, in a second word, shows that. Without
+one, the read is offered again, and marked as repeated unless it is known not to have returned.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -26,18 +28,37 @@ from gridlink.wire.segment import Segment, read_word
 _Report = tuple[list[int], list[int], list[bool]]
 
 
+@dataclass(slots=True)
+class Watch:
+    """An attachment's words for one input. They stay readable once they are closed."""
+
+    session: RankSession
+    segment: Segment
+    logged: int
+    """The read that the log last gave as its next. It notes that one, and any later."""
+    noted: int = 0
+    """The last note that has been taken in."""
+    passed_on: int = 0
+    """The last receipt that far has been sent."""
+    ended: bool = False
+    """Its connection has. A rank that is only frozen may yet return from its get."""
+
+    @property
+    def life(self) -> int:
+        return self.session.attachment[0]
+
+
 class CursorReporter:
     def __init__(self, epoch: ShardEpoch, coupling: Coupling) -> None:
         self._epoch, self._coupling = epoch, coupling
         inputs = (c.name for c in epoch.state.couplings.values() if c.consumer == coupling.consumer)
         self.word = read_word(inputs, coupling.name)
         self._origin = epoch.shard, epoch.number, coupling.key
-        self.watched: dict[int, tuple[int, Segment]] = {}
-        """For each rank: a read that it may make without a message, and where it would note
-        that."""
+        self.watched: dict[int, Watch] = {}
         self._heard: dict[int, int] = {}
         """For each rank, the last life that has said where it is."""
-        self._ended: dict[int, Segment] = {}
+        self._is_synced = epoch.placement.durable
+        """Then every cursor comes by the log, and no alarm is needed."""
         self._awaiting_receipt: set[int] = set()
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
@@ -49,7 +70,7 @@ class CursorReporter:
         self._reported: dict[str, _Report] = {}
         self._reports = 0
         self.final = False
-        """Whether what `unread` last gave will stand until a rank sends a message."""
+        """Whether what `unread` last gave will stand until a message or an alarm."""
         self.some_returning = False
         """Whether it left out a read whose get had yet to return."""
 
@@ -105,26 +126,51 @@ class CursorReporter:
         if session.ended is not None:  # Its last call has come by way of the far holder.
             return
         self._heard[session.rank] = session.attachment[0]
-        self._ended.pop(session.rank, None)
-        if session.segment is not None:
-            self.watched[session.rank] = unread, session.segment
-            self._awaiting_receipt.add(session.rank)
-        else:  # The cursor now says where it is.
+        self._awaiting_receipt.add(session.rank)
+        if session.segment is None:  # The cursor now says where it is.
             self.watched.pop(session.rank, None)
+        elif (watch := self.watched.get(session.rank)) and watch.session is session:
+            watch.logged = unread
+        else:
+            self.watched[session.rank] = Watch(session, session.segment, unread)
+
+    def take_in(self, ranks: Iterable[int]) -> dict[int, int]:
+        """Of those that have noted a read since the last look, the read that each needs next."""
+        coupling, members, moved = self._coupling, self.members, {}
+        for rank in ranks:
+            watch = self.watched.get(rank)
+            if watch and (noted := watch.segment.noted(self.word)) > watch.noted:
+                watch.noted = noted
+                self._awaiting_receipt.add(rank)
+                if noted > watch.logged:
+                    moved[rank] = noted
+                    watch.session.has_read(coupling.name, noted)
+                if not self._is_synced:
+                    cursor = members[rank].cursors[coupling.name]
+                    cursor.begin(noted - cursor.every, watch.life)
+                    self._epoch.store.changes.touch(coupling.consumer, rank)
+        return moved
+
+    def set_alarm(self, rank: int, unread: int) -> bool:
+        """The rank is to say when it has got so far. False if it has, since the last look."""
+        if self._is_synced or (watch := self.watched.get(rank)) is None:
+            return True
+        return watch.segment.set_alarm(self.word, max(unread, watch.noted + 1))
 
     def pass_receipts(self) -> None:
         """So that no read is offered again, should this machine be lost."""
-        awaited, self._awaiting_receipt, returned = self._awaiting_receipt, set(), {}
+        awaited, self._awaiting_receipt, receipts = self._awaiting_receipt, set(), {}
         epoch, coupling = self._epoch, self._coupling
         for rank in awaited & self.watched.keys():
-            cursor = self.members[rank].cursors[coupling.name]
-            if cursor.in_doubt and self.watched[rank][1].returned(self.word) >= cursor.unread:
-                returned[rank] = cursor.unread
-            elif cursor.in_doubt:
+            watch, cursor = self.watched[rank], self.members[rank].cursors[coupling.name]
+            returned = watch.segment.returned(self.word)
+            if returned > max(watch.passed_on, cursor.next_read):
+                watch.passed_on, receipts[rank] = returned, (returned, watch.session.attachment)
+            if watch.segment.noted(self.word) > returned:
                 self._awaiting_receipt.add(rank)
-        if returned:
+        if receipts:
             input = epoch.shard, epoch.number, coupling.consumer, coupling.name
-            epoch.context.peer(epoch.partner).send(m.Receipts(*input, returned))
+            epoch.context.peer(epoch.partner).send(m.Receipts(*input, receipts))
 
     def take_notes(self) -> None:
         """For when the words are closed. A note counts as a write, so that this copy is the newer.
@@ -139,47 +185,47 @@ class CursorReporter:
     def _with_words(self, rank: int) -> Cursor:
         """A copy of its cursor, with what its words add. They must be closed."""
         cursor = replace(self.members[rank].cursors[self._coupling.name])
-        if rank not in self.watched:
+        if (watch := self.watched.get(rank)) is None:
             return cursor
-        (unmade, segment), life = self.watched[rank], self._heard[rank]
-        if noted := segment.noted(self.word):
-            cursor.offer(noted - cursor.every, life)
-            cursor.passed(noted, notes=False)
-            cursor.returned(segment.returned(self.word))
-            unmade = max(unmade, noted)
+        if noted := watch.segment.noted(self.word):
+            cursor.note(noted - cursor.every, watch.life)
+            cursor.returned(watch.segment.returned(self.word))
+        unmade = max(watch.logged, noted)
         if (read := self._died_in(rank)) is not None:
             cursor.take_back(unmade := read)
-        cursor.withdraw(unmade, life)
+        cursor.withdraw(unmade, watch.life)
         return cursor
 
     def left(self, session: RankSession) -> None:
-        """Its connection has ended. One that is only frozen may yet return from its get."""
-        _, watched = self.watched.get(session.rank, (None, None))
-        if watched is not None and watched is session.segment:
-            self._ended[session.rank] = watched
+        if (watch := self.watched.get(session.rank)) and watch.session is session:
+            watch.ended = True
 
     def unnote(self, rank: int, read: int) -> None:
         """Its get did not return, and the cursor now says so."""
-        _, watched = self.watched.get(rank, (None, None))
-        if watched is not None and watched.noted(self.word) == read + self._coupling.input.every:
+        watch = self.watched.get(rank)
+        if watch and watch.segment.noted(self.word) == read + self._coupling.input.every:
+            self.take_in([rank])  # Nothing else may show the reads before it.
             del self.watched[rank]
-            self._ended.pop(rank, None)
+
+    def shut_out_detached(self) -> None:
+        """Their next get then comes by the log, and is refused."""
+        for rank in self.detached & self.watched.keys():
+            self.watched[rank].segment.words.close(self.word)
 
     def forget_segments(self) -> None:
         """The input is gone. Their files must not stay open until a garbage collection."""
         self.watched.clear()
-        self._ended.clear()
 
     def _unreturned(self, rank: int) -> int | None:
         """The read of a get that has told of it, and has not returned."""
-        _, segment = self.watched.get(rank, (None, None))
-        if segment and segment.is_unreturned(self.word):
-            return segment.noted(self.word) - self._coupling.input.every
+        if watch := self.watched.get(rank):
+            noted = watch.segment.noted(self.word)
+            if noted > watch.segment.returned(self.word):
+                return noted - self._coupling.input.every
         return None
 
     def _died_in(self, rank: int) -> int | None:
-        ended = rank in self._ended and self._ended[rank] is self.watched[rank][1]
-        return self._unreturned(rank) if ended else None
+        return self._unreturned(rank) if rank in self.watched and self.watched[rank].ended else None
 
     def unread(self) -> dict[int, int]:
         """For each rank, the first read for which its producers wait.
@@ -194,7 +240,7 @@ class CursorReporter:
             cursor = member.cursors[coupling.name]
             known = cursor.unread
             if rank in self.watched:
-                made = self.watched[rank][1].noted(word) > known
+                made = self.watched[rank].segment.noted(word) > known
             else:
                 made = known < cursor.last_start() < m.ANY and self._is_held_past(rank, known)
             if made:
@@ -205,7 +251,7 @@ class CursorReporter:
                 known, self.final, self.some_returning = min(known, returning), False, True
             if cursor.reach == m.ANY and member.time is not None:
                 known = max(known, min(coupling.round_up(member.time), self._first_unmade(rank)))
-            if not (made and rank in self.watched) or cursor.reach == m.ANY:
+            if rank not in self.watched or (self._is_synced and not made) or cursor.reach == m.ANY:
                 self.final = False
             unread[rank] = known
         return unread
@@ -257,13 +303,13 @@ class CursorReporter:
         self.watched = {
             rank: each for rank, each in self.watched.items() if not members[rank].closed
         }
-        self._ended = {rank: each for rank, each in self._ended.items() if rank in self.watched}
 
     def restart(self, rank: int) -> Cursor:
         """The cursor as a new life is to see it."""
-        time, segment = self.watched.get(rank, (None, None))
-        if segment and (noted := segment.noted(self.word)):  # Its own words will replace these.
+        self.take_in([rank])
+        watch = self.watched.get(rank)
+        if watch and (noted := watch.segment.noted(self.word)):  # Its own words will replace these.
             own = self.members[rank].cursors[self._coupling.name]
-            own.offer(noted - own.every, self._heard[rank])
+            own.offer(noted - own.every, watch.life)
             self._epoch.store.changes.touch(self._coupling.consumer, rank)
-        return self._with_words(rank).for_new_life(time)
+        return self._with_words(rank).for_new_life(watch.logged if watch else None)

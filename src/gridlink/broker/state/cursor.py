@@ -66,6 +66,23 @@ class Cursor(Struct):
             if write.sure:
                 self.returned(write.unread)
 
+    def begin(self, time: int, life: int) -> None:
+        """Far has confirmed this get. Where no disk need know, that stands for asking."""
+        if time > self.kept:
+            self.ask(time)
+        self.offer(time, life)
+
+    def note(self, time: int, life: int) -> None:
+        """That life has noted this read. Its get may not have returned."""
+        self.offer(time, life)
+        self.passed(time + self.every, notes=False)
+
+    def keep_from(self, time: int) -> None:
+        """An earlier life has begun this get. That life's word says whether it was made."""
+        if time > self.kept:
+            self.kept, self.unread, self.in_doubt = time, time, False
+            self.reach = max(self.reach, time)
+
     def ask(self, time: int) -> None:
         """The last read, if it is asked for again, is unread again."""
         if time >= self.kept:

@@ -87,6 +87,8 @@ class ShardState(Struct):
                 self._join_with_carryover(entry, write, spec, Carryover(blob))
             else:
                 self.join(entry, write, spec, blob)
+            for name, time in write.kept.items():
+                self.members[entry.component][entry.rank].cursors[name].keep_from(time)
         elif isinstance(write, m.Call):
             member = self.members[entry.component][entry.rank]
             if isinstance(write, m.Put):
@@ -108,8 +110,10 @@ class ShardState(Struct):
         elif isinstance(write, m.SetCouplings):
             self.wire(write)
         elif isinstance(write, m.Receipts):
-            for rank, unread in write.unread.items():
-                self.members[write.component][rank].cursors[write.input].returned(unread)
+            for rank, (unread, (life, _)) in write.unread.items():
+                cursor = self.members[write.component][rank].cursors[write.input]
+                cursor.note(unread - cursor.every, life)
+                cursor.returned(unread)
         else:
             assert blob is not None
             self.schedules[write.coupling] = blob

@@ -32,7 +32,7 @@ class BoardSource:
             left = until - poller.now()
             if left <= 0 or not self._is_up():
                 return None
-            if session.calls or poller.backlogs:
+            if session.must_listen():
                 poller.wait(min(left, _GLANCE))
             else:
                 poller.sleep_on(words, at, stamp, left)

@@ -13,7 +13,7 @@ from gridlink.client.net.session import Session
 from gridlink.config.coupling import Coupling
 from gridlink.errors import StepReleased, UsageError
 from gridlink.wire import messages as m
-from gridlink.wire.segment import RETURNED
+from gridlink.wire.segment import ALARM, RETURNED, RankSegment
 
 ReadReceipt = tuple[Any, int, int]
 """The words, the place and the value by which a get says that it returns."""
@@ -25,7 +25,7 @@ class ReadCursor:
 
         kept <= unread <= reach
 
-    A get may return without an answer from near only if both holders have `next`.
+    A get may return without an answer from near only if near has `next`, by the log or a note.
     """
 
     def __init__(
@@ -58,6 +58,8 @@ class ReadCursor:
         """This life has made no read, or only those of the `initial` file."""
         self.carrier: PendingCall[Any] | None = None
         """The call of this attachment that tells the holders of `next`."""
+        self._noted_in: RankSegment | None = None
+        """The segment whose note of the last read does that instead."""
         self.receipt: ReadReceipt = [0], 0, 0
         self._unseen = False
         """Whether the holders cannot see that receipt, and have yet to be told of it."""
@@ -127,12 +129,9 @@ class ReadCursor:
 
     def is_saved(self) -> bool:
         carrier, session = self.carrier, self._session
-        return (
-            carrier is not None
-            and carrier.reply is not None
-            and carrier.attachment == session.attachment
-            and session.segment is not None
-        )
+        if session.segment is None or session.segment is self._noted_in:
+            return session.segment is not None
+        return bool(carrier and carrier.reply and carrier.attachment == session.attachment)
 
     def note(self, time: int) -> bool:
         """Note the read in shared memory, if there is any. False if the rank's word is closed."""
@@ -146,9 +145,15 @@ class ReadCursor:
         return True
 
     def passed(self, time: int) -> None:
-        """The cursor goes now, as the model may compute for hours, or die with its machine."""
-        self.next, self.carrier, self.is_initial = time + self._every, None, False
-        self.send()
+        """Far hears of it now, as the model may compute for hours while near is lost."""
+        session, segment = self._session, self._session.segment
+        self.next = unread = time + self._every
+        self.carrier, self.is_initial = None, False
+        if segment is None or session.is_synced or session.has_aborted:
+            self._noted_in, session.has_aborted = None, False
+            return self.send()
+        self._noted_in = segment
+        session.tell_noted(m.Noted(self._name, time), unread >= segment.words[self.word + ALARM])
 
     def passed_initial(self, receipt: ReadReceipt) -> None:
         if self.is_initial:  # A merge's get that failed may have taken this part further.
@@ -157,7 +162,7 @@ class ReadCursor:
     def skip_to(self, time: int) -> None:
         """No producer is to wait for reads that cannot be made."""
         if self.next is not None:
-            self.next, self.carrier = time, None
+            self.next, self.carrier, self._noted_in = time, None, None
         self._kept = self._unread = self.skipped_to = time
         self._reach = max(self._reach, time)  # A power cut may bring older reads back.
         self._session.submit(m.ReadDone(self._name, time, False, skips=True), m.Okay)
@@ -171,7 +176,7 @@ class ReadCursor:
         if self.next is not None and self.next > time:
             if self.carrier:  # The next attachment would repeat it, after the taking back.
                 self._session.calls.pop(self.carrier.message.ticket, None)
-            self.next, self.carrier = time, None
+            self.next, self.carrier, self._noted_in = time, None, None
 
     def send(self) -> None:
         if self.carrier is None and not self.is_initial and self._session.attached:
