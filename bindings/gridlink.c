@@ -332,6 +332,10 @@ gridlink_status gridlink_due(gridlink_link *link, const char *name, int64_t t, b
                          (long long)t);
 }
 
+gridlink_status gridlink_checkpoint_due(gridlink_link *link, int64_t t, bool *due) {
+    return gridlink_call(take_truth, due, "checkpoint_due", "(O&L)", handle_of, link, (long long)t);
+}
+
 gridlink_status gridlink_checkpoint(gridlink_link *link, int64_t t) {
     return gridlink_call(NULL, NULL, "checkpoint", "(O&L)", handle_of, link, (long long)t);
 }

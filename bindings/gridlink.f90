@@ -68,6 +68,7 @@ module gridlink
     generic :: put => put_int32, put_int64
     generic :: get => get_int32, get_int64
     generic :: due => due_int32, due_int64
+    generic :: checkpoint_due => checkpoint_due_int32, checkpoint_due_int64
     generic :: checkpoint => checkpoint_int32, checkpoint_int64
     generic :: attach => attach_one, attach_several
     procedure :: restart_time, end_time, next_time, close, window, budget, has_sources, explain, timing
@@ -76,6 +77,7 @@ module gridlink
     procedure :: rank => link_rank, ranks => link_ranks
     procedure, private :: attach_one, attach_several
     procedure, private :: join_one, join_several, put_int32, put_int64, get_int32, get_int64
+    procedure, private :: checkpoint_due_int32, checkpoint_due_int64
     procedure, private :: due_int32, due_int64, checkpoint_int32, checkpoint_int64
   end type
 
@@ -530,6 +532,16 @@ contains
     due_int64 = due /= 0
   end function
 
+  logical function checkpoint_due_int64(link, t, status)
+    class(gridlink_link), intent(in) :: link
+    integer(int64), intent(in) :: t
+    integer, intent(out), optional :: status
+    integer(c_int8_t) :: due
+    due = 0
+    call settle(c_checkpoint_due(link%handle, t, due), status)
+    checkpoint_due_int64 = due /= 0
+  end function
+
   subroutine checkpoint_int64(link, t, status)
     class(gridlink_link), intent(in) :: link
     integer(int64), intent(in) :: t
@@ -588,6 +600,13 @@ contains
     integer(int32), intent(in) :: t
     integer, intent(out), optional :: status
     due_int32 = link%due(name, int(t, int64), status)
+  end function
+
+  logical function checkpoint_due_int32(link, t, status)
+    class(gridlink_link), intent(in) :: link
+    integer(int32), intent(in) :: t
+    integer, intent(out), optional :: status
+    checkpoint_due_int32 = link%checkpoint_due(int(t, int64), status)
   end function
 
   subroutine checkpoint_int32(link, t, status)

@@ -210,6 +210,7 @@ GRIDLINK_CHECKED gridlink_abort(gridlink_link **link, const char *reason);
 /* Time and restart -------------------------------------------------------------------------- */
 
 GRIDLINK_CHECKED gridlink_due(gridlink_link *link, const char *name, int64_t t, bool *due);
+GRIDLINK_CHECKED gridlink_checkpoint_due(gridlink_link *link, int64_t t, bool *due);
 GRIDLINK_CHECKED gridlink_checkpoint(gridlink_link *link, int64_t t);
 GRIDLINK_CHECKED gridlink_restart_time(gridlink_link *link, int64_t *t);
 GRIDLINK_CHECKED gridlink_end_time(gridlink_link *link, int64_t *t);

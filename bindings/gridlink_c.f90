@@ -188,6 +188,13 @@ module gridlink_c
       integer(c_int8_t), intent(inout) :: due
     end function
 
+    integer(c_int) function c_checkpoint_due(link, t, due) bind(c, name="gridlink_checkpoint_due")
+      import
+      type(c_ptr), value :: link
+      integer(c_int64_t), value :: t
+      integer(c_int8_t), intent(inout) :: due
+    end function
+
     integer(c_int) function c_checkpoint(link, t) bind(c, name="gridlink_checkpoint")
       import
       type(c_ptr), value :: link

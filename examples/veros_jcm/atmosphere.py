@@ -19,6 +19,6 @@ with gridlink.join("atmosphere", grid=GRID, cells=CELLS) as link:
         day = run_a_day(model, sea_surface_temperature=skin, sea_ice_temperature=skin, sice_am=ice)
         fluxes = {name: day.tile(name, "sea") for name in TILED}
         link.put("fluxes", t, fluxes | {"precipitation": day.precipitation})
-        if (t + DAY) % link.spec.checkpoint_every == 0:
+        if link.checkpoint_due(t + DAY):
             save_checkpoint(model, restart_file(t + DAY))
             link.checkpoint(t + DAY)

@@ -16,6 +16,6 @@ with gridlink.join("ice", grid=GRID, cells=CELLS) as link:
         link.put("surface", t, surface(thickness, air))
         thickness, fluxes = grow(thickness, link.get("sea", t)["sst"])
         link.put("fluxes", t, fluxes)
-        if (t + DAY) % link.spec.checkpoint_every == 0:
+        if link.checkpoint_due(t + DAY):
             np.save(restart_file(t + DAY), thickness)
             link.checkpoint(t + DAY)

@@ -18,6 +18,6 @@ with gridlink.join("ocean", grid=GRID, cells=CELLS[OWN]) as link:
         ocean.step(ocean.state)
         taken = {"heat": vs.forc_temp_surface[INSIDE], "salt": vs.forc_salt_surface[INSIDE]}
         link.put("taken", t, taken)
-        if (t + DAY) % link.spec.checkpoint_every == 0:
+        if link.checkpoint_due(t + DAY):
             ocean.write_restart(restart_file(t + DAY))
             link.checkpoint(t + DAY)

@@ -1,12 +1,10 @@
 """Public: model time as dates and as text."""
 
-from datetime import timedelta
+from functools import partial
 from typing import Any
 
-import cftime
-
 from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError
+from gridlink.config.times.calendars import date_at, time_at
 
 DAY = 86400
 UNDATED_START = "1970-01-01 00:00:00"
@@ -19,20 +17,13 @@ def time_units(run: RunSpec) -> str:
 
 def date_of(run: RunSpec, t: int) -> Any:
     """The cftime date of a model time, in the run's calendar."""
-    try:
-        return cftime.num2date(t, time_units(run), run.calendar)
-    except OverflowError:
-        raise ConfigError(
-            f"t={t} has no date: dates reach only 292,000 years past the run's start."
-        ) from None
+    return date_at(run.start or UNDATED_START, run.calendar, t)
 
 
 def month_around(run: RunSpec, t: int) -> tuple[int, int]:
     """The model times at which the month that holds `t` begins and ends."""
-    first = date_of(run, t).replace(day=1, hour=0, minute=0, second=0)
-    following = (first + timedelta(days=31)).replace(day=1)  # Some calendars have no year 0.
-    begin, end = cftime.date2num([first, following], time_units(run), run.calendar)
-    return int(begin), int(end)
+    date, time = date_of(run, t), partial(time_at, run.start or UNDATED_START, run.calendar)
+    return time((date.year, date.month, 1, 0, 0, 0)), time((date.year, date.month + 1, 1, 0, 0, 0))
 
 
 def year_seconds(run: RunSpec) -> float:

@@ -6,12 +6,15 @@ import cftime
 import msgspec
 import pytest
 
+from gridlink.client.model_time import model_time
+from gridlink.config import quantities
 from gridlink.config.coupling import inputs_of
 from gridlink.config.cuts import cut_period
 from gridlink.config.runfile import parse
 from gridlink.config.spec import RunSpec
-from gridlink.config.times.calendars import day_number, month_and_day
+from gridlink.config.times.calendars import date_at, day_number, month_and_day
 from gridlink.config.times.periods import count_due, due_times, next_due, nth, ordinal, round_up
+from gridlink.dates import month_around, time_label
 from gridlink.errors import ConfigError
 from tests.almanac import CALENDARS, DAY, Almanac, starts_in
 
@@ -141,3 +144,21 @@ def test_cuts_are_where_all_checkpoints_meet():
 def test_refusals(given, remedy):
     with pytest.raises(ConfigError, match=remedy):
         run_of(**given)
+
+
+@pytest.mark.parametrize("calendar", CALENDARS)
+@pytest.mark.parametrize("start", ["0001-01-01 00:00:00", "1582-09-30 06:00:07"])
+def test_dates_are_those_of_cftime_and_go_on_where_its_counting_ends(start, calendar):
+    for t in (0, 5 * DAY, 10**9, 10**11 + 1, 9 * 10**12):
+        assert date_at(start, calendar, t) == cftime.num2date(t, f"seconds since {start}", calendar)
+    run = RunSpec(components={}, start=start, calendar=calendar)
+    for t in (4 * DAY, 10**13 + 7, 10**14):
+        date = date_at(start, calendar, t)
+        assert date + timedelta(days=400) == date_at(start, calendar, t + 400 * DAY)
+        assert model_time(run, date) == t
+        assert quantities.model_time(time_label(run, t), start, calendar) == t
+        first, last = month_around(run, t)
+        assert first <= t < last
+        assert {date_at(start, calendar, each).timetuple()[2:6] for each in (first, last)} == {
+            (1, 0, 0, 0)
+        }

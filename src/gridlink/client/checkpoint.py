@@ -23,7 +23,10 @@ def check(
     if not (every := spec.checkpoint_every):
         raise UsageError(f"the run file gives {component} no checkpoint_every.")
     if time < 0 or time % every:
-        raise UsageError(f"checkpoints are taken at multiples of checkpoint_every, {every}.")
+        raise UsageError(
+            f"checkpoints are taken at multiples of checkpoint_every, {every}. "
+            "link.checkpoint_due(t) says when."
+        )
     reads = (read for other in run.components.values() for read in other.inputs.values())
     needed = {read.output for read in reads if read.producer == component}
     owed = [(outputs[name].unsaved, "put", name) for name in needed]

@@ -7,6 +7,7 @@ from fractions import Fraction
 from msgspec import convert
 
 from gridlink.config.spec import METHOD_PATTERN, METHODS
+from gridlink.config.times.calendars import WITHOUT_YEAR_0, parts_of, time_at
 from gridlink.config.times.periods import LONGEST, MOST_MONTHS, Interval, Months, Origin
 from gridlink.util.wording import shown, suggestion
 
@@ -67,20 +68,13 @@ def model_duration(value: object) -> int:
 
 def model_time(value: object, start: str, calendar: str) -> int:
     """Seconds since `start`, for a duration or a date."""
-    if not re.match(r"\s*\d{4,6}[-/]\d", str(value)):
-        return model_duration(value)
+    if not re.match(r"\s*\d{4,7}[-/]\d", str(value)):
+        return 0 + interval(value, origin_of(start, calendar))
     if not start:
         raise ValueError(f"{shown(value)} is a date, and the run has no `start`. Give a duration.")
-    import cftime
-
-    def moment(text: str) -> cftime.datetime:
-        year, month, day, hour, minute, second = map(int, re.findall(r"\d+", text))
-        return cftime.datetime(year, month, day, hour, minute, second, calendar=calendar)
-
-    since = moment(date(value, calendar)) - moment(start)
-    if since.days < 0:
+    if (since := time_at(start, calendar, parts_of(date(value, calendar)))) < 0:
         raise ValueError(f"{shown(value)} is before the run's start, {start}.")
-    return model_duration(since.days * 86400 + since.seconds)
+    return model_duration(since)
 
 
 def wall_duration(value: object) -> float:
@@ -155,7 +149,7 @@ def date(value: object, calendar: str) -> str:
     import cftime
 
     match = re.fullmatch(
-        r"(\d{4,6})[-/](\d\d?)[-/](\d\d?)"
+        r"(\d{4,7})[-/](\d\d?)[-/](\d\d?)"
         r"(?:[ T](\d\d?):(\d\d)(?::(\d\d)(?:\.0+)?)?)? ?(?:Z|UTC|\+00:?00)?",
         str(value).strip(),
     )
@@ -165,7 +159,7 @@ def date(value: object, calendar: str) -> str:
         )
     year, month, day, hour, minute, second = (int(part or 0) for part in match.groups())
     try:
-        if year == 0 and calendar in ("standard", "gregorian", "julian"):
+        if year == 0 and calendar in WITHOUT_YEAR_0:
             raise ValueError  # cftime makes such a date, but then counts no time from it.
         cftime.datetime(year, month, day, hour, minute, second, calendar=calendar)
     except ValueError:

@@ -13,7 +13,8 @@ import cftime
 
 from gridlink.config.quantities import model_duration
 from gridlink.config.spec import RunSpec
-from gridlink.dates import DAY, time_units
+from gridlink.config.times.calendars import date_at, time_at
+from gridlink.dates import DAY, UNDATED_START, time_units
 from gridlink.errors import ConfigError
 from gridlink.forcing.time_axis import UNDATED
 
@@ -53,14 +54,14 @@ class YearlyCycle:
     def __init__(self, marks: list[int], years: Years, calendar: str, run: RunSpec) -> None:
         """`marks` count from 1970 in their own calendar, as does a run with no start."""
         self._years, self._own_calendar = years.count, calendar
-        self._clock = time_units(run), run.calendar if run.start else calendar
+        self._clock = (run.start, run.calendar) if run.start else (UNDATED_START, calendar)
         with any_year():
             self._dates = cftime.num2date(marks, time_units(UNDATED), calendar)
         self._laps = lru_cache(2)(self._three_laps)
 
     def around(self, t: int) -> tuple[int, Marks]:
         """The time, and marks on either side of it."""
-        year = _counted_year(cftime.num2date(t, *self._clock))
+        year = _counted_year(date_at(*self._clock, t))
         return t, self._laps((year - _counted_year(self._dates[0])) // self._years)
 
     def length_from(self, time: int) -> int:
@@ -77,7 +78,7 @@ class YearlyCycle:
                     if not dates or date > dates[-1]:
                         dates.append(date)
                         numbers.append(number)
-            return cftime.date2num(dates, *self._clock).round().astype(int).tolist(), numbers
+            return [time_at(*self._clock, date.timetuple()) for date in dates], numbers
 
     def _lap(self, years: int) -> Iterator[tuple[int, Any]]:
         for _, group in groupby(enumerate(self._dates), lambda each: each[1].toordinal()):

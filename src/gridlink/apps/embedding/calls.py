@@ -215,6 +215,10 @@ def due(joined: int, name: str, t: int) -> bool:
     return _live(joined).link.due(name, t)
 
 
+def checkpoint_due(joined: int, t: int) -> bool:
+    return _live(joined).link.checkpoint_due(t)
+
+
 def checkpoint(joined: int, t: int) -> None:
     _live(joined).link.checkpoint(t)
 

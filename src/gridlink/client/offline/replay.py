@@ -179,7 +179,7 @@ class ReplayLink(Link):
             for name, output in self.spec.outputs.items()
         }
         self._labels = Labels(self.run, component, registration)
-        self._restart_time = int(os.environ.get(REPLAY_FROM, 0)) or self.run.begin
+        self._restart_time = self._began_at = int(os.environ.get(REPLAY_FROM, 0)) or self.run.begin
         self._next: dict[str, int] = {}
         self._closed, self._lock = False, threading.RLock()
 

@@ -1,10 +1,10 @@
 """The dates that a put's arrays carry, held to the times of the puts."""
 
-import datetime
 from typing import TYPE_CHECKING, Any
 
-from gridlink.client.model_time import model_time, start_date
+from gridlink.client.model_time import model_time
 from gridlink.config.spec import RunSpec
+from gridlink.config.times.calendars import date_at
 from gridlink.errors import UsageError
 
 if TYPE_CHECKING:
@@ -67,7 +67,7 @@ class Stamps:
         return bool(min(apart, year - apart) <= allowed + _DAY)
 
     def _date(self, t: int) -> Any:
-        return start_date(self._run) + datetime.timedelta(seconds=t)
+        return date_at(self._run.start, self._run.calendar, t)
 
 
 def _spacing(first: int, second: int, last: int) -> int:

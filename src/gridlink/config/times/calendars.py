@@ -3,14 +3,17 @@
 A *month number* is twelve times the year, plus the months of that year that have passed.
 """
 
+import re
+from collections.abc import Sequence
 from itertools import accumulate
-from typing import Literal, get_args
+from typing import Any, Literal, get_args
 
 Calendar = Literal[
     "standard", "gregorian", "proleptic_gregorian", "julian",
     "noleap", "365_day", "all_leap", "366_day", "360_day",
 ]  # fmt: skip
 CALENDARS: tuple[Calendar, ...] = get_args(Calendar)
+WITHOUT_YEAR_0 = ("standard", "gregorian", "julian")
 DAY = 86400
 
 _FROM_MARCH = (0, *accumulate((31, 30, 31, 30, 31, 31, 30, 31, 30, 31, 31)))
@@ -46,3 +49,31 @@ def _first_day(calendar: str, month: int) -> int:
         "366_day": years,
     }
     return 365 * years + leap_days.get(calendar, 0) + _FROM_MARCH[months]
+
+
+def date_at(start: str, calendar: str, t: int) -> Any:
+    """The cftime date so many seconds after `start`, which is `YYYY-MM-DD hh:mm:ss`."""
+    import cftime
+
+    days, seconds = divmod(_seconds(calendar, *parts_of(start)) + int(t), DAY)
+    month, day = month_and_day(calendar, days)
+    year = month // 12 - (month < 12 and calendar in WITHOUT_YEAR_0)
+    clock = seconds // 3600, seconds // 60 % 60, seconds % 60
+    kind: Any = type(cftime.num2date(0, "days since 2000-01-01", calendar))
+    return kind(year, month % 12 + 1, day, *clock)
+
+
+def time_at(start: str, calendar: str, date: Sequence[int]) -> int:
+    """The reverse, for a date's `timetuple()`."""
+    return _seconds(calendar, *date[:6]) - _seconds(calendar, *parts_of(start))
+
+
+def parts_of(date: str) -> list[int]:
+    return [int(part) for part in re.findall(r"\d+", date)]
+
+
+def _seconds(calendar: str, *date: int) -> int:
+    year, month, day, hour, minute, second = date
+    year += year < 0 and calendar in WITHOUT_YEAR_0
+    days = day_number(calendar, 12 * year + month - 1, day)
+    return DAY * days + 3600 * hour + 60 * minute + second
