@@ -103,16 +103,16 @@ def test_every_day_is_written_as_year_9999_ends_with_one_rank_behind(start_run):
     assert len(names(run.dir / "archive")) == 10
 
 
-def test_a_time_that_has_no_date_is_refused(start_run):
+def test_files_are_dated_past_the_292_000_years_that_cftime_counts(start_run):
     text = with_archiver(1).replace('"6h"', '"100000000d"').replace('"1d"', '"100000000d"')
     run = start_run(text.replace('reduce = "mean"', ""))
     archiver = start_archiver(run)
     with run.join("ocean", grid=ocean.grid()) as link:
         for step in range(3):
             link.put("surface", step * 10**8 * DAY, ocean.fields(0))
-    assert archiver.wait() == 1
-    assert "has no date" in archiver.output
-    assert "Traceback" not in archiver.output
+    assert archiver.result() == ""
+    dates = "2030-01-30", "276002-09-07", "549975-04-15"
+    assert names(run.dir / "archive") == [f"sea_{date}.nc" for date in dates]
 
 
 def assert_february(folder):

@@ -7,6 +7,7 @@ from math import inf
 import numpy as np
 
 from gridlink.config.coupling import couplings
+from gridlink.config.times.periods import due_times, most_periods
 from tests.simulator.clock import Breach
 from tests.simulator.scenario import FIELD
 
@@ -69,7 +70,7 @@ class Referee:
 
     def resumes_gets(self, reader, time):
         coupling = self.readers[reader]
-        skipped = set(range(coupling.first, time, coupling.input.every)) - self.made[reader]
+        skipped = set(due_times(coupling.input.every, coupling.first, time)) - self.made[reader]
         if skipped:
             raise Breach("skipped", f"{reader} goes on at {time}, without {sorted(skipped)}")
 
@@ -126,7 +127,7 @@ class Referee:
     def got(self, reader, time, frame, generation):
         coupling, values = self.readers[reader], frame[FIELD]
         last = time - coupling.input.lag
-        first = last - coupling.input.every + 1 if coupling.reduced else last
+        first = time - coupling.input.every - coupling.input.lag + 1 if coupling.reduced else last
         if tuple(frame.window) != (first, last):
             raise Breach("wrong", f"{reader} at {time} got {values} of {frame.window}")
         self.made[reader].add(time)
@@ -214,9 +215,11 @@ class Referee:
         coupling = self.readers[reader]
         spec, most = coupling.input, coupling.input.max_behind
         if reader[:2] in self._closing:  # Its producer has room to end its own job.
-            most = inf if coupling.checkpoint_every else max(most, -(-spec.lag // spec.every))
+            most = (
+                inf if coupling.checkpoint_every else max(most, most_periods(spec.every, spec.lag))
+            )
         if producer in self.needs(reader):
-            reads = range(coupling.first, time + spec.lag + 1, spec.every)
+            reads = due_times(spec.every, coupling.first, time + spec.lag + 1)
             if len(set(reads) - self.made[reader] - self.noted[reader]) > most:
                 raise Breach("behind", f"{producer} put {time}, too far ahead of {reader}")
 

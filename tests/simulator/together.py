@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gridlink import errors
 from gridlink.client import admin
+from gridlink.config.times.periods import due_times
 from gridlink.wire.records import RESTARTING
 from tests.simulator.clock import Breach, Process, Thread, sleep
 from tests.simulator.nemesis import Nemesis, scenario_of
@@ -71,7 +72,8 @@ class Historian(Referee):
     def has_got(self, reader, frame, rewinds):
         coupling, needs, values = self.readers[reader], self.needs(reader), frame[FIELD]
         last = frame.time - coupling.input.lag
-        steps = range(last - coupling.input.every + 1 if coupling.reduced else last, last + 1)
+        first = frame.time - coupling.input.every - coupling.input.lag + 1
+        steps = range(first if coupling.reduced else last, last + 1)
         pieces = [(*rank, t, history_of(t, rewinds)) for t in steps for rank in needs]
         shares = np.hstack([np.empty((len(values), 0)), *needs.values()])
         for variants in product(*(self._candidates(piece, True) for piece in pieces)):
@@ -86,7 +88,7 @@ class Historian(Referee):
 
     def require_every_read(self, until, rewinds):
         for reader, coupling in self.readers.items():
-            for time in range(coupling.first, until, coupling.input.every):
+            for time in due_times(coupling.input.every, coupling.first, until):
                 if (time, history_of(time - coupling.input.lag, rewinds)) not in self.made[reader]:
                     raise Breach("skipped", f"{reader} never got {time} of history {rewinds}")
 

@@ -121,7 +121,7 @@ def _join_as_begun(
 
 
 def _serve(link: Link, data: ForcingData) -> None:
-    spec, last, ended = link.spec, data.last, set()
+    spec, last, ended = link.spec, min(data.last, (link.run.end or data.last + 1) - 1), set()
     reads = {name: coupling.input for name, coupling in link.couplings.items()}
 
     def calls(kind: int, name: str, first: int, every: Period) -> Iterator[tuple[int, int, str]]:

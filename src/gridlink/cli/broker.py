@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from gridlink.cli.options import Folder, Quiet, Restarts, RunFile
+from gridlink.cli.options import Folder, JobLength, Quiet, Restarts, RunFile
 
 
 def command(
@@ -51,6 +51,7 @@ def command(
             help="Also run the ranks of machine I of N, counting from 0, or of one that gets lost.",
         ),
     ] = "",
+    job_length: JobLength = None,
     restarts: Restarts = 5,
     quiet: Quiet = False,
 ) -> None:
@@ -67,11 +68,15 @@ def command(
         parse_share,
         stand_by,
     )
+    from gridlink.launch.supervision import chain
     from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.util.logs import log_as_broker
     from gridlink.wire.folder import RunFolder
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)
+    if job_length is not None and not share:
+        raise typer.BadParameter("it needs --share. Or end the job by run.end.", param_hint="--for")
+    length = chain.job_length(run, job_length)
     place.hold()
     if share not in ("", SPARE):
         parse_share(share)
@@ -89,13 +94,15 @@ def command(
     unused = not place.manifest_file.exists()
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
     while share:
-        if not (own := stand_by(run, place, config, unused) if share == SPARE else (config, False)):
-            return
+        own = stand_by(run, place, config, unused, length) if share == SPARE else (config, False)
+        if isinstance(own, int):
+            raise typer.Exit(supervisor.OUT_OF_TIME if own else 0)
         launcher = PerMachineLauncher(run, place, *own)
         echo = None if quiet else typer.echo
         with suppress(NameTaken):
-            raise typer.Exit(
-                supervisor.run(launcher, cwd=run_file.parent, restarts=restarts, echo=echo)
+            status = supervisor.run(
+                launcher, cwd=run_file.parent, restarts=restarts, echo=echo, length=length
             )
+            raise typer.Exit(supervisor.OUT_OF_TIME if status == supervisor.AT_CUT else status)
     log_as_broker(place.log_file(config.name))
     config.serve(place)

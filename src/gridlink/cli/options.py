@@ -7,6 +7,7 @@ import typer
 
 if TYPE_CHECKING:
     from gridlink.config.spec import RunSpec
+    from gridlink.config.times.periods import Interval
 
 RunFile = Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run file.")]
 Folder = Annotated[Path, typer.Option("--dir", envvar="GRIDLINK_RUN", help="The run's folder.")]
@@ -25,6 +26,15 @@ Redecompose = Annotated[
 ]
 Restarts = Annotated[
     int, typer.Option(min=0, help="How often one rank may be restarted between checkpoints.")
+]
+JobLength = Annotated[
+    str | None,
+    typer.Option(
+        "--for",
+        metavar="DURATION",
+        help="End the job this much model time after the last cut, with status 75.",
+        show_default="until run.end",
+    ),
 ]
 Cut = Annotated[
     str,
@@ -45,6 +55,15 @@ def duration(text: str) -> int:
 
     try:
         return model_duration(text)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+
+
+def period(run: "RunSpec", text: str) -> "Interval":
+    from gridlink.config.quantities import interval, origin_of
+
+    try:
+        return interval(text, origin_of(run.start, run.calendar))
     except ValueError as error:
         raise typer.BadParameter(str(error)) from None
 

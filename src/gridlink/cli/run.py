@@ -5,6 +5,7 @@ import typer
 
 from gridlink.cli.options import (
     BrokerCount,
+    JobLength,
     Quiet,
     Redecompose,
     Restarts,
@@ -25,6 +26,7 @@ def command(
             show_default="a new one in ./gridlink-runs",
         ),
     ] = None,
+    job_length: JobLength = None,
     brokers: BrokerCount = None,
     simulate_machines: SimulateMachines = False,
     redecompose: Redecompose = False,
@@ -87,11 +89,15 @@ def command(
     from gridlink.launch.launcher import Launcher, LocalLauncher
     from gridlink.launch.slurm.allocation import Allocation
     from gridlink.launch.slurm.job import in_allocation
+    from gridlink.launch.supervision import chain
     from gridlink.oasis.supervised import MixedRunFile
     from gridlink.wire.folder import RunFolder
 
     described = MixedRunFile(run_file)
     native = None if described.models else described.load()
+    if job_length is not None and not native:
+        raise typer.BadParameter("an OASIS job's length is its $RUNTIME.", param_hint="--for")
+    length = chain.job_length(native, job_length) if native else 0
     try:
         margin = wall_duration(stop_before) if stop_before else None
     except ValueError as error:
@@ -113,11 +119,21 @@ def command(
         echo = None if quiet else typer.echo
         with recording(RunHandle(place)):
             return supervisor.run(
-                launcher, cwd=run_file.parent, restarts=restarts, echo=echo, repeatable=repeatable
+                launcher,
+                cwd=run_file.parent,
+                restarts=restarts,
+                echo=echo,
+                repeatable=repeatable,
+                length=length,
             )
 
     if (status := job(redecompose, repeatable=True)) == supervisor.AGAIN:
         status = job(redecompose=False, repeatable=False)
+    if status in (supervisor.OUT_OF_TIME, supervisor.AT_CUT):
+        chain.require_progress(run, place, finished=status == supervisor.AT_CUT)
+    if status == supervisor.AT_CUT:
+        typer.echo("gridlink: The job has finished. The next can resume.", err=True)
+        raise typer.Exit(supervisor.OUT_OF_TIME)
     if not status:
         described.finish()
         typer.echo("gridlink: All components finished.", err=True)

@@ -4,7 +4,7 @@ from typing import Annotated
 import typer
 
 from gridlink.cli import consumer_options as options
-from gridlink.cli.options import Folder, duration
+from gridlink.cli.options import Folder, period
 from gridlink.config.times.periods import longest
 
 
@@ -52,7 +52,7 @@ def command(
         run = handle.spec()
         inputs = guest_inputs(run, sources or [], options.names(fields), 1, method=method)
         for keys in inputs.values() if every else ():
-            keys["every"] = max(keys["every"], duration(every), key=longest)
+            keys["every"] = max(keys["every"], period(run, every), key=longest)
     # A guest that is ended, or whose terminal closes, must leave rather than hold the run. And an
     # open page is told why its viewer has gone.
     for ending in (signal.SIGTERM, signal.SIGHUP):

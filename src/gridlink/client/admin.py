@@ -16,6 +16,7 @@ from gridlink.client.net.discovery import RunLocator
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rewinding import Gap, choose_cut, cuts_with, refuse_lost
 from gridlink.config.cuts import most_cuts
+from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.grids.arrays import Bools
 from gridlink.grids.grid import Grid
@@ -197,6 +198,11 @@ def restart(
 def relaunch(folder: RunFolder, ranks: dict[str, list[int]], timeout: float = 1) -> None:
     """Say that these ranks are being started again, so that nobody takes them for lost."""
     tell(folder, m.Relaunch(1, ranks), timeout)
+
+
+def begin_job(folder: RunFolder, length: Interval, alone: bool, timeout: float) -> int:
+    """The cut at which the job ends, or 0 if it goes on to `run.end`."""
+    return int(_ask(folder, m.BeginJob(1, length, alone), timeout).time)
 
 
 def tell(

@@ -34,6 +34,7 @@ from gridlink.client.net.session import Session
 from gridlink.client.offline.initial_budgets import AllCells, cells_of_all_ranks
 from gridlink.client.putting.output import Output
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.cuts import ending_at
 from gridlink.config.earlier_fields import for_a_model
 from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
@@ -271,7 +272,7 @@ def enter(
             component = _claim_as_guest(session, wish, patience)
         else:
             claim()
-        run = in_history(run, session.rewinds)
+        run = ending_at(in_history(run, session.rewinds), session.job_end)
         if not (guest or _archiving.get()):
             run = for_a_model(run, component)
         spec = run.components.get(component, spec)

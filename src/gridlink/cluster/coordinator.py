@@ -374,6 +374,8 @@ class Coordinator:
             reply = registry.declare(request)
         elif isinstance(request, m.Relaunch | m.Exited):
             reply = registry.hear_supervisor(request)
+        elif isinstance(request, m.BeginJob):
+            reply = registry.begin_job(request)
         elif isinstance(request, m.Finish):
             reply = self._finish(request)
         elif isinstance(request, m.OfferSpare):

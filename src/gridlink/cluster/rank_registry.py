@@ -15,6 +15,7 @@ from typing import Any
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from gridlink.cluster import jobs
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.room import Room, worst_by_shard
@@ -23,6 +24,7 @@ from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import CANDIDATES, cut_period, cuts_apart
 from gridlink.config.spec import ComponentSpec
+from gridlink.errors import ConfigError
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, is_sound
 from gridlink.plan.summary import reads_kept
@@ -36,6 +38,7 @@ from gridlink.wire.records import (
     RESTARTING,
     ComponentRecord,
     Detaching,
+    Job,
     Placement,
     Supervision,
 )
@@ -140,6 +143,7 @@ class RankRegistry:
             run_id,
             record.restarts,
             view.run.rewinds,
+            view.run.job.end if view.run.job else 0,
         )
 
     def remember(self, component: str, rank: int, life: int) -> None:
@@ -359,12 +363,25 @@ class RankRegistry:
             self._change(component, restarts=count + 1)
         return m.GetRestartCountsReply(restart.ticket, view.restarts())
 
+    def begin_job(self, request: m.BeginJob) -> m.Reply:
+        try:
+            job = jobs.settle(self._view, request)
+        except ConfigError as error:
+            return refusal(request, str(error))
+        self._set_job(job)
+        return m.JobEnd(request.ticket, job.end)
+
+    def _set_job(self, job: Job | None) -> None:
+        if job != self._view.run.job:
+            self._publish("run", replace(self._view.run, job=job))
+
     def hear_supervisor(self, word: m.Relaunch | m.Exited) -> m.Reply:
         """It speaks of the ranks' present lives, so a late copy must not reach the next ones."""
         if isinstance(word, m.Exited) and (failure := self.why_unfinished(word.ranks)):
             return m.Failed(word.ticket, failure)
         job = word.job if isinstance(word, m.Relaunch) else []
         if not word.supervisor:  # From `up`, which voids closes but will tell of no exits.
+            self._set_job(None if job else self._view.run.job)
             records = self._view.components.items()
             job = [
                 name for name, each in records if name in job and each.supervised(self._view.run)
@@ -385,7 +402,8 @@ class RankRegistry:
                 self._note_lives(component, exited=named)
                 self._settle_detaches(component, {})
             self._records.write(f"ranks/{component}", ranks)
-        return m.Okay(word.ticket)
+        failure = jobs.why_futile(self._view, word.ranks if isinstance(word, m.Exited) else ())
+        return m.Failed(word.ticket, failure) if failure else m.Okay(word.ticket)
 
     def why_unfinished(self, exiting: Collection[str] = ()) -> Failure | None:
         """A rank that had closed when all the brokers died makes no call that could say so."""

@@ -93,7 +93,7 @@ class Stopping:
             return
         request = self.request
         run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
-        self._publish("run", run)
+        self._publish("run", replace(run, job=None))
         brokers.changed = True
 
     def finish(self) -> None:

@@ -27,6 +27,17 @@ def cut_period(run: RunSpec) -> Interval:
     return common_period(filter(None, intervals)) if any(intervals) else 0
 
 
+def ending_at(run: RunSpec, end: int) -> RunSpec:
+    """As the ranks see it, if their job has an end of its own."""
+    if not end:
+        return run
+    components = {
+        name: replace(spec, outputs={n: replace(o, end=end) for n, o in spec.outputs.items()})
+        for name, spec in run.components.items()
+    }
+    return replace(run, components=components, end=end)
+
+
 def require_cuts(tables: Mapping[str, Table], components: Mapping[str, ComponentSpec]) -> None:
     intervals = {
         n: spec.checkpoint_every for n, spec in components.items() if spec.checkpoint_every

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.config.spec import RunSpec
+from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, RunStopped, Timeout
 from gridlink.launch import stop_note
 from gridlink.launch.broker_config import BrokerConfig, split_address
@@ -63,11 +64,12 @@ def parse_share(text: str) -> tuple[int, int]:
 
 
 def stand_by(
-    run: RunSpec, folder: RunFolder, config: BrokerConfig, unused: bool
-) -> tuple[BrokerConfig, bool] | None:
+    run: RunSpec, folder: RunFolder, config: BrokerConfig, unused: bool, length: Interval
+) -> tuple[BrokerConfig, bool] | int:
     """Wait until a machine is lost, or the run finishes. Raises if it ends in another way.
 
     Gives the configuration that replaces the machine, and whether that had come to this job.
+    If none was lost, it gives the cut at which the job has ended, or 0 at the run's end.
     """
     if config.seed is not None or not folder.manifest().seeds:
         raise ConfigError("A spare needs --seeds, and cannot be one of them.")
@@ -77,10 +79,11 @@ def stand_by(
         raise ConfigError(f"A spare could not restart {fixed[0]}: it has no checkpoint_every.")
     for name in fixed:
         log.warning("No machine of %s can be replaced: it has no checkpoint_every.", name)
-    me, end, vacancy = 1 + secrets.randbits(62), EndWatch(folder), None
+    me, end, vacancy, cut = 1 + secrets.randbits(62), EndWatch(folder), None, None
     end.start()
     with suppress(RunStopped):
         vacancy = admin.standby(folder, me, START_TIMEOUT + run.lost, unused=unused)
+        cut = admin.begin_job(folder, length, False, run.lost) if length and not vacancy else 0
         log.info("Standing by.")
         while not vacancy and end.wait(_STANDBY_SECONDS) is None:
             try:
@@ -96,7 +99,9 @@ def stand_by(
             raise RunStopped(_UNFINISHED)
         if end.unsaved:
             raise end.unsaved
-        return None
+        if length and cut is None:
+            raise RunStopped("This spare came too late to hear whether a next job is wanted.")
+        return cut or 0
     fate = "has not come" if vacancy.unstarted else "is lost"
     owner = vacancy.broker or "its machine"
     log.warning("Taking over share %s from %s, which %s.", vacancy.share, owner, fate)

@@ -16,6 +16,7 @@ from gridlink.client.joining.mask_gate import awaited_unknowns, know, open_gate,
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
+from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
 from gridlink.launch import locks
 from gridlink.launch.crash_report import (
@@ -46,6 +47,8 @@ OUT_OF_TIME = 75
 """The exit status of a run that stopped for the next job: EX_TEMPFAIL."""
 AGAIN = -1
 """No exit status: the run has stopped so that a stand-in's mask can widen at its next start."""
+AT_CUT = -2
+"""No exit status: all components have finished a job that ends before `run.end`."""
 RESTARTS = 5
 TICK = 0.1
 CAUSE_PATIENCE = 3.0
@@ -63,12 +66,13 @@ def run(
     restarts: int = RESTARTS,
     echo: Callable[[str], None] | None = None,
     repeatable: bool = False,
+    length: Interval = 0,
 ) -> int:
     """Give 0 if all components finished, `OUT_OF_TIME`, or 128 + the signal that stopped them.
 
     Raises `RunFailed` with the root cause. In every case no process is left. `echo` is given each
     line that a component writes, which is in the folder's logs too. Only a `repeatable` job may
-    give `AGAIN`.
+    give `AGAIN`. Only one with a `length` may give `AT_CUT`.
     """
     if not any(spec.command for spec in launcher.run.components.values()):
         raise ConfigError(
@@ -80,7 +84,7 @@ def run(
             log.warning(
                 "%s has no command: start it with GRIDLINK_RUN=%s", name, launcher.folder.path
             )
-    supervisor = _Supervisor(launcher, cwd, restarts, echo, repeatable)
+    supervisor = _Supervisor(launcher, cwd, restarts, echo, repeatable, length)
     launcher.folder.hold()
     with (
         locks.sole_supervisor(launcher.folder),
@@ -123,7 +127,9 @@ class _Supervisor:
         restarts: int,
         echo: Callable[[str], None] | None,
         repeatable: bool = False,
+        length: Interval = 0,
     ) -> None:
+        self._length, self._when_finished = length, 0
         self._launcher, self._cwd, self._restarts, self._echo = launcher, cwd, restarts, echo
         self._tasks, self._repeatable = launcher.tasks(), repeatable
         self._lives: dict[Task, TaskProcess] = {}
@@ -154,7 +160,7 @@ class _Supervisor:
             self._launcher.folder.resumed_file.unlink(missing_ok=True)
             self._supervise()
             failed = False
-            return 0
+            return self._when_finished
         except _Leaving as leaving:
             failed = False
             return leaving.status
@@ -167,7 +173,7 @@ class _Supervisor:
                 failed = False  # A request to stop it again could reach the next job.
                 self._launcher.await_stop()
                 if self._launcher.has_finished() and not self._tasks:
-                    return 0
+                    return self._when_finished
             elif isinstance(error, GridlinkError) and self._must_leave(failing=True):
                 failed = False
                 return OUT_OF_TIME
@@ -216,10 +222,12 @@ class _Supervisor:
         if launcher.run.recovers_together:
             self._begin_at_cut()
         if launcher.heir:
+            self._learn_end()
             self._restart(self._tasks)
         else:
             set_gates(launcher.folder, launcher.run, launcher.starts_all, self._is_timeless)
             self._relaunch(self._tasks, job=True)
+            self._learn_end()
             self._start(self._tasks)
         is_gated = launcher.starts_all
         while self._lives or not launcher.is_over():
@@ -239,6 +247,12 @@ class _Supervisor:
             is_gated = is_gated and self._open_for_joined()
         if reason := launcher.folder.displacement():
             raise RunStopped(reason)
+
+    def _learn_end(self) -> None:
+        folder, alone = self._launcher.folder, self._launcher.starts_all
+        if cut := self._ask(partial(admin.begin_job, folder, self._length, alone, self._patience)):
+            log.info("This job is to end at %s.", time_text(cut))
+            self._when_finished = AT_CUT
 
     def _begin_at_cut(self) -> None:
         """Spares the models a start that would be refused. If a shard is silent, they name it."""

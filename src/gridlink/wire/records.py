@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gridlink.config.spec import ComponentSpec
+from gridlink.config.times.periods import Interval
 from gridlink.wire.identity import Identity
 from gridlink.wire.report import Failure
 
@@ -136,6 +137,15 @@ def stalled_disks(placement: Placement) -> str:
     return f"the disks of brokers {names}, which take no writes"
 
 
+class Job(Struct, frozen=True):
+    length: Interval
+    """As given to `--for`."""
+    begin: int
+    end: int
+    """A cut, or 0 if the job goes on to `run.end`."""
+    generation: int
+
+
 class RunRecord(Struct, frozen=True, kw_only=True):
     generation: int = 1
     """Rises each time that all brokers start anew."""
@@ -154,6 +164,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     """The cut at which each later history began. All that is stored says how many it has heeded."""
     finished: bool = False
     """Whether its last stop came because all its ranks had finished."""
+    job: Job | None = None
+    """Of the supervisors, from their start until the run is stopped."""
 
     @property
     def history(self) -> int:

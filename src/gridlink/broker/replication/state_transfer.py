@@ -56,7 +56,7 @@ def begin_epoch(
     if (state.recovered or state.recovered_in >= 0) and not state.checkpoints_at_loss:
         names, records = context.view.spec.components, context.view.components
         state.checkpoints_at_loss = {name: records[name].checkpoint for name in names}
-    state.cut_period = cut_period(context.view.spec)  # type: ignore[assignment]
+    state.cut_period = cut_period(context.view.spec)
     state.cuts_apart = cuts_apart(context.view.spec)
     if context.view.spec.recovers_together:  # After a detach, no input may bound a model's lead.
         state.cuts_apart += CANDIDATES

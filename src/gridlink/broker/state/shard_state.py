@@ -20,6 +20,7 @@ from gridlink.broker.state.rank_state import DIGEST, OutputState, RankState, Ret
 from gridlink.cluster.rewinding import Gap
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
+from gridlink.config.times.periods import Interval, count_due
 from gridlink.plan.field_groups import gained_pairs
 from gridlink.wire import messages as m
 from gridlink.wire.records import DiskState
@@ -47,7 +48,7 @@ class ShardState(Struct):
     couplings: dict[str, Coupling] = {}
     members: dict[str, dict[int, RankState]] = {}
     schedules: dict[str, Blob] = msgspec.field(default_factory=dict, name="intakes")
-    cut_period: int = 0
+    cut_period: Interval = 0
     latest_cut: int = 0
     cuts_apart: int = 0
     rewinds: tuple[int, ...] = ()
@@ -129,7 +130,7 @@ class ShardState(Struct):
                 name: OutputState(output.every, output.begin)
                 for name, output in spec.outputs.items()
             }
-            member = RankState(registration, streams, {}, spec.checkpoint_every > 0)
+            member = RankState(registration, streams, {}, spec.checkpoint_every != 0)
             member.recovered = self.recovered
             self.members.setdefault(entry.component, {})[entry.rank] = member
             self._connect(entry.component, member, {})
@@ -198,7 +199,7 @@ class ShardState(Struct):
                     feed.reads[read] = piece
             elif (window := coupling.read_of(time)) is not None and window >= feed.floor:
                 feed.unfolded[time] = piece
-        if self.cut_period and stream.next % self.cut_period < stream.period:
+        if self.cut_period and stream.next % self.cut_period < stream.next - time:
             cuts.keep(self.couplings, stream, self.cut_period, self.latest_cut, self.cuts_apart)
         return "same"
 
@@ -256,7 +257,7 @@ class ShardState(Struct):
         """Keep the digests back to a complete checkpoint, and a fixed number at least."""
         for member in self.members.get(component, {}).values():
             for stream in member.streams.values():
-                steps = max(DIGESTS, (stream.next - before) // stream.period + 1)
+                steps = max(DIGESTS, count_due(stream.period, before, stream.next) + 1)
                 del stream.digests[: -steps * DIGEST]
 
     def close(self, member: RankState) -> None:

@@ -1,6 +1,7 @@
 """For getting a run going again, after the loss of a rank or a machine."""
 
-from gridlink.wire.messages.base import Message
+from gridlink.config.times.periods import Interval
+from gridlink.wire.messages.base import Message, Reply
 from gridlink.wire.messages.requests import Request
 
 
@@ -8,6 +9,18 @@ class Unreachable(Message):
     """The kernel has given up on this partner's machine. A frozen or dead broker's would answer."""
 
     life: int
+
+
+class BeginJob(Request):
+    """A supervisor asks where its job ends, before it starts any rank."""
+
+    length: Interval
+    alone: bool
+    """It is the job's only supervisor."""
+
+
+class JobEnd(Reply):
+    time: int
 
 
 class Relaunch(Request):

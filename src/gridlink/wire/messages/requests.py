@@ -38,6 +38,7 @@ class RegisterRankReply(Reply):
     run_id: str = ""
     restarts: int = 0
     rewinds: tuple[int, ...] = ()
+    job_end: int = 0
 
 
 class AttachGuest(Request):

@@ -1,0 +1,49 @@
+"""Where a job ends. It is settled once, so that every machine, spare and restarted rank agrees."""
+
+from collections.abc import Collection
+
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.config.cuts import cut_period
+from gridlink.config.quantities import duration_text
+from gridlink.config.times.periods import Months, next_due
+from gridlink.errors import ConfigError
+from gridlink.wire import messages as m
+from gridlink.wire.records import Job
+from gridlink.wire.report import Failure
+
+
+def settle(view: ClusterMetadata, request: m.BeginJob) -> Job:
+    """A month that has begun counts as whole. Raises `ConfigError`."""
+    job, length = None if request.alone else view.run.job, request.length
+    if job and job.length == length:
+        return job
+    if job and job.generation == view.run.generation:
+        given = f"--for {duration_text(job.length)}" if job.length else "no --for"
+        raise ConfigError(f"Another machine has begun this job with {given}. Give all the same.")
+    cut, end = view.last_cut(), 0
+    if length:
+        unit = cut_period(view.spec) or length
+        if isinstance(length, Months) and not isinstance(unit, Months):
+            unit = Months(1, length.origin)
+        end = cut - cut % unit + length
+    return Job(length, cut, 0 if 0 < view.spec.end <= end else end, view.run.generation)
+
+
+def why_futile(view: ClusterMetadata, exited: Collection[str]) -> Failure | None:
+    """If one of these components has ended the job short of its first cut."""
+    if not ((job := view.run.job) and job.end):
+        return None
+    for name in sorted(view.spec.components.keys() & exited):
+        spec, record = view.specs[name], view.components[name]
+        said, cut = record.supervised(view.run), next_due(cut_period(view.spec), job.begin)
+        done = said and sum(life > said.replaced.get(r, 0) for r, life in said.exited.items())
+        counts = spec.checkpoint_every and (spec.outputs or not record.detached)
+        if counts and done == spec.ranks and record.checkpoint < cut:
+            return Failure(
+                "UsageError",
+                f"The job has made no progress: {name} has exited without its checkpoint at "
+                f"t={cut}, so the next job would repeat this one. A model must run up to "
+                "link.run.end, and ask checkpoint_due after its last step too. If the run is "
+                "over, set run.end.",
+            )
+    return None
